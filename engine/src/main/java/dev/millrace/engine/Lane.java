@@ -1,0 +1,41 @@
+package dev.millrace.engine;
+
+import dev.millrace.sql.plan.QueryPlan;
+
+/**
+ * A class of queries with its own coverage and window state, so that one class cannot hold up another.
+ *
+ * <p>A lane cuts {@code accepted_at} into <em>epochs</em>. A partial holds records of one epoch, and no window of the
+ * lane starts or ends inside one. Stored by position, so new ones go last.
+ */
+public enum Lane {
+    ALERTS(1),
+
+    /** Windows with an edge off the 200 ms grid. Each tick is an epoch. */
+    SHORT_PANES(1),
+
+    LONG_PANES(200);
+
+    private final long epochMs;
+
+    Lane(long epochMs) {
+        this.epochMs = epochMs;
+    }
+
+    public static Lane of(QueryPlan plan) {
+        if (plan instanceof QueryPlan.Windowed windowed) {
+            long grid = LONG_PANES.epochMs;
+            return windowed.slideMs() % grid == 0 && windowed.sizeMs() % grid == 0 ? LONG_PANES : SHORT_PANES;
+        }
+        return ALERTS;
+    }
+
+    /** The exclusive end of the epoch that holds this instant. */
+    public long epochEnd(long acceptedAt) {
+        return epochStart(acceptedAt) + epochMs;
+    }
+
+    public long epochStart(long acceptedAt) {
+        return acceptedAt - Math.floorMod(acceptedAt, epochMs);
+    }
+}

@@ -1,0 +1,12 @@
+package dev.millrace.engine;
+
+import dev.millrace.records.Schema;
+import dev.millrace.records.wire.Bytes;
+
+/**
+ * One batch of the log, with what its tick says of it.
+ *
+ * @param firstOffset the offset of the first row that is not skipped; skipped rows have none
+ * @param skipped rising pairs of (first row, row after the last) that are repeats and do not count
+ */
+public record LoggedRows(int streamId, Schema schema, long acceptedAt, long firstOffset, Bytes rows, int[] skipped) {}

@@ -1,0 +1,48 @@
+package dev.millrace.engine;
+
+import dev.millrace.records.wire.Bytes;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The window step for the queries of one lane and partition. One thread uses it at a time. Its results are a pure
+ * function of the queries and the records, however these were grouped into partials or ordered within an epoch.
+ *
+ * <p>Epochs come in order: {@link #add} and {@link #end} for every change up to the epoch's end, {@link #merge} for
+ * each partial, then {@link #advanceTo} its end. Changes may come between the merges too, and any distance early, but a
+ * query is added before any partial that was built with a record it sees.
+ */
+public interface WindowShard {
+    /** Queries come in order of id. */
+    void add(RegisteredQuery query);
+
+    /** The query gives the windows that end at or before {@code endsAt}, and then its state is freed. */
+    void end(long queryId, long endsAt);
+
+    /** Takes in a partial. Every earlier epoch with records has been advanced past. */
+    void merge(long epochEnd, Bytes partial);
+
+    /**
+     * Gives every window that ends after the previous call's time and at or before this one. All records accepted
+     * before {@code time} have been merged, and no others. Stretches with no rows are skipped, not stepped through.
+     */
+    ResultBlock advanceTo(long time);
+
+    /** Until the next change or merge, advancing to any time before this one would do nothing. */
+    long nextWindowEnd();
+
+    /** The live queries that outgrew a limit. */
+    List<QueryStop> stops();
+
+    /** For each live query that met any: how often division by zero, overflow or a non-finite result gave NULL. */
+    Map<Long, Long> arithmeticFaults();
+
+    /** The state just after an {@link #advanceTo}, without the queries. */
+    Bytes checkpoint();
+
+    /**
+     * Takes up a checkpoint. The shard is new, and has been told of every query that was live at the checkpoint's
+     * time, and of any number of later changes.
+     */
+    void restore(Bytes checkpoint);
+}

@@ -1,0 +1,3 @@
+package dev.millrace.records;
+
+public record Column(Name name, ColumnType type) {}

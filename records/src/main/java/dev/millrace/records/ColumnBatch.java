@@ -1,0 +1,48 @@
+package dev.millrace.records;
+
+import java.util.List;
+
+/** A reusable block of rows in columns, small enough to stay in the processor's cache. */
+public final class ColumnBatch {
+    public static final int MAX_ROWS = 2048;
+
+    private final ColumnVector[] columns;
+    private final int capacity;
+    private int rowCount;
+
+    public ColumnBatch(List<ColumnType> types) {
+        this(types, MAX_ROWS);
+    }
+
+    public ColumnBatch(List<ColumnType> types, int capacity) {
+        this.capacity = capacity;
+        columns = types.stream().map(type -> new ColumnVector(type, capacity)).toArray(ColumnVector[]::new);
+    }
+
+    public ColumnVector column(int index) {
+        return columns[index];
+    }
+
+    public int columnCount() {
+        return columns.length;
+    }
+
+    public int capacity() {
+        return capacity;
+    }
+
+    public int rowCount() {
+        return rowCount;
+    }
+
+    public void setRowCount(int rowCount) {
+        this.rowCount = rowCount;
+    }
+
+    public void clear() {
+        rowCount = 0;
+        for (ColumnVector column : columns) {
+            column.mayHaveNulls = false;
+        }
+    }
+}

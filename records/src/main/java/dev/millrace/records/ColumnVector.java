@@ -1,0 +1,39 @@
+package dev.millrace.records;
+
+import java.util.Arrays;
+
+/**
+ * One column's values, indexed by row. Only the array for its type has room. The fields are open because inner loops
+ * read and write them directly. A double is always finite and never -0.0. A NULL row's value is unspecified.
+ */
+public final class ColumnVector {
+    public final ColumnType type;
+    public final long[] longs;
+    public final double[] doubles;
+    public final String[] texts;
+
+    /** Meaningful only while {@link #mayHaveNulls} is set. */
+    public final boolean[] nulls;
+
+    public boolean mayHaveNulls;
+
+    public ColumnVector(ColumnType type, int capacity) {
+        this.type = type;
+        longs = new long[type.heldAsLong() ? capacity : 0];
+        doubles = new double[type == ColumnType.DOUBLE ? capacity : 0];
+        texts = new String[type == ColumnType.VARCHAR ? capacity : 0];
+        nulls = new boolean[capacity];
+    }
+
+    public boolean isNull(int row) {
+        return mayHaveNulls && nulls[row];
+    }
+
+    public void setNull(int row) {
+        if (!mayHaveNulls) {
+            Arrays.fill(nulls, false);
+            mayHaveNulls = true;
+        }
+        nulls[row] = true;
+    }
+}

@@ -1,0 +1,9 @@
+package dev.millrace.records;
+
+import dev.millrace.records.wire.Bytes;
+
+/**
+ * Checked rows in the compact column encoding that serves for requests, disk, copies and hops. The bytes are a run of
+ * self-delimiting chunks, so two runs laid end to end are a valid run.
+ */
+public record EncodedRows(Bytes bytes, int rowCount) {}

@@ -1,0 +1,22 @@
+package dev.millrace.records;
+
+/** Every limit that a user can meet. Past one, a request is refused with {@link ErrorCode#LIMIT_EXCEEDED}. */
+public final class Limits {
+    public static final int INGEST_BODY_BYTES = 16 << 20;
+    public static final int SQL_REQUEST_BYTES = 32 << 20;
+    public static final int STATEMENT_BYTES = 64 << 10;
+    public static final int NESTING_DEPTH = 200;
+    public static final int COLUMNS = 256;
+    public static final int NAME_CHARS = 256;
+    public static final int STREAMS = 10_000;
+    public static final int QUERIES = 200_000;
+    public static final int PRODUCERS = 200_000;
+    public static final int REMEMBERED_SEQUENCES = 64;
+    public static final long MIN_SLIDE_MS = 10;
+    public static final long MAX_SIZE_MS = 31L * 24 * 3_600_000;
+    public static final int SLIDES_IN_SIZE = 10_000;
+    public static final int WINDOW_ROWS = 1_000_000;
+    public static final long DEFAULT_RETENTION_MS = 24L * 3_600_000;
+
+    private Limits() {}
+}

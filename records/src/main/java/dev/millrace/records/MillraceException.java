@@ -1,0 +1,34 @@
+package dev.millrace.records;
+
+import java.util.Objects;
+
+/** An error meant for a user. Its message names the place and the cause, so it carries no stack trace. */
+public class MillraceException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private final ErrorCode code;
+    private final long retryAfterMs;
+
+    public MillraceException(ErrorCode code, String message) {
+        this(code, message, 0);
+    }
+
+    public MillraceException(ErrorCode code, String message, long retryAfterMs) {
+        super(message, null, false, false);
+        this.code = code;
+        this.retryAfterMs = retryAfterMs;
+    }
+
+    public ErrorCode code() {
+        return code;
+    }
+
+    public long retryAfterMs() {
+        return retryAfterMs;
+    }
+
+    @Override
+    public String getMessage() {
+        return Objects.requireNonNull(super.getMessage());
+    }
+}

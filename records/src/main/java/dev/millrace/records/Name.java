@@ -1,0 +1,28 @@
+package dev.millrace.records;
+
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The name of a stream, query or column.
+ *
+ * @param written how replies spell it
+ * @param quoted whether its case matters
+ */
+public record Name(String written, boolean quoted) {
+    public static Name unquoted(String written) {
+        return new Name(written, false);
+    }
+
+    /** Two names are the same exactly when their keys are. */
+    public String key() {
+        return quoted ? written : written.toLowerCase(Locale.ROOT);
+    }
+
+    /** Looks up text that had no way to be quoted, as in a URL or a CSV header: as it is first, then ignoring case. */
+    public static <T> @Nullable T find(Map<String, T> byKey, String text) {
+        T exact = byKey.get(text);
+        return exact != null ? exact : byKey.get(unquoted(text).key());
+    }
+}

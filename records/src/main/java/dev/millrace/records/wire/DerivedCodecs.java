@@ -1,0 +1,133 @@
+package dev.millrace.records.wire;
+
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/** Builds each {@link Codec} from its type, once. */
+final class DerivedCodecs {
+    private static final Map<Type, Codec<?>> BY_TYPE = new ConcurrentHashMap<>(Map.of(
+            boolean.class,
+                    codec((Boolean value, ByteWriter out) -> out.putByte(value ? 1 : 0), in -> in.getByte() != 0),
+            int.class, codec((Integer value, ByteWriter out) -> out.putSigned(value), in -> (int) in.getSigned()),
+            long.class, codec((Long value, ByteWriter out) -> out.putSigned(value), ByteReader::getSigned),
+            double.class, codec((Double value, ByteWriter out) -> out.putDouble(value), ByteReader::getDouble),
+            String.class, codec((String value, ByteWriter out) -> out.putText(value), ByteReader::getText),
+            Bytes.class, codec((Bytes value, ByteWriter out) -> out.putBytes(value), ByteReader::getBytes),
+            byte[].class,
+                    codec(
+                            (byte[] value, ByteWriter out) -> out.putBytes(Bytes.of(value)),
+                            in -> in.getBytes().toArray()),
+            int[].class, codec(DerivedCodecs::writeInts, DerivedCodecs::readInts),
+            long[].class, codec(DerivedCodecs::writeLongs, DerivedCodecs::readLongs)));
+
+    static {
+        BY_TYPE.put(Integer.class, of(int.class));
+        BY_TYPE.put(Long.class, of(long.class));
+    }
+
+    private DerivedCodecs() {}
+
+    @SuppressWarnings("unchecked") // Each entry is the codec of its key.
+    static <T> Codec<T> of(Type type) {
+        Codec<?> codec = BY_TYPE.get(type);
+        if (codec == null) {
+            codec = derive(type);
+            BY_TYPE.put(type, codec);
+        }
+        return (Codec<T>) codec;
+    }
+
+    private static Codec<?> derive(Type type) {
+        if (type instanceof ParameterizedType list && list.getRawType() == List.class) {
+            return listOf(of(list.getActualTypeArguments()[0]));
+        } else if (type instanceof Class<?> choice && choice.isEnum()) {
+            List<Object> constants = List.of((Object[]) choice.getEnumConstants());
+            return codec((value, out) -> out.putUnsigned(constants.indexOf(value)), in -> pick(constants, in));
+        } else if (type instanceof Class<?> record && record.isRecord()) {
+            return new RecordCodec(record);
+        } else if (type instanceof Class<?> sealed && sealed.isSealed()) {
+            return oneOf(List.of(sealed.getPermittedSubclasses()));
+        }
+        throw new IllegalArgumentException("no codec for " + type);
+    }
+
+    private static Codec<List<Object>> listOf(Codec<Object> element) {
+        return codec(
+                (values, out) -> {
+                    out.putUnsigned(values.size());
+                    values.forEach(value -> element.write(value, out));
+                },
+                in -> {
+                    Object[] values = new Object[in.getCount()];
+                    Arrays.setAll(values, index -> element.read(in));
+                    return List.of(values);
+                });
+    }
+
+    /** Looks its cases up at each use, which lets a type contain itself. */
+    private static Codec<Object> oneOf(List<Class<?>> cases) {
+        return codec(
+                (value, out) -> {
+                    int index = 0;
+                    while (!cases.get(index).isInstance(value)) {
+                        index++;
+                    }
+                    of(cases.get(index)).write(value, out.putUnsigned(index));
+                },
+                in -> of(pick(cases, in)).read(in));
+    }
+
+    private static <T> T pick(List<T> choices, ByteReader in) {
+        long index = in.getUnsigned();
+        if (index < 0 || index >= choices.size()) {
+            throw new MalformedBytesException("choice " + index + " of " + choices);
+        }
+        return choices.get((int) index);
+    }
+
+    private static void writeInts(int[] values, ByteWriter out) {
+        out.putUnsigned(values.length);
+        for (int value : values) {
+            out.putSigned(value);
+        }
+    }
+
+    private static int[] readInts(ByteReader in) {
+        int[] values = new int[in.getCount()];
+        Arrays.setAll(values, index -> (int) in.getSigned());
+        return values;
+    }
+
+    private static void writeLongs(long[] values, ByteWriter out) {
+        out.putUnsigned(values.length);
+        for (long value : values) {
+            out.putSigned(value);
+        }
+    }
+
+    private static long[] readLongs(ByteReader in) {
+        long[] values = new long[in.getCount()];
+        Arrays.setAll(values, index -> in.getSigned());
+        return values;
+    }
+
+    private static <T> Codec<T> codec(BiConsumer<T, ByteWriter> writer, Function<ByteReader, T> reader) {
+        return new Codec<>() {
+            @Override
+            public void write(T value, ByteWriter out) {
+                writer.accept(value, out);
+            }
+
+            @Override
+            public T read(ByteReader in) {
+                return reader.apply(in);
+            }
+        };
+    }
+}

@@ -1,0 +1,36 @@
+package dev.millrace.sql.plan;
+
+import dev.millrace.records.ColumnType;
+import java.util.List;
+
+/**
+ * A checked expression over one row. The planner has inserted every cast, so the operands of a call have the types
+ * that its operator needs. Equal expressions are equal records, which is how queries come to share work.
+ */
+public sealed interface Expr {
+    ColumnType type();
+
+    /** A column of the input row. {@link QueryPlan} says what the input is. */
+    record Input(int index, ColumnType type) implements Expr {}
+
+    /** A constant of a type that is held as a long. */
+    record LongLiteral(long value, ColumnType type) implements Expr {}
+
+    record DoubleLiteral(double value) implements Expr {
+        @Override
+        public ColumnType type() {
+            return ColumnType.DOUBLE;
+        }
+    }
+
+    record TextLiteral(String value) implements Expr {
+        @Override
+        public ColumnType type() {
+            return ColumnType.VARCHAR;
+        }
+    }
+
+    record NullLiteral(ColumnType type) implements Expr {}
+
+    record Call(Operator operator, List<Expr> operands, ColumnType type) implements Expr {}
+}
