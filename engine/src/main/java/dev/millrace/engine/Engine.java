@@ -3,6 +3,7 @@ package dev.millrace.engine;
 import dev.millrace.sql.plan.QueryPlan;
 
 /** Makes the engine's parts. */
+@SuppressWarnings("DoNotCallSuggester")
 public final class Engine {
     private Engine() {}
 
