@@ -6,6 +6,7 @@ public final class Limits {
     public static final int SQL_REQUEST_BYTES = 32 << 20;
     public static final int STATEMENT_BYTES = 64 << 10;
     public static final int NESTING_DEPTH = 200;
+    public static final int CONCATENATED_CHARS = 64 << 10;
     public static final int COLUMNS = 256;
     public static final int NAME_CHARS = 256;
     public static final int STREAMS = 10_000;

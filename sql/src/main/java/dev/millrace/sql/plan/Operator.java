@@ -3,8 +3,13 @@ package dev.millrace.sql.plan;
 /**
  * What a call does. Stored by position, so new ones go last.
  *
- * <p>The planner leaves one form for each meaning: constants are folded, AND and OR are flat, BETWEEN is two
- * comparisons, and a comparison with a literal has the literal second.
+ * <p>The planner leaves few forms for each meaning. AND, OR and CONCAT are flat, BETWEEN is two comparisons, and a
+ * comparison with a literal has the literal second. Signs and implicit casts of literals are folded; other constant
+ * expressions are left to the evaluator.
+ *
+ * <p>INT and BIGINT mix without a cast. A comparison or NULLIF may also mix an integer with a DOUBLE, and then compares
+ * their exact values. A literal there has the other side's type whenever that type can hold it: {@code kw > 5} has a
+ * double literal, but {@code feeder_id > 5.5} stays mixed.
  */
 public enum Operator {
     AND,
@@ -16,14 +21,17 @@ public enum Operator {
     LESS_OR_EQUAL,
     GREATER,
     GREATER_OR_EQUAL,
-    /** The value, then the candidates. */
+    /**
+     * The value, then two or more literals of its type, none NULL, distinct and in their Java natural order. Any other
+     * candidate becomes an equality under an OR.
+     */
     IN,
-    /** The text, then the pattern. */
+    /** The text, the pattern, and optionally a literal escape character. */
     LIKE,
     IS_NULL,
     /** Pairs of a condition and its value, then the value for none of them. */
     CASE,
-    /** To the call's type. */
+    /** To the call's type, from another. */
     CAST,
     COALESCE,
     NULLIF,
@@ -42,5 +50,22 @@ public enum Operator {
     POWER,
     CONCAT,
     LOWER,
-    UPPER
+    UPPER;
+
+    public boolean isComparison() {
+        return compareTo(EQUAL) >= 0 && compareTo(GREATER_OR_EQUAL) <= 0;
+    }
+
+    /** Whether this comparison is TRUE of operands whose order is given as by a comparator. */
+    public boolean holdsFor(int order) {
+        return switch (this) {
+            case EQUAL -> order == 0;
+            case NOT_EQUAL -> order != 0;
+            case LESS -> order < 0;
+            case LESS_OR_EQUAL -> order <= 0;
+            case GREATER -> order > 0;
+            case GREATER_OR_EQUAL -> order >= 0;
+            default -> throw new IllegalStateException(this + " is not a comparison");
+        };
+    }
 }

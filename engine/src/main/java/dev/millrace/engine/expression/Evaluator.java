@@ -1,0 +1,217 @@
+package dev.millrace.engine.expression;
+
+import dev.millrace.records.ColumnBatch;
+import dev.millrace.records.ColumnVector;
+import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Operator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A vectorised interpreter of {@link Expr}. One thread uses it at a time.
+ *
+ * <p>Every call takes a selection: the first {@code count} entries of {@code rows}, which are positions in a batch of at
+ * most {@link ColumnBatch#MAX_ROWS} rows. Its cost follows the selection, not the batch. AND, OR, CASE and COALESCE
+ * evaluate an operand only for the rows that still need it.
+ */
+public final class Evaluator {
+    private static final Expr EMPTY_TEXT = new Expr.TextLiteral("");
+
+    private final Scratch scratch = new Scratch();
+    private final Faults faults = new Faults();
+    private final Arithmetic arithmetic = new Arithmetic(faults);
+    private final Casts casts = new Casts(faults);
+    private final Texts texts = new Texts(faults);
+
+    /**
+     * The expression's value at each selected position. Other positions are unspecified. The vector is valid until
+     * {@link #release}, and must not be changed, since it may be the batch's own column.
+     */
+    public ColumnVector evaluate(Expr expr, ColumnBatch batch, int[] rows, int count) {
+        if (expr instanceof Expr.Input input) {
+            return batch.column(input.index());
+        }
+        ColumnVector result = scratch.vector(expr.type());
+        if (expr instanceof Expr.Call call) {
+            int mark = scratch.mark();
+            call(call, batch, rows, count, result);
+            scratch.releaseTo(mark);
+        } else {
+            Vectors.fill(expr, rows, count, result);
+        }
+        return result;
+    }
+
+    /**
+     * Writes the selected rows for which the condition is TRUE to {@code passed}, in order, and returns their number.
+     * {@code passed} may be {@code rows}. This needs no {@link #release}.
+     */
+    public int filter(Expr condition, ColumnBatch batch, int[] rows, int count, int[] passed) {
+        if (condition instanceof Expr.LongLiteral constant) {
+            System.arraycopy(rows, 0, passed, 0, count);
+            return constant.value() != 0 ? count : 0;
+        }
+        if (condition instanceof Expr.Call call && call.operator() == Operator.AND) {
+            int left = count;
+            for (int i = 0; i < call.operands().size() && left > 0; i++) {
+                left = filter(call.operands().get(i), batch, i == 0 ? rows : passed, left, passed);
+            }
+            return left;
+        }
+        int mark = scratch.mark();
+        int passedCount = condition instanceof Expr.Call call && Predicates.decides(call.operator())
+                ? select(call, batch, rows, count, passed, null)
+                : Vectors.selectTrue(evaluate(condition, batch, rows, count), rows, count, passed);
+        scratch.releaseTo(mark);
+        return passedCount;
+    }
+
+    /** Frees every vector that {@link #evaluate} has returned. */
+    public void release() {
+        scratch.releaseTo(0);
+    }
+
+    /** How often division by zero, overflow, a non-finite result or a failed cast gave NULL since the last call. */
+    public long takeFaults() {
+        return faults.take();
+    }
+
+    private void call(Expr.Call call, ColumnBatch batch, int[] rows, int count, ColumnVector result) {
+        List<Expr> operands = call.operands();
+        switch (call.operator()) {
+            case AND -> connect(operands, 0, batch, rows, count, result);
+            case OR -> connect(operands, 1, batch, rows, count, result);
+            case CASE -> choose(operands, batch, rows, count, result);
+            case COALESCE -> coalesce(operands, batch, rows, count, result);
+            case NULLIF -> nullIf(operands, batch, rows, count, result);
+            case CONCAT -> concatenate(operands, batch, rows, count, result);
+            case IS_NULL -> Vectors.flagNulls(evaluate(operands.get(0), batch, rows, count), rows, count, result);
+            default -> {
+                if (Predicates.decides(call.operator())) {
+                    int[] passed = scratch.rows();
+                    Vectors.fillLongs(0, rows, count, result);
+                    Vectors.fillLongs(1, passed, select(call, batch, rows, count, passed, result), result);
+                } else {
+                    compute(call, batch, rows, count, result);
+                }
+            }
+        }
+    }
+
+    /** Selects the rows where a predicate is TRUE, and marks those where it is NULL in {@code unknown}. */
+    private int select(
+            Expr.Call call, ColumnBatch batch, int[] rows, int count, int[] passed, @Nullable ColumnVector unknown) {
+        Expr second = call.operands().get(1);
+        ColumnVector left = evaluate(call.operands().get(0), batch, rows, count);
+        int[] known = left.mayHaveNulls ? passed : rows;
+        int knownCount = left.mayHaveNulls ? Vectors.selectKnown(left, rows, count, passed, unknown) : count;
+        if (Predicates.readsLiterals(call)) {
+            return Predicates.selectByLiterals(call, left, known, knownCount, passed);
+        }
+        ColumnVector right = evaluate(second, batch, known, knownCount);
+        knownCount = Vectors.selectKnown(right, known, knownCount, passed, unknown);
+        return Predicates.select(call, left, right, passed, knownCount);
+    }
+
+    /** An operator of one or two operands that gives NULL if either is NULL. */
+    private void compute(Expr.Call call, ColumnBatch batch, int[] rows, int count, ColumnVector result) {
+        List<Expr> operands = call.operands();
+        ColumnVector left = evaluate(operands.get(0), batch, rows, count);
+        ColumnVector right = operands.size() == 1 ? left : evaluate(operands.get(1), batch, rows, count);
+        int[] known = rows;
+        int knownCount = count;
+        if (left.mayHaveNulls || right.mayHaveNulls) {
+            known = scratch.rows();
+            knownCount = Vectors.selectKnown(left, rows, count, known, result);
+            knownCount = Vectors.selectKnown(right, known, knownCount, known, result);
+        }
+        switch (call.operator()) {
+            case NOT -> Vectors.invert(left, known, knownCount, result);
+            case CAST -> casts.apply(left, known, knownCount, result);
+            case LOWER -> Texts.mapCodePoints(Character::toLowerCase, left, known, knownCount, result);
+            case UPPER -> Texts.mapCodePoints(Character::toUpperCase, left, known, knownCount, result);
+            default -> arithmetic.apply(call.operator(), left, right, known, knownCount, result);
+        }
+    }
+
+    /** AND and OR, which differ only in the value that settles a row: FALSE for AND, TRUE for OR. */
+    private void connect(
+            List<Expr> operands, long decisive, ColumnBatch batch, int[] rows, int count, ColumnVector result) {
+        Vectors.fillLongs(1 - decisive, rows, count, result);
+        int[] open = scratch.copyOf(rows, count);
+        int openCount = count;
+        int mark = scratch.mark();
+        for (int i = 0; i < operands.size() && openCount > 0; i++) {
+            ColumnVector operand = evaluate(operands.get(i), batch, open, openCount);
+            int stillOpen = 0;
+            for (int j = 0; j < openCount; j++) {
+                int row = open[j];
+                if (operand.isNull(row)) {
+                    result.setNull(row);
+                } else if (operand.longs[row] == decisive) {
+                    result.longs[row] = decisive;
+                    result.nulls[row] = false;
+                    continue;
+                }
+                open[stillOpen++] = row;
+            }
+            openCount = stillOpen;
+            scratch.releaseTo(mark);
+        }
+    }
+
+    private void choose(List<Expr> operands, ColumnBatch batch, int[] rows, int count, ColumnVector result) {
+        int[] open = scratch.copyOf(rows, count);
+        int openCount = count;
+        int[] taken = scratch.rows();
+        int mark = scratch.mark();
+        int otherwise = operands.size() - 1;
+        for (int i = 0; i < otherwise && openCount > 0; i += 2) {
+            int takenCount = filter(operands.get(i), batch, open, openCount, taken);
+            if (takenCount > 0) {
+                Vectors.copy(evaluate(operands.get(i + 1), batch, taken, takenCount), taken, takenCount, result);
+                openCount = Vectors.remove(taken, takenCount, open, openCount);
+                scratch.releaseTo(mark);
+            }
+        }
+        Vectors.copy(evaluate(operands.get(otherwise), batch, open, openCount), open, openCount, result);
+    }
+
+    private void coalesce(List<Expr> operands, ColumnBatch batch, int[] rows, int count, ColumnVector result) {
+        int[] open = scratch.copyOf(rows, count);
+        int openCount = count;
+        int[] known = scratch.rows();
+        int mark = scratch.mark();
+        for (int i = 0; i < operands.size() && openCount > 0; i++) {
+            ColumnVector operand = evaluate(operands.get(i), batch, open, openCount);
+            int knownCount = Vectors.selectKnown(operand, open, openCount, known, null);
+            Vectors.copy(operand, known, knownCount, result);
+            openCount = Vectors.remove(known, knownCount, open, openCount);
+            scratch.releaseTo(mark);
+        }
+        Vectors.fillNulls(open, openCount, result);
+    }
+
+    private void nullIf(List<Expr> operands, ColumnBatch batch, int[] rows, int count, ColumnVector result) {
+        ColumnVector left = evaluate(operands.get(0), batch, rows, count);
+        ColumnVector right = evaluate(operands.get(1), batch, rows, count);
+        int[] equal = scratch.rows();
+        int knownCount = Vectors.selectKnown(left, rows, count, equal, null);
+        knownCount = Vectors.selectKnown(right, equal, knownCount, equal, null);
+        Vectors.copy(left, rows, count, result);
+        Vectors.fillNulls(equal, Predicates.compare(Operator.EQUAL, left, right, equal, knownCount), result);
+    }
+
+    private void concatenate(List<Expr> operands, ColumnBatch batch, int[] rows, int count, ColumnVector result) {
+        int[] known = scratch.copyOf(rows, count);
+        int knownCount = count;
+        int mark = scratch.mark();
+        Vectors.fill(EMPTY_TEXT, known, knownCount, result);
+        for (int i = 0; i < operands.size() && knownCount > 0; i++) {
+            ColumnVector operand = evaluate(operands.get(i), batch, known, knownCount);
+            knownCount = Vectors.selectKnown(operand, known, knownCount, known, result);
+            knownCount = texts.append(operand, known, knownCount, result);
+            scratch.releaseTo(mark);
+        }
+    }
+}

@@ -1,0 +1,158 @@
+package dev.millrace.engine.expression;
+
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.ColumnVector;
+import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Operator;
+import java.util.List;
+
+/** Comparisons, IN and LIKE, as loops that keep the rows where they hold. */
+final class Predicates {
+    private static final double TWO_TO_THE_63 = 0x1p63;
+
+    private Predicates() {}
+
+    static boolean decides(Operator operator) {
+        return operator.isComparison() || operator == Operator.IN || operator == Operator.LIKE;
+    }
+
+    /** Whether {@link #selectByLiterals} applies, so that only the first operand needs a vector. */
+    static boolean readsLiterals(Expr.Call call) {
+        ColumnType type = call.operands().get(0).type();
+        Expr second = call.operands().get(1);
+        return call.operator() == Operator.IN
+                || (second instanceof Expr.LongLiteral && type.heldAsLong())
+                || (second instanceof Expr.DoubleLiteral && type == ColumnType.DOUBLE);
+    }
+
+    static int selectByLiterals(Expr.Call call, ColumnVector values, int[] rows, int count, int[] passed) {
+        Operator operator = call.operator();
+        if (operator == Operator.IN) {
+            return selectListed(call.operands(), values, rows, count, passed);
+        }
+        // Every comparison is "inside" or "outside" a closed range, so one loop for each type serves all six.
+        boolean openBelow = operator == Operator.LESS_OR_EQUAL || operator == Operator.GREATER;
+        boolean openAbove = operator == Operator.GREATER_OR_EQUAL || operator == Operator.LESS;
+        int outside = operator.holdsFor(0) ? 0 : 1;
+        if (call.operands().get(1) instanceof Expr.LongLiteral bound) {
+            long low = openBelow ? Long.MIN_VALUE : bound.value();
+            long high = openAbove ? Long.MAX_VALUE : bound.value();
+            return selectRange(values.longs, low, high, outside, rows, count, passed);
+        }
+        double bound = ((Expr.DoubleLiteral) call.operands().get(1)).value();
+        double low = openBelow ? Double.NEGATIVE_INFINITY : bound;
+        double high = openAbove ? Double.POSITIVE_INFINITY : bound;
+        return selectRange(values.doubles, low, high, outside, rows, count, passed);
+    }
+
+    /** Narrows {@code rows} in place. */
+    static int select(Expr.Call call, ColumnVector left, ColumnVector right, int[] rows, int count) {
+        if (call.operator() != Operator.LIKE) {
+            return compare(call.operator(), left, right, rows, count);
+        }
+        int escape = call.operands().size() > 2
+                ? ((Expr.TextLiteral) call.operands().get(2)).value().codePointAt(0)
+                : Like.NO_ESCAPE;
+        int passedCount = 0;
+        for (int i = 0; i < count; i++) {
+            int row = rows[i];
+            rows[passedCount] = row;
+            passedCount += Like.matches(left.texts[row], right.texts[row], escape) ? 1 : 0;
+        }
+        return passedCount;
+    }
+
+    /** Narrows {@code rows} in place. */
+    static int compare(Operator comparison, ColumnVector left, ColumnVector right, int[] rows, int count) {
+        int passedCount = 0;
+        for (int i = 0; i < count; i++) {
+            int row = rows[i];
+            rows[passedCount] = row;
+            passedCount += comparison.holdsFor(order(left, right, row)) ? 1 : 0;
+        }
+        return passedCount;
+    }
+
+    private static int order(ColumnVector left, ColumnVector right, int row) {
+        if (left.type == ColumnType.VARCHAR) {
+            return TextOrder.compare(left.texts[row], right.texts[row]);
+        } else if (left.type == ColumnType.DOUBLE) {
+            return right.type == ColumnType.DOUBLE
+                    ? Double.compare(left.doubles[row], right.doubles[row])
+                    : -compareExactly(right.longs[row], left.doubles[row]);
+        }
+        return right.type == ColumnType.DOUBLE
+                ? compareExactly(left.longs[row], right.doubles[row])
+                : Long.compare(left.longs[row], right.longs[row]);
+    }
+
+    private static int compareExactly(long integer, double real) {
+        // Rounding keeps order, so it can only hide a difference. Where it does, the double is a whole number.
+        int rounded = Double.compare((double) integer, real);
+        if (rounded != 0) {
+            return rounded;
+        }
+        return real == TWO_TO_THE_63 ? -1 : Long.compare(integer, (long) real);
+    }
+
+    private static int selectRange(
+            long[] values, long low, long high, int outside, int[] rows, int count, int[] passed) {
+        // One unsigned comparison tests both ends.
+        long span = high - low + Long.MIN_VALUE;
+        int passedCount = 0;
+        for (int i = 0; i < count; i++) {
+            int row = rows[i];
+            passed[passedCount] = row;
+            passedCount += (values[row] - low + Long.MIN_VALUE <= span ? 1 : 0) ^ outside;
+        }
+        return passedCount;
+    }
+
+    private static int selectRange(
+            double[] values, double low, double high, int outside, int[] rows, int count, int[] passed) {
+        int passedCount = 0;
+        for (int i = 0; i < count; i++) {
+            int row = rows[i];
+            passed[passedCount] = row;
+            passedCount += ((values[row] >= low ? 1 : 0) & (values[row] <= high ? 1 : 0)) ^ outside;
+        }
+        return passedCount;
+    }
+
+    private static int selectListed(List<Expr> operands, ColumnVector values, int[] rows, int count, int[] passed) {
+        int passedCount = 0;
+        for (int i = 0; i < count; i++) {
+            int row = rows[i];
+            passed[passedCount] = row;
+            passedCount += isListed(operands, values, row) ? 1 : 0;
+        }
+        return passedCount;
+    }
+
+    /** A binary search of the plan's own sorted candidates, which needs no table for each query. */
+    private static boolean isListed(List<Expr> operands, ColumnVector values, int row) {
+        int low = 1;
+        int high = operands.size() - 1;
+        while (low <= high) {
+            int middle = (low + high) >>> 1;
+            int order = order(values, row, operands.get(middle));
+            if (order == 0) {
+                return true;
+            } else if (order < 0) {
+                high = middle - 1;
+            } else {
+                low = middle + 1;
+            }
+        }
+        return false;
+    }
+
+    private static int order(ColumnVector values, int row, Expr literal) {
+        if (literal instanceof Expr.LongLiteral constant) {
+            return Long.compare(values.longs[row], constant.value());
+        } else if (literal instanceof Expr.DoubleLiteral constant) {
+            return Double.compare(values.doubles[row], constant.value());
+        }
+        return values.texts[row].compareTo(((Expr.TextLiteral) literal).value());
+    }
+}

@@ -1,0 +1,109 @@
+package dev.millrace.engine.expression;
+
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.ColumnVector;
+import dev.millrace.sql.plan.Expr;
+import org.jspecify.annotations.Nullable;
+
+/** Loops that move values and narrow selections. A selection that is written may be the one that is read. */
+final class Vectors {
+    private Vectors() {}
+
+    static void fill(Expr literal, int[] rows, int count, ColumnVector result) {
+        if (literal instanceof Expr.LongLiteral constant) {
+            fillLongs(constant.value(), rows, count, result);
+        } else if (literal instanceof Expr.DoubleLiteral constant) {
+            for (int i = 0; i < count; i++) {
+                result.doubles[rows[i]] = constant.value();
+            }
+        } else if (literal instanceof Expr.TextLiteral constant) {
+            for (int i = 0; i < count; i++) {
+                result.texts[rows[i]] = constant.value();
+            }
+        } else {
+            fillNulls(rows, count, result);
+        }
+    }
+
+    static void fillLongs(long value, int[] rows, int count, ColumnVector result) {
+        for (int i = 0; i < count; i++) {
+            result.longs[rows[i]] = value;
+        }
+    }
+
+    static void fillNulls(int[] rows, int count, ColumnVector result) {
+        for (int i = 0; i < count; i++) {
+            result.setNull(rows[i]);
+        }
+    }
+
+    /** Copies to rows that are not NULL in the result yet. */
+    static void copy(ColumnVector source, int[] rows, int count, ColumnVector result) {
+        boolean heldAsLong = result.type.heldAsLong();
+        for (int i = 0; i < count; i++) {
+            int row = rows[i];
+            if (source.isNull(row)) {
+                result.setNull(row);
+            } else if (heldAsLong) {
+                result.longs[row] = source.longs[row];
+            } else if (result.type == ColumnType.DOUBLE) {
+                result.doubles[row] = source.doubles[row];
+            } else {
+                result.texts[row] = source.texts[row];
+            }
+        }
+    }
+
+    static void invert(ColumnVector source, int[] rows, int count, ColumnVector result) {
+        for (int i = 0; i < count; i++) {
+            result.longs[rows[i]] = source.longs[rows[i]] ^ 1;
+        }
+    }
+
+    static void flagNulls(ColumnVector source, int[] rows, int count, ColumnVector result) {
+        for (int i = 0; i < count; i++) {
+            result.longs[rows[i]] = source.isNull(rows[i]) ? 1 : 0;
+        }
+    }
+
+    /** Selects the rows that have a value, and makes the others NULL in {@code unknown}. */
+    static int selectKnown(ColumnVector source, int[] rows, int count, int[] known, @Nullable ColumnVector unknown) {
+        if (!source.mayHaveNulls) {
+            System.arraycopy(rows, 0, known, 0, count);
+            return count;
+        }
+        int knownCount = 0;
+        for (int i = 0; i < count; i++) {
+            int row = rows[i];
+            if (!source.nulls[row]) {
+                known[knownCount++] = row;
+            } else if (unknown != null) {
+                unknown.setNull(row);
+            }
+        }
+        return knownCount;
+    }
+
+    static int selectTrue(ColumnVector condition, int[] rows, int count, int[] passed) {
+        int passedCount = 0;
+        for (int i = 0; i < count; i++) {
+            int row = rows[i];
+            passed[passedCount] = row;
+            passedCount += condition.isNull(row) ? 0 : (int) condition.longs[row];
+        }
+        return passedCount;
+    }
+
+    /** Takes a subsequence out of a selection, and returns how many rows are left. */
+    static int remove(int[] unwanted, int unwantedCount, int[] rows, int count) {
+        int removed = 0;
+        for (int i = 0; i < count; i++) {
+            if (removed < unwantedCount && rows[i] == unwanted[removed]) {
+                removed++;
+            } else {
+                rows[i - removed] = rows[i];
+            }
+        }
+        return count - removed;
+    }
+}
