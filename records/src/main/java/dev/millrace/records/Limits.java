@@ -3,6 +3,13 @@ package dev.millrace.records;
 /** Every limit that a user can meet. Past one, a request is refused with {@link ErrorCode#LIMIT_EXCEEDED}. */
 public final class Limits {
     public static final int INGEST_BODY_BYTES = 16 << 20;
+
+    /** More rows than the largest text body can hold, so only a binary body can reach it. */
+    public static final int INGEST_ROWS = 1 << 23;
+
+    /** Bounds a request's encoded rows, and also its text with every repeat of a value counted. */
+    public static final int INGEST_EXPANDED_BYTES = 64 << 20;
+
     public static final int SQL_REQUEST_BYTES = 32 << 20;
     public static final int STATEMENT_BYTES = 64 << 10;
     public static final int NESTING_DEPTH = 200;

@@ -1,0 +1,66 @@
+package dev.millrace.records.encoding;
+
+import dev.millrace.records.ColumnBatch;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.MalformedBytesException;
+
+/** The constants of the layout that the package's description draws. */
+final class ChunkFormat {
+    static final int VERSION = 1;
+
+    static final int TYPE_MASK = 0b0111;
+    static final int HAS_NULLS = 0b1000;
+    static final int SCALE_SHIFT = 4;
+
+    private ChunkFormat() {}
+
+    /** Reads a chunk's header, and returns its row count. */
+    static int readHeader(ByteReader in, int columnCount) {
+        int version = in.getByte();
+        if (version != VERSION) {
+            throw new MalformedBytesException("format version " + version + " is not supported");
+        }
+        long columns = in.getUnsigned();
+        if (columns != columnCount) {
+            throw new MalformedBytesException("it has " + columns + " columns, and the stream has " + columnCount);
+        }
+        long rows = in.getUnsigned();
+        if (rows < 1 || rows > ColumnBatch.MAX_ROWS) {
+            throw new MalformedBytesException("it claims " + rows + " rows, not 1 to " + ColumnBatch.MAX_ROWS);
+        }
+        return (int) rows;
+    }
+
+    static void writeHeader(int columnCount, int rows, ByteWriter out) {
+        out.putByte(VERSION).putUnsigned(columnCount).putUnsigned(rows);
+    }
+
+    @SuppressWarnings("EnumOrdinal") // ColumnType promises to keep its order.
+    static int typeCode(ColumnType type) {
+        return type.ordinal();
+    }
+
+    static int bytesFor(int bits) {
+        return (bits + 7) >>> 3;
+    }
+
+    /** The least value of a type that is held as a long. */
+    static long least(ColumnType type) {
+        return switch (type) {
+            case BOOLEAN -> 0;
+            case INT -> Integer.MIN_VALUE;
+            default -> Long.MIN_VALUE;
+        };
+    }
+
+    /** The greatest value of a type that is held as a long. */
+    static long greatest(ColumnType type) {
+        return switch (type) {
+            case BOOLEAN -> 1;
+            case INT -> Integer.MAX_VALUE;
+            default -> Long.MAX_VALUE;
+        };
+    }
+}

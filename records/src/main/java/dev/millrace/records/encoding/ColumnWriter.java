@@ -1,0 +1,125 @@
+package dev.millrace.records.encoding;
+
+import dev.millrace.records.ColumnBatch;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Gathers one column of the chunk being written. Rows that get no value are NULL. Its room grows with use. */
+final class ColumnWriter {
+    private static final int FIRST_CAPACITY = 8;
+
+    private final ColumnType type;
+    private final boolean heldAsLong;
+    private final long least;
+    private final long greatest;
+
+    /** For each row that is not NULL: the integer, the double's bits, or the text's code. */
+    private long[] values = new long[FIRST_CAPACITY];
+
+    private int valueCount;
+
+    /** How many rows are settled, as a value or as NULL. */
+    private int rowCount;
+
+    private @Nullable BitSet nulls;
+    private final @Nullable TextDictionary dictionary;
+
+    ColumnWriter(ColumnType type) {
+        this.type = type;
+        heldAsLong = type.heldAsLong();
+        least = ChunkFormat.least(type);
+        greatest = ChunkFormat.greatest(type);
+        dictionary = type == ColumnType.VARCHAR ? new TextDictionary() : null;
+    }
+
+    void putLong(int row, long value) {
+        if (!heldAsLong || value < least || value > greatest) {
+            throw doesNotFit(Long.toString(value));
+        }
+        add(row, value);
+    }
+
+    void putDouble(int row, double value) {
+        if (type != ColumnType.DOUBLE || !Double.isFinite(value)) {
+            throw doesNotFit(Double.toString(value));
+        }
+        add(row, Double.doubleToRawLongBits(value + 0.0)); // The addition turns -0.0 into 0.0.
+    }
+
+    void putText(int row, String value) {
+        if (dictionary == null) {
+            throw doesNotFit("text");
+        }
+        checkUnset(row);
+        add(row, dictionary.codeOf(value));
+    }
+
+    private MillraceException doesNotFit(String value) {
+        return new MillraceException(ErrorCode.BAD_RECORD, value + " does not fit the type " + type);
+    }
+
+    private void add(int row, long value) {
+        if (row != rowCount) {
+            checkUnset(row);
+            markNullsBefore(row);
+        }
+        if (valueCount == values.length) {
+            values = Arrays.copyOf(values, Math.min(4 * valueCount, ColumnBatch.MAX_ROWS));
+        }
+        values[valueCount++] = value;
+        rowCount = row + 1;
+    }
+
+    private void checkUnset(int row) {
+        if (row < rowCount) {
+            throw new MillraceException(ErrorCode.BAD_RECORD, "the column is given twice");
+        }
+    }
+
+    private void markNullsBefore(int row) {
+        if (nulls == null) {
+            nulls = new BitSet();
+        }
+        nulls.set(rowCount, row);
+    }
+
+    /** Forgets the value of the unfinished row, if it has one. */
+    void discard(int row) {
+        if (rowCount > row) {
+            rowCount = row;
+            valueCount--;
+            if (dictionary != null) {
+                dictionary.forgetEntriesNotIn(values, valueCount);
+            }
+        }
+    }
+
+    /** Writes the column and starts afresh. */
+    void flush(int rows, long[] digitScratch, byte[] packScratch, ByteWriter out) {
+        int scale = type == ColumnType.DOUBLE ? DecimalScale.toDigits(values, valueCount, digitScratch) : 0;
+        boolean hasNulls = valueCount < rows;
+        out.putByte(ChunkFormat.typeCode(type)
+                | (hasNulls ? ChunkFormat.HAS_NULLS : 0)
+                | (scale << ChunkFormat.SCALE_SHIFT));
+        if (hasNulls) {
+            markNullsBefore(rows);
+            byte[] mask = Objects.requireNonNull(nulls).toByteArray();
+            out.putRaw(Bytes.of(Arrays.copyOf(mask, ChunkFormat.bytesFor(rows))));
+            nulls = null;
+        }
+        if (dictionary != null) {
+            dictionary.flush(out);
+        }
+        boolean asDigits = type == ColumnType.DOUBLE && scale != DecimalScale.RAW;
+        PackedLongs.write(asDigits ? digitScratch : values, valueCount, packScratch, out);
+        valueCount = 0;
+        rowCount = 0;
+    }
+}

@@ -1,0 +1,68 @@
+package dev.millrace.records.encoding;
+
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.records.wire.MalformedBytesException;
+
+/** A reusable view of one column of one chunk. Reading it finds where its parts lie, and decodes none of them. */
+final class EncodedColumn {
+    private final PackedLongs values = new PackedLongs();
+    private int scale;
+    private Bytes nullMask = Bytes.EMPTY;
+    private Bytes dictionary = Bytes.EMPTY;
+    private int dictionarySize;
+
+    /** Becomes a view of the next column, and moves the reader past it. */
+    void read(ByteReader in, ColumnType type, int rows) {
+        int tag = in.getByte();
+        scale = tag >>> ChunkFormat.SCALE_SHIFT;
+        if ((tag & ChunkFormat.TYPE_MASK) != ChunkFormat.typeCode(type) || (scale != 0 && type != ColumnType.DOUBLE)) {
+            throw new MalformedBytesException("it is not encoded as " + type);
+        }
+        int valueCount = rows;
+        if ((tag & ChunkFormat.HAS_NULLS) != 0) {
+            nullMask = in.getRaw(ChunkFormat.bytesFor(rows));
+            valueCount -= countNulls(rows);
+        }
+        if (type == ColumnType.VARCHAR) {
+            dictionarySize = in.getCount();
+            dictionary = in.getBytes();
+            if (dictionarySize > valueCount) {
+                throw new MalformedBytesException("its dictionary has more entries than it has values");
+            }
+        }
+        values.read(in, valueCount);
+    }
+
+    private int countNulls(int rows) {
+        int nulls = 0;
+        for (int row = 0; row < rows; row += Byte.SIZE) {
+            int rowsInByte = Math.min(Byte.SIZE, rows - row);
+            nulls += Integer.bitCount(nullMask.array()[nullMask.offset() + (row >>> 3)] & ((1 << rowsInByte) - 1));
+        }
+        return nulls;
+    }
+
+    /** One for each row that is not NULL. */
+    PackedLongs values() {
+        return values;
+    }
+
+    int scale() {
+        return scale;
+    }
+
+    /** Only for a column that has fewer values than rows. */
+    boolean isNull(int row) {
+        return ((nullMask.array()[nullMask.offset() + (row >>> 3)] >>> (row & 7)) & 1) != 0;
+    }
+
+    int dictionarySize() {
+        return dictionarySize;
+    }
+
+    ByteReader dictionaryEntries() {
+        return new ByteReader(dictionary);
+    }
+}

@@ -1,0 +1,110 @@
+package dev.millrace.records.encoding;
+
+import dev.millrace.records.ColumnBatch;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.ColumnVector;
+import dev.millrace.records.Invariants;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.Bytes;
+import java.util.List;
+
+/** Decodes rows that {@link RowsWriter} wrote or {@link RowsChecker} passed. Reusable, and for one thread. */
+public final class RowsReader {
+    private final ColumnType[] types;
+    private final EncodedColumn column = new EncodedColumn();
+    private long[] integers = new long[0];
+    private ByteReader in = new ByteReader(Bytes.EMPTY);
+
+    /** The row count of a chunk whose header has been read but which did not fit, or 0. */
+    private int waitingRows;
+
+    public RowsReader(List<ColumnType> types) {
+        this.types = types.toArray(ColumnType[]::new);
+    }
+
+    public void reset(Bytes rows) {
+        in = new ByteReader(rows);
+        waitingRows = 0;
+    }
+
+    /**
+     * Refills the batch's first columns with as many whole chunks as fit. Unwanted columns are skipped, and keep
+     * whatever they held.
+     *
+     * @return false if no rows were left
+     */
+    public boolean next(ColumnBatch into, boolean[] wantedColumns) {
+        into.clear();
+        int room = Math.min(into.capacity(), ColumnBatch.MAX_ROWS);
+        int filled = 0;
+        while (waitingRows > 0 || in.remaining() > 0) {
+            if (waitingRows == 0) {
+                waitingRows = ChunkFormat.readHeader(in, types.length);
+            }
+            if (waitingRows > room - filled) {
+                Invariants.check(filled > 0, "a batch has room for a chunk");
+                break;
+            }
+            for (int index = 0; index < types.length; index++) {
+                column.read(in, types[index], waitingRows);
+                if (wantedColumns[index]) {
+                    decode(into.column(index), filled, waitingRows);
+                }
+            }
+            filled += waitingRows;
+            waitingRows = 0;
+        }
+        into.setRowCount(filled);
+        return filled > 0;
+    }
+
+    private void decode(ColumnVector into, int at, int rows) {
+        int count = column.values().count();
+        switch (into.type) {
+            case DOUBLE -> DecimalScale.toDoubles(unpack(), count, column.scale(), into.doubles, at);
+            case VARCHAR -> decodeTexts(unpack(), count, into.texts, at);
+            case BIGINT, INT, BOOLEAN, TIMESTAMP -> column.values().unpack(into.longs, at);
+        }
+        if (count < rows) {
+            spreadAroundNulls(into, at, rows, count);
+        }
+    }
+
+    private long[] unpack() {
+        int count = column.values().count();
+        if (integers.length < count) {
+            integers = new long[Math.max(count, 2 * integers.length)];
+        }
+        column.values().unpack(integers, 0);
+        return integers;
+    }
+
+    private void decodeTexts(long[] codes, int count, String[] into, int at) {
+        ByteReader entries = column.dictionaryEntries();
+        String[] dictionary = new String[column.dictionarySize()];
+        for (int code = 0; code < dictionary.length; code++) {
+            dictionary[code] = entries.getText();
+        }
+        for (int i = 0; i < count; i++) {
+            into[at + i] = dictionary[(int) codes[i]];
+        }
+    }
+
+    /** Moves each value to its row, last first. NULL rows get a fixed value, so nothing depends on earlier batches. */
+    private void spreadAroundNulls(ColumnVector vector, int at, int rows, int count) {
+        int from = at + count;
+        for (int row = at + rows - 1; row >= from; row--) {
+            boolean isNull = column.isNull(row - at);
+            if (isNull) {
+                vector.setNull(row);
+            } else {
+                from--;
+            }
+            switch (vector.type) {
+                case DOUBLE -> vector.doubles[row] = isNull ? 0 : vector.doubles[from];
+                case VARCHAR -> vector.texts[row] = isNull ? "" : vector.texts[from];
+                case BIGINT, INT, BOOLEAN, TIMESTAMP -> vector.longs[row] = isNull ? 0 : vector.longs[from];
+            }
+        }
+    }
+}

@@ -1,0 +1,126 @@
+package dev.millrace.records.encoding;
+
+import dev.millrace.records.ColumnBatch;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.ColumnVector;
+import dev.millrace.records.EncodedRows;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.wire.ByteWriter;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Encodes rows. Put a row's values in any order, then call {@link #endRow}; a column that got no value is NULL. A value
+ * that does not fit its column is refused with a {@link MillraceException}, so what comes out needs no further check.
+ * Reusable, and for one thread.
+ */
+public final class RowsWriter {
+    private final ColumnWriter[] columns;
+    private ByteWriter out = new ByteWriter(0);
+    private long[] digitScratch = new long[0];
+    private byte[] packScratch = new byte[0];
+    private int chunkRows;
+    private int flushedRows;
+
+    public RowsWriter(List<ColumnType> types) {
+        columns = new ColumnWriter[types.size()];
+        Arrays.setAll(columns, index -> new ColumnWriter(types.get(index)));
+    }
+
+    /** For BIGINT, INT, TIMESTAMP as epoch milliseconds, and BOOLEAN as 0 or 1. */
+    public void putLong(int column, long value) {
+        columns[column].putLong(chunkRows, value);
+    }
+
+    public void putDouble(int column, double value) {
+        columns[column].putDouble(chunkRows, value);
+    }
+
+    public void putText(int column, String value) {
+        columns[column].putText(chunkRows, value);
+    }
+
+    public void putNull(int column) {
+        columns[column].discard(chunkRows);
+    }
+
+    public void endRow() {
+        if (++chunkRows == ColumnBatch.MAX_ROWS) {
+            flushChunk();
+        }
+    }
+
+    /** Forgets the values put since the last {@link #endRow}. */
+    public void discardRow() {
+        for (ColumnWriter column : columns) {
+            column.discard(chunkRows);
+        }
+    }
+
+    /** Appends every row of the batch, taking its first columns. */
+    public void write(ColumnBatch batch) {
+        int from = 0;
+        while (from < batch.rowCount()) {
+            int count = Math.min(batch.rowCount() - from, ColumnBatch.MAX_ROWS - chunkRows);
+            for (int index = 0; index < columns.length; index++) {
+                copy(batch.column(index), from, count, columns[index]);
+            }
+            from += count;
+            chunkRows += count;
+            if (chunkRows == ColumnBatch.MAX_ROWS) {
+                flushChunk();
+            }
+        }
+    }
+
+    private void copy(ColumnVector source, int from, int count, ColumnWriter into) {
+        for (int i = 0; i < count; i++) {
+            if (source.isNull(from + i)) {
+                continue;
+            }
+            if (source.type == ColumnType.DOUBLE) {
+                into.putDouble(chunkRows + i, source.doubles[from + i]);
+            } else if (source.type == ColumnType.VARCHAR) {
+                into.putText(chunkRows + i, source.texts[from + i]);
+            } else {
+                into.putLong(chunkRows + i, source.longs[from + i]);
+            }
+        }
+    }
+
+    /** The rows ended since the last {@link #finish}. */
+    public int rowCount() {
+        return flushedRows + chunkRows;
+    }
+
+    /** The size of the full chunks so far. The rows after them are not encoded yet. */
+    public int encodedBytes() {
+        return out.size();
+    }
+
+    /** Hands over the ended rows, and starts afresh. */
+    public EncodedRows finish() {
+        discardRow();
+        if (chunkRows > 0) {
+            flushChunk();
+        }
+        EncodedRows rows = new EncodedRows(out.view(), flushedRows);
+        // The next run is likely to be about as long, but an idle writer should not hold much.
+        out = new ByteWriter(Math.min(out.size() + out.size() / 8, 1 << 16));
+        flushedRows = 0;
+        return rows;
+    }
+
+    private void flushChunk() {
+        if (digitScratch.length < chunkRows) {
+            digitScratch = new long[Math.max(chunkRows, 2 * digitScratch.length)];
+            packScratch = new byte[PackedLongs.scratchBytes(digitScratch.length)];
+        }
+        ChunkFormat.writeHeader(columns.length, chunkRows, out);
+        for (ColumnWriter column : columns) {
+            column.flush(chunkRows, digitScratch, packScratch, out);
+        }
+        flushedRows += chunkRows;
+        chunkRows = 0;
+    }
+}
