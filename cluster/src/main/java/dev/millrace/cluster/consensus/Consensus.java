@@ -1,0 +1,30 @@
+package dev.millrace.cluster.consensus;
+
+import dev.millrace.records.wire.Bytes;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** This node's part in the Raft group. Every node has one, and it stays dormant unless the node is made a voter. */
+public interface Consensus {
+    /** Whether this node leads, and has applied every command from before its term. */
+    boolean isLeader();
+
+    /** The leader, as far as this node knows from Raft itself. */
+    @Nullable
+    String leader();
+
+    /** Whether this node is a voter that has passed the vote gate. */
+    boolean isVoting();
+
+    /** The committed voters. Empty on a dormant node. */
+    List<String> voters();
+
+    /** Does nothing unless this node leads. The command is applied once or never, in the order of proposal. */
+    void propose(Bytes command);
+
+    /** On the leader: takes the next safe step toward these voters, if none is under way. Call it until they are. */
+    void steerVoters(List<String> wanted);
+
+    /** An operator's word that this node's disk is gone for good, so that the vote gate stops waiting for it. */
+    void declareLost(String address);
+}

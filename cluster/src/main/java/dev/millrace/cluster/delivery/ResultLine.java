@@ -1,0 +1,29 @@
+package dev.millrace.cluster.delivery;
+
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.ResultValues;
+import dev.millrace.records.wire.Bytes;
+
+/** One line of a subscription. The HTTP reference gives the meaning of each. */
+public sealed interface ResultLine {
+    /** The rows are in the encoding of {@link ResultValues}. */
+    record Window(QueryInfo query, long end, int rowCount, Bytes rows) implements ResultLine {
+        public long start() {
+            return end - query.sizeMs();
+        }
+
+        public boolean isPartial() {
+            return start() < query.startsAt();
+        }
+    }
+
+    record Progress(long time) implements ResultLine {}
+
+    record Ended(QueryInfo query) implements ResultLine {}
+
+    record Stopped(QueryInfo query, String message) implements ResultLine {}
+
+    /** The last line. */
+    record Failed(MillraceException error) implements ResultLine {}
+}

@@ -1,0 +1,29 @@
+package dev.millrace.cluster.delivery;
+
+import dev.millrace.engine.QueryStop;
+import dev.millrace.engine.ResultBlock;
+import java.util.List;
+
+/** Where one replica of a shard puts its results, for subscribers on any node to read. */
+public interface ShardResults {
+    /**
+     * Adds all the shard's results with {@code from < window_end <= to}. After a restart the span may repeat what is
+     * stored. After the replica has taken another's checkpoint it may leave a gap, which is filled from the other
+     * replicas. A replica that starts from nothing begins with {@code from} = 0.
+     *
+     * @param stops every live query of the shard that has stopped so far
+     */
+    void append(long from, long to, ResultBlock results, List<QueryStop> stops);
+
+    /** Syncs what has been appended. */
+    void save(Runnable then);
+
+    /** This disk has synced every kept result through this time, with no gap. 0 if that is not yet known. */
+    long savedThrough();
+
+    /** Tells subscribers why this replica cannot go on. The next append clears it. */
+    void reportDataLost(String message);
+
+    /** This node is no longer a replica, so the results are deleted. */
+    void discard();
+}

@@ -1,0 +1,9 @@
+package dev.millrace.cluster.delivery;
+
+import java.util.List;
+
+/** The far end of a subscription. It is called on the loop, and must not block. */
+public interface Subscriber {
+    /** Takes the lines in order. Once they have left this node, it calls {@code sent} from any thread. */
+    void deliver(List<ResultLine> lines, Runnable sent);
+}

@@ -1,0 +1,32 @@
+package dev.millrace.cluster.log;
+
+import dev.millrace.cluster.view.BatchId;
+import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.TickBatch;
+import dev.millrace.records.wire.Bytes;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The bytes of logged batches, wherever they are. */
+public interface BatchSource {
+    /** Only if this node has it in memory, as a holder does for a while after it stored it. */
+    @Nullable
+    Bytes cached(BatchId id);
+
+    /** From memory, this disk or another holder. The callback always runs, on a later turn of the loop. */
+    void fetch(TickBatch batch, Consumer<Fetched> then);
+
+    /** The members that should hold it now: the named ones, with a stand-in for each that is not active. */
+    List<Member> holdersOf(TickBatch batch);
+
+    sealed interface Fetched {
+        record Found(Bytes rows) implements Fetched {}
+
+        /** Some holder did not answer, so try again later. */
+        record Unreachable() implements Fetched {}
+
+        /** Every holder answered that it has no copy. */
+        record Gone() implements Fetched {}
+    }
+}

@@ -1,0 +1,14 @@
+package dev.millrace.cluster.log;
+
+import dev.millrace.cluster.view.Tick;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Every kept tick, on this node's disk. It fills its own gaps from other nodes. */
+public interface TickHistory {
+    /** Gives some consecutive ticks from this index, on a later turn of the loop. None if no node gave them in time. */
+    void read(long fromIndex, Consumer<List<Tick>> then);
+
+    /** This disk has synced every tick from the first kept one through this index. */
+    long syncedThrough();
+}

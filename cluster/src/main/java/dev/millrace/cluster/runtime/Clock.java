@@ -1,0 +1,14 @@
+package dev.millrace.cluster.runtime;
+
+/** Safe to read from any thread. */
+public interface Clock {
+    /** Epoch milliseconds. It may be wrong, and may jump either way. */
+    long wallMs();
+
+    /** Never falls, and has no fixed origin. */
+    long steadyNanos();
+
+    default long steadyMs() {
+        return Math.floorDiv(steadyNanos(), 1_000_000);
+    }
+}

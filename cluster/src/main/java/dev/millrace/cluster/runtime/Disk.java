@@ -1,0 +1,45 @@
+package dev.millrace.cluster.runtime;
+
+import dev.millrace.records.wire.Bytes;
+import java.io.UncheckedIOException;
+import java.util.List;
+
+/**
+ * The node's data folder. Calls block, so they belong on an I/O queue or in start-up. Paths are relative, with '/'
+ * between their parts, and folders come into being as needed.
+ *
+ * <p>A power cut may lose or garble any part of what was appended to a file since its last sync. Creating, renaming and
+ * deleting are durable when they return. A failure throws {@link UncheckedIOException}, which stops the node.
+ */
+public interface Disk {
+    /** Creates the file if it is missing. */
+    File open(String path);
+
+    /** The names of the files in a folder, sorted. A missing folder has none. */
+    List<String> list(String folder);
+
+    /** Atomically replaces any file at {@code to}. */
+    void rename(String from, String to);
+
+    /** Does nothing if the file is missing. */
+    void delete(String path);
+
+    long freeBytes();
+
+    /** One thread may change a file while others read it. */
+    interface File extends AutoCloseable {
+        long size();
+
+        void append(Bytes... parts);
+
+        /** Fewer bytes than asked for only where the file ends. */
+        byte[] read(long position, int length);
+
+        void truncate(long size);
+
+        void sync();
+
+        @Override
+        void close();
+    }
+}

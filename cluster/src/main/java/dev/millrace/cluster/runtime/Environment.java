@@ -1,0 +1,33 @@
+package dev.millrace.cluster.runtime;
+
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/**
+ * Everything that differs between a real process and the simulator. An exception that escapes a task, on the loop or
+ * on either executor, stops the node.
+ *
+ * @param address this node's identity, as host:port of its HTTP listener
+ * @param random for the loop alone
+ * @param cpu runs computation on {@code cpuCount} threads
+ * @param io runs calls to the disk, several at once
+ */
+public record Environment(
+        String address,
+        Clock clock,
+        Loop loop,
+        RandomGenerator random,
+        Network network,
+        Disk disk,
+        Executor cpu,
+        int cpuCount,
+        Executor io) {
+
+    public WorkQueue newCpuQueue() {
+        return new WorkQueue(cpu, loop);
+    }
+
+    public WorkQueue newIoQueue() {
+        return new WorkQueue(io, loop);
+    }
+}

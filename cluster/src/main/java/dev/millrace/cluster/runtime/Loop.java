@@ -1,0 +1,21 @@
+package dev.millrace.cluster.runtime;
+
+import java.util.concurrent.Executor;
+
+/** The node's one thread of control. {@link #execute} may be called from any thread, and keeps each one's order. */
+public interface Loop extends Executor {
+    Timer schedule(long delayMs, Runnable task);
+
+    /** Runs the task after each gap of this length, for the life of the node. */
+    default void every(long gapMs, Runnable task) {
+        schedule(gapMs, () -> {
+            task.run();
+            every(gapMs, task);
+        });
+    }
+
+    interface Timer {
+        /** The task will not run after this. */
+        void cancel();
+    }
+}

@@ -1,0 +1,195 @@
+package dev.millrace.cluster.runtime;
+
+import dev.millrace.records.Invariants;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.records.wire.Codec;
+import dev.millrace.records.wire.MalformedBytesException;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Typed messages over the {@link Network}, with its guarantees. A message is an immutable record that {@link Codec}
+ * covers, and its simple class name is its name on the wire. One sent to this node's own address is handed over on a
+ * later turn of the loop, unencoded.
+ *
+ * <pre>frame = kind (4 bytes: hash of the name, or REPLY) | call id (8 bytes, 0 if no reply is wanted) | the record</pre>
+ */
+public final class Messenger {
+    private static final Logger LOG = LoggerFactory.getLogger(Messenger.class);
+    private static final int REPLY = 0;
+    private static final long NO_CALL = 0;
+    private static final ClassValue<Integer> KINDS = new ClassValue<>() {
+        @Override
+        protected Integer computeValue(Class<?> type) {
+            return type.getSimpleName().hashCode();
+        }
+    };
+
+    /** Handles a request. It may reply later, or never. */
+    public interface Responder<Q, R> {
+        void respond(String from, Q request, Consumer<R> reply);
+    }
+
+    private record Route<Q, R>(
+            Class<Q> type,
+            Responder<Q, R> responder,
+            @Nullable Class<R> replyType) {}
+
+    private record Call<R>(Class<R> replyType, Consumer<R> onReply, Loop.Timer timeout) {}
+
+    private final Environment environment;
+    private final Map<Integer, Route<?, ?>> routes = new HashMap<>();
+    private final Map<Long, Call<?>> calls = new HashMap<>();
+    private final Map<String, Long> heardAtMs = new HashMap<>();
+    private long lastCallId;
+    private long framesSent;
+
+    public Messenger(Environment environment) {
+        this.environment = environment;
+        // A reply meant for this node's previous start must not match a new call.
+        lastCallId = environment.random().nextLong(1L << 62);
+        environment.network().listen(this::onFrame);
+    }
+
+    public String address() {
+        return environment.address();
+    }
+
+    public <M extends Record> void on(Class<M> type, BiConsumer<String, M> handler) {
+        register(new Route<M, Object>(type, (from, message, reply) -> handler.accept(from, message), null));
+    }
+
+    /** The reply's type may be a sealed interface. */
+    public <Q extends Record, R> void answer(Class<Q> type, Class<R> replyType, Responder<Q, R> responder) {
+        register(new Route<>(type, responder, replyType));
+    }
+
+    public void send(String to, Record message) {
+        transmit(List.of(to), message, NO_CALL);
+    }
+
+    /** Encodes the message once. */
+    public void sendAll(Collection<String> to, Record message) {
+        transmit(to, message, NO_CALL);
+    }
+
+    /** Exactly one of the two callbacks runs, once, on a later turn of the loop. */
+    public <R> void ask(
+            String to, Record request, Class<R> replyType, long timeoutMs, Consumer<R> onReply, Runnable onSilence) {
+        long callId = ++lastCallId;
+        Loop.Timer timeout = environment.loop().schedule(timeoutMs, () -> {
+            calls.remove(callId);
+            onSilence.run();
+        });
+        calls.put(callId, new Call<>(replyType, onReply, timeout));
+        transmit(List.of(to), request, callId);
+    }
+
+    /** How long ago anything came from this node. Long.MAX_VALUE if nothing ever has. */
+    public long silenceMs(String peer) {
+        if (peer.equals(address())) {
+            return 0;
+        }
+        Long heard = heardAtMs.get(peer);
+        return heard == null ? Long.MAX_VALUE : environment.clock().steadyMs() - heard;
+    }
+
+    public long framesSent() {
+        return framesSent;
+    }
+
+    private void register(Route<?, ?> route) {
+        int kind = KINDS.get(route.type());
+        Invariants.check(kind != REPLY && routes.put(kind, route) == null, "one handler for " + route.type());
+    }
+
+    private void transmit(Collection<String> addresses, Record message, long callId) {
+        int kind = KINDS.get(message.getClass());
+        Bytes frame = null;
+        for (String to : addresses) {
+            if (to.equals(address())) {
+                Route<?, ?> route = Objects.requireNonNull(routes.get(kind));
+                environment.loop().execute(() -> dispatch(route, to, message, callId));
+                continue;
+            }
+            if (frame == null) {
+                frame = encode(kind, callId, message.getClass(), message);
+            }
+            sendFrame(to, frame);
+        }
+    }
+
+    private void sendFrame(String to, Bytes frame) {
+        framesSent++;
+        environment.network().send(to, frame);
+    }
+
+    private static <T> Bytes encode(int kind, long callId, Class<T> type, Object message) {
+        ByteWriter out = new ByteWriter(128).putInt(kind).putLong(callId);
+        Codec.of(type).write(type.cast(message), out);
+        return out.view();
+    }
+
+    private void onFrame(String from, Bytes frame) {
+        heardAtMs.put(from, environment.clock().steadyMs());
+        Runnable delivery;
+        try {
+            delivery = decode(from, new ByteReader(frame));
+        } catch (MalformedBytesException e) {
+            LOG.warn("Dropped a message from {}: {}", from, e.getMessage());
+            return;
+        }
+        delivery.run();
+    }
+
+    private Runnable decode(String from, ByteReader in) {
+        int kind = in.getInt();
+        long callId = in.getLong();
+        if (kind == REPLY) {
+            Call<?> call = calls.get(callId);
+            if (call == null) {
+                return () -> {};
+            }
+            Object reply = Codec.of(call.replyType()).read(in);
+            return () -> complete(callId, reply);
+        }
+        Route<?, ?> route = routes.get(kind);
+        if (route == null) {
+            throw new MalformedBytesException("unknown kind " + kind);
+        }
+        Object message = Codec.of(route.type()).read(in);
+        return () -> dispatch(route, from, message, callId);
+    }
+
+    private <Q, R> void dispatch(Route<Q, R> route, String from, Object message, long callId) {
+        route.responder().respond(from, route.type().cast(message), reply -> {
+            if (from.equals(address())) {
+                environment.loop().execute(() -> complete(callId, reply));
+            } else {
+                sendFrame(from, encode(REPLY, callId, Objects.requireNonNull(route.replyType()), reply));
+            }
+        });
+    }
+
+    private void complete(long callId, Object reply) {
+        Call<?> call = calls.remove(callId);
+        if (call != null) {
+            call.timeout().cancel();
+            accept(call, reply);
+        }
+    }
+
+    private static <R> void accept(Call<R> call, Object reply) {
+        call.onReply().accept(call.replyType().cast(reply));
+    }
+}

@@ -1,0 +1,15 @@
+package dev.millrace.cluster.runtime;
+
+import dev.millrace.records.wire.Bytes;
+import java.util.function.BiConsumer;
+
+/** Frames between nodes. One may be lost, late, repeated or overtaken, but never arrives changed. */
+public interface Network {
+    int MAX_FRAME_BYTES = 256 << 20;
+
+    /** Never blocks. Drops the frame if the peer cannot be reached, or if too much is already waiting for it. */
+    void send(String to, Bytes frame);
+
+    /** The receiver is called on the loop with the sender's address, and may keep the frame. */
+    void listen(BiConsumer<String, Bytes> receiver);
+}

@@ -1,0 +1,48 @@
+package dev.millrace.cluster.status;
+
+import java.util.List;
+
+/**
+ * The cluster, as its leader sees it.
+ *
+ * @param node the node that answered
+ * @param ready every active node is up and has caught up, and no data is short of copies
+ * @param problems what an operator should know, in plain sentences
+ */
+public record ClusterStatus(
+        String node,
+        String leader,
+        boolean ready,
+        long time,
+        int streams,
+        int queries,
+        List<NodeStatus> nodes,
+        List<ShardStatus> shards,
+        List<QueryFaults> arithmeticFaults,
+        List<String> problems) {
+
+    /**
+     * @param state up, starting, down, draining, drained or lost
+     * @param roles any of leader, voter, relay and owner
+     * @param copiesShort batches that it should hold and has yet to fetch
+     */
+    public record NodeStatus(
+            String address,
+            String rack,
+            String state,
+            List<String> roles,
+            long backlogMs,
+            long copiesShort,
+            long recordsEntered,
+            long requestsRefused,
+            long messagesSent,
+            List<StepCounts> steps) {}
+
+    /** For one step, since the node started: the records that it ran as they arrived, sent on, and ran for others. */
+    public record StepCounts(String step, long ranHere, long routedOn, long ranForOthers) {}
+
+    /** The lag is that of the replica which is furthest on. */
+    public record ShardStatus(String shard, List<String> replicas, long lagMs) {}
+
+    public record QueryFaults(String query, long count) {}
+}

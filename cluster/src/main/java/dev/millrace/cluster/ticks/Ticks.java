@@ -1,0 +1,46 @@
+package dev.millrace.cluster.ticks;
+
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.Outcome;
+import dev.millrace.cluster.view.Submission;
+import dev.millrace.cluster.view.Tick;
+import dev.millrace.records.MillraceException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A node's link to the sequencer: ticks come down it, and submissions go up. */
+public interface Ticks {
+    /** Always the same object. It is empty at first, and may be stale: see {@link #afterFreshTick}. */
+    ClusterView view();
+
+    /** This node's entry, once the sequencer has admitted this start of it. The view was fresh at that moment. */
+    @Nullable
+    Member self();
+
+    /** How long ago the view last moved on. */
+    long silenceMs();
+
+    void addListener(Listener listener);
+
+    /** The tick, if it is among those that this node has in memory. It may be from before the view was replaced. */
+    @Nullable
+    Tick recent(long index);
+
+    /**
+     * Has the submission applied at most once, sending it again as needed for a few seconds. The callback runs on a
+     * later turn of the loop, after the view and the listeners have taken the tick with the receipt.
+     */
+    void submit(Submission submission, Consumer<Outcome> then);
+
+    /** Waits until the view holds a tick that was committed after this call, or gives up with an error to pass on. */
+    void afterFreshTick(Runnable then, Consumer<MillraceException> otherwise);
+
+    interface Listener {
+        /** The view has just applied the tick. */
+        void onTick(Tick tick);
+
+        /** The view has jumped ahead, so the listener has missed ticks. */
+        void onViewReplaced();
+    }
+}

@@ -1,0 +1,28 @@
+package dev.millrace.cluster.view;
+
+import java.util.List;
+
+/** A change to the {@link ClusterView}. Stored by position, so new kinds go last. */
+public sealed interface Change {
+    record StreamCreated(StreamInfo stream) implements Change {}
+
+    record QueryCreated(QueryInfo query) implements Change {}
+
+    record QueryDropped(long queryId, long endsAt) implements Change {}
+
+    /** Adds the member, or replaces the one with its id. */
+    record MemberChanged(Member member) implements Change {}
+
+    record ReplicasChanged(int partition, List<Integer> memberIds) implements Change {}
+
+    record VotersChanged(List<String> addresses) implements Change {}
+
+    /**
+     * Every shard's windows and results are safely stored through {@code time}, so none needs the batches accepted
+     * before it. Nobody needs the ticks before {@code firstKeptTick}, for any purpose.
+     */
+    record Cut(long time, long firstKeptTick) implements Change {}
+
+    /** Whether the windows are so far behind that all nodes should refuse ingest. */
+    record OverloadChanged(boolean overloaded) implements Change {}
+}

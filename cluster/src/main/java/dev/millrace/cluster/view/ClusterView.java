@@ -1,0 +1,156 @@
+package dev.millrace.cluster.view;
+
+import dev.millrace.records.Invariants;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster as of one tick. It is the same on every node that has applied that tick. */
+public final class ClusterView {
+    public static final int PARTITIONS = 8;
+
+    /** How many nodes hold each batch and each shard, where there are that many. */
+    public static final int COPIES = 3;
+
+    /** The whole view, for a node that cannot get there tick by tick. */
+    public record Snapshot(long tickIndex, long time, long[] nextOffsets, List<Change> changes) {}
+
+    private long tickIndex;
+    private long time;
+    private Catalog catalog = new Catalog();
+    private long[] nextOffsets = new long[0];
+    private final List<Member> members = new ArrayList<>();
+    private final Map<String, Member> membersByAddress = new HashMap<>();
+    private final List<List<Integer>> replicas = new ArrayList<>(Collections.nCopies(PARTITIONS, List.of()));
+    private List<String> voters = List.of();
+    private Change.Cut cut = new Change.Cut(0, 1);
+    private boolean overloaded;
+    private long layoutVersion;
+
+    /** 0 before the first tick. */
+    public long tickIndex() {
+        return tickIndex;
+    }
+
+    public long time() {
+        return time;
+    }
+
+    public Catalog catalog() {
+        return catalog;
+    }
+
+    public long nextOffset(int streamId) {
+        return nextOffsets[streamId];
+    }
+
+    /** By id, from 0. A member is never removed. */
+    public List<Member> members() {
+        return Collections.unmodifiableList(members);
+    }
+
+    public Member member(int id) {
+        return members.get(id);
+    }
+
+    public @Nullable Member member(String address) {
+        return membersByAddress.get(address);
+    }
+
+    /** The ids of the members that compute a partition's windows. A newly added one is last, and may be catching up. */
+    public List<Integer> replicas(int partition) {
+        return replicas.get(partition);
+    }
+
+    public List<String> voters() {
+        return voters;
+    }
+
+    public Change.Cut cut() {
+        return cut;
+    }
+
+    public boolean isOverloaded() {
+        return overloaded;
+    }
+
+    /** Rises whenever members, replicas or voters change, so that what is derived from them can be cached. */
+    public long layoutVersion() {
+        return layoutVersion;
+    }
+
+    public void apply(Tick tick) {
+        Invariants.check(tick.index() == tickIndex + 1 && tick.time() > time, "ticks come in order");
+        for (TickBatch batch : tick.batches()) {
+            Invariants.check(batch.firstOffset() == nextOffsets[batch.streamId()], "offsets have no gaps");
+            nextOffsets[batch.streamId()] += batch.rowCount();
+        }
+        tick.changes().forEach(this::apply);
+        tickIndex = tick.index();
+        time = tick.time();
+    }
+
+    /** For the sequencer alone, which builds a tick change by change and then applies the rest of it. */
+    public void apply(Change change) {
+        if (change instanceof Change.StreamCreated created) {
+            catalog.add(created.stream());
+            nextOffsets = Arrays.copyOf(nextOffsets, catalog.streams().size());
+        } else if (change instanceof Change.QueryCreated created) {
+            catalog.put(created.query());
+        } else if (change instanceof Change.QueryDropped dropped) {
+            catalog.put(Objects.requireNonNull(catalog.query(dropped.queryId())).endingAt(dropped.endsAt()));
+        } else if (change instanceof Change.Cut newCut) {
+            cut = newCut;
+            catalog.forgetExpiredBy(cut.time());
+        } else if (change instanceof Change.OverloadChanged changed) {
+            overloaded = changed.overloaded();
+        } else {
+            applyToLayout(change);
+        }
+    }
+
+    private void applyToLayout(Change change) {
+        layoutVersion++;
+        if (change instanceof Change.MemberChanged changed) {
+            Member member = changed.member();
+            if (member.id() == members.size()) {
+                members.add(member);
+            }
+            members.set(member.id(), member);
+            membersByAddress.put(member.address(), member);
+        } else if (change instanceof Change.ReplicasChanged changed) {
+            replicas.set(changed.partition(), changed.memberIds());
+        } else {
+            voters = ((Change.VotersChanged) change).addresses();
+        }
+    }
+
+    public Snapshot snapshot() {
+        List<Change> changes = new ArrayList<>();
+        changes.add(cut);
+        changes.add(new Change.OverloadChanged(overloaded));
+        changes.add(new Change.VotersChanged(voters));
+        members.forEach(member -> changes.add(new Change.MemberChanged(member)));
+        for (int partition = 0; partition < PARTITIONS; partition++) {
+            changes.add(new Change.ReplicasChanged(partition, replicas(partition)));
+        }
+        catalog.streams().forEach(stream -> changes.add(new Change.StreamCreated(stream)));
+        catalog.queries().forEach(query -> changes.add(new Change.QueryCreated(query)));
+        return new Snapshot(tickIndex, time, nextOffsets.clone(), changes);
+    }
+
+    public void restore(Snapshot snapshot) {
+        catalog = new Catalog();
+        members.clear();
+        membersByAddress.clear();
+        snapshot.changes().forEach(this::apply);
+        nextOffsets = snapshot.nextOffsets().clone();
+        tickIndex = snapshot.tickIndex();
+        time = snapshot.time();
+    }
+}

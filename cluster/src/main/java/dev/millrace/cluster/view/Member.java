@@ -1,0 +1,33 @@
+package dev.millrace.cluster.view;
+
+/**
+ * A node of the cluster. Its address is its identity, and its id is a short name for that.
+ *
+ * @param rack its failure domain; a node that was given none has its own address here
+ * @param startId drawn at random by its newest start, to which the sequencer gave {@code incarnation}
+ * @param up whether the leader has heard from it lately: a hint for choosing nodes, and never proof of anything
+ */
+public record Member(
+        int id, String address, String rack, long startId, int incarnation, Standing standing, boolean up) {
+    /** Stored by position, so new ones go last. */
+    public enum Standing {
+        ACTIVE,
+        /** Still serves what it has, while others take over its copies, shards and vote. */
+        DRAINING,
+        /** Others take over its copies. It becomes active again if it returns. */
+        LOST
+    }
+
+    public boolean isActive() {
+        return standing == Standing.ACTIVE;
+    }
+
+    /** Whether to give it new work. */
+    public boolean isAvailable() {
+        return up && isActive();
+    }
+
+    public Member with(Standing newStanding, boolean nowUp) {
+        return new Member(id, address, rack, startId, incarnation, newStanding, nowUp);
+    }
+}

@@ -1,0 +1,31 @@
+package dev.millrace.cluster.view;
+
+import dev.millrace.records.Ack;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What became of a {@link Submission}. Stored by position, so new kinds go last. */
+public sealed interface Outcome {
+    record Done() implements Outcome {}
+
+    /** No receipt came in time, so it may or may not be applied. Never part of a tick. */
+    record Unknown() implements Outcome {}
+
+    /** Nothing was applied. */
+    record Refused(ErrorCode code, String message) implements Outcome {
+        public MillraceException toException() {
+            return new MillraceException(code, message);
+        }
+    }
+
+    /** A batch is in the log. Its requests took offsets in turn, apart from the exceptions, which are in order. */
+    record Logged(long acceptedAt, long firstOffset, List<LeftOut> exceptions) implements Outcome {}
+
+    record Defined(List<StatementResult> results) implements Outcome {}
+
+    /** Why a request of a batch took no offsets: it repeats one that was acknowledged, or else was refused. */
+    record LeftOut(
+            int request, @Nullable Ack firstReply, @Nullable Refused refusal) {}
+}

@@ -1,0 +1,7 @@
+package dev.millrace.cluster.view;
+
+import org.jspecify.annotations.Nullable;
+
+/** The reply to one SQL statement. */
+public record StatementResult(
+        String name, @Nullable Long startsAt, @Nullable Long endsAt) {}

@@ -1,0 +1,6 @@
+package dev.millrace.cluster.view;
+
+import dev.millrace.records.Name;
+import dev.millrace.records.Schema;
+
+public record StreamInfo(int id, Name name, Schema schema, long createdAt, long retentionMs) {}

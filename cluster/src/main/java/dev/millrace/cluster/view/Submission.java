@@ -1,0 +1,22 @@
+package dev.millrace.cluster.view;
+
+import dev.millrace.records.ProducerNumber;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a node asks the sequencer to put in a tick. Stored by position, so new kinds go last. */
+public sealed interface Submission {
+    /** Changes nothing. Its receipt is a tick that was committed after it was made. */
+    record Barrier() implements Submission {}
+
+    /** A batch that enough of its holders have synced. Submit each one once. */
+    record DurableBatch(BatchId id, int streamId, int[] holders, List<Request> requests) implements Submission {}
+
+    record Definitions(
+            List<Definition> statements, @Nullable ProducerNumber number, long digest) implements Submission {}
+
+    record SetStanding(String address, Member.Standing standing) implements Submission {}
+
+    /** The next {@code rowCount} rows of a batch. The digest tells a repeat from a reused number. */
+    record Request(int rowCount, @Nullable ProducerNumber number, long digest) {}
+}

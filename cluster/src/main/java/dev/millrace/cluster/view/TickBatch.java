@@ -1,0 +1,23 @@
+package dev.millrace.cluster.view;
+
+import dev.millrace.engine.Lane;
+import dev.millrace.engine.LoggedRows;
+
+/**
+ * A durable batch, as the tick that took it in describes it.
+ *
+ * @param holders the ids of the members that were sent it, its entry node first
+ * @param rowCount the rows that count, and so have offsets
+ * @param skipped as in {@link LoggedRows}
+ * @param laneMask a bit for each lane that had a query on the stream
+ */
+public record TickBatch(
+        BatchId id, int streamId, int[] holders, long firstOffset, int rowCount, int[] skipped, int laneMask) {
+    public boolean concerns(Lane lane) {
+        return (laneMask & bitOf(lane)) != 0;
+    }
+
+    public static int bitOf(Lane lane) {
+        return 1 << lane.ordinal();
+    }
+}
