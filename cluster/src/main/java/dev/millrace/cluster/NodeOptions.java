@@ -4,6 +4,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
+ * How a node was started.
+ *
  * @param join nodes of the cluster. If it is new, the first few found it, so they must all be given the same list.
  * @param rack this node's failure domain, or null for one of its own
  * @param router the name of the routing rule

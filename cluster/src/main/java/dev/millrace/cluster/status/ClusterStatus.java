@@ -22,6 +22,8 @@ public record ClusterStatus(
         List<String> problems) {
 
     /**
+     * One node of the cluster.
+     *
      * @param state up, starting, down, draining, drained or lost
      * @param roles any of leader, voter, relay and owner
      * @param copiesShort batches that it should hold and has yet to fetch

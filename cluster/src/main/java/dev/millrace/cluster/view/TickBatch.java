@@ -17,6 +17,7 @@ public record TickBatch(
         return (laneMask & bitOf(lane)) != 0;
     }
 
+    @SuppressWarnings("EnumOrdinal") // Lanes are stored by position.
     public static int bitOf(Lane lane) {
         return 1 << lane.ordinal();
     }

@@ -1,0 +1,208 @@
+package dev.millrace.cluster.storage;
+
+import dev.millrace.cluster.runtime.Disk;
+import dev.millrace.records.Invariants;
+import dev.millrace.records.wire.Bytes;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A folder of numbered segment files, each a run of checksummed records. Only the last, <em>active</em> segment grows,
+ * and the owner decides when to {@link #roll} to the next. Opening reads that segment alone, and drops whatever a power
+ * cut tore from its end.
+ *
+ * <p>One thread at a time may change the log. Any thread may read it meanwhile.
+ */
+public final class RecordLog implements AutoCloseable {
+    private static final String SUFFIX = ".log";
+    private static final int SCAN_READ_AHEAD_BYTES = 128 << 10;
+
+    public interface Visitor {
+        /** Returns whether to go on. The content may be a view of a larger array. */
+        boolean visit(long position, Bytes content);
+    }
+
+    private final Disk disk;
+    private final String folder;
+    private final int version;
+    /** Guarded by itself, so that no reader opens a file that is being deleted. */
+    private final TreeSet<Integer> segments = new TreeSet<>();
+
+    private Disk.File activeFile;
+    private int activeSegment;
+    private int activeBytes;
+    private int syncedBytes;
+
+    /**
+     * Opens the log, which starts at segment 1 if it is new. What it then holds is durable.
+     *
+     * @param version of the records' format; meeting a later one throws {@link NewerFormatException}
+     */
+    public RecordLog(Disk disk, String folder, int version) {
+        this.disk = disk;
+        this.folder = folder;
+        this.version = version;
+        for (String name : disk.list(folder)) {
+            if (name.endsWith(SUFFIX)) {
+                segments.add(Integer.parseInt(name, 0, name.length() - SUFFIX.length(), 10));
+            }
+        }
+        activeSegment = segments.isEmpty() ? 1 : segments.last();
+        segments.add(activeSegment);
+        activeFile = disk.open(pathOf(activeSegment));
+        if (activeFile.size() > 0) {
+            activeBytes = startOfTornTail();
+            activeFile.truncate(activeBytes);
+            sync();
+        }
+    }
+
+    /** Positions rise as records are appended. A segment's first record is at offset 0. */
+    public static long position(int segment, int offset) {
+        return (long) segment << Integer.SIZE | offset;
+    }
+
+    public static int segmentOf(long position) {
+        return (int) (position >>> Integer.SIZE);
+    }
+
+    public static int offsetOf(long position) {
+        return (int) position;
+    }
+
+    /** Appends the parts as one record, and gives its position. A segment must stay under 2 GiB. */
+    public long append(Bytes... parts) {
+        long position = position(activeSegment, activeBytes);
+        RecordHeader header = new RecordHeader(Parts.length(parts), syncedBytes, version, Parts.checksum(parts));
+        activeBytes = Math.addExact(activeBytes, RecordHeader.BYTES + header.length());
+        activeFile.append(Parts.prepend(header.encode(position), parts));
+        return position;
+    }
+
+    /** Makes every record durable. It costs nothing if they already are. */
+    public void sync() {
+        if (syncedBytes < activeBytes) {
+            activeFile.sync();
+            syncedBytes = activeBytes;
+        }
+    }
+
+    /** Syncs the active segment, and starts the next. */
+    public void roll() {
+        sync();
+        activeFile.close();
+        activeSegment++;
+        activeFile = disk.open(pathOf(activeSegment));
+        activeBytes = 0;
+        syncedBytes = 0;
+        synchronized (segments) {
+            segments.add(activeSegment);
+        }
+    }
+
+    public int activeSegment() {
+        return activeSegment;
+    }
+
+    public int activeBytes() {
+        return activeBytes;
+    }
+
+    /** In order, so the active one is last. */
+    public List<Integer> segments() {
+        synchronized (segments) {
+            return List.copyOf(segments);
+        }
+    }
+
+    /** The record at a position, or null if it is corrupt or its segment was deleted. */
+    public @Nullable Bytes read(long position) {
+        try (SegmentReader reader = openReader(segmentOf(position), 0)) {
+            SegmentReader.Entry entry = reader == null ? null : reader.at(offsetOf(position));
+            return entry == null ? null : entry.content();
+        }
+    }
+
+    /** As {@link #scanFrom}, for a whole segment. */
+    public boolean scan(int segment, Visitor visitor) {
+        return scanFrom(position(segment, 0), visitor);
+    }
+
+    /**
+     * Visits the intact records from a position to the end of its segment, in order, stepping over any damage.
+     *
+     * @return false if it met damage, or the segment was deleted
+     */
+    public boolean scanFrom(long position, Visitor visitor) {
+        int segment = segmentOf(position);
+        try (SegmentReader reader = openReader(segment, SCAN_READ_AHEAD_BYTES)) {
+            if (reader == null) {
+                return false;
+            }
+            boolean intact = true;
+            int next = offsetOf(position);
+            for (SegmentReader.Entry entry = reader.from(next); entry != null; entry = reader.from(next)) {
+                intact &= entry.offset() == next;
+                if (!visitor.visit(position(segment, entry.offset()), entry.content())) {
+                    return intact;
+                }
+                next = entry.end();
+            }
+            return intact && next == reader.size();
+        }
+    }
+
+    /** Deletes any segment but the active one. */
+    public void delete(int segment) {
+        Invariants.check(segment != activeSegment, "the active segment stays");
+        synchronized (segments) {
+            segments.remove(segment);
+        }
+        disk.delete(pathOf(segment));
+    }
+
+    /** Deletes the segments with lower numbers, oldest first. */
+    public void deleteBefore(int segment) {
+        segments().stream().takeWhile(old -> old < segment).forEach(this::delete);
+    }
+
+    /** Does not sync. */
+    @Override
+    public void close() {
+        activeFile.close();
+    }
+
+    /** The first fault that no later record shows to have been synced. Earlier ones stay, for scans to report. */
+    private int startOfTornTail() {
+        ArrayDeque<Integer> faults = new ArrayDeque<>();
+        int next = 0;
+        try (SegmentReader reader = Objects.requireNonNull(openReader(activeSegment, SCAN_READ_AHEAD_BYTES))) {
+            for (SegmentReader.Entry entry = reader.from(0); entry != null; entry = reader.from(next)) {
+                if (entry.offset() != next) {
+                    faults.add(next);
+                }
+                while (!faults.isEmpty() && faults.element() < entry.header().syncedBytes()) {
+                    faults.remove();
+                }
+                next = entry.end();
+            }
+        }
+        return faults.isEmpty() ? next : faults.element();
+    }
+
+    private @Nullable SegmentReader openReader(int segment, int readAheadBytes) {
+        synchronized (segments) {
+            return segments.contains(segment)
+                    ? new SegmentReader(disk, pathOf(segment), segment, version, readAheadBytes)
+                    : null;
+        }
+    }
+
+    private String pathOf(int segment) {
+        return String.format(Locale.ROOT, "%s/%010d%s", folder, segment, SUFFIX);
+    }
+}
