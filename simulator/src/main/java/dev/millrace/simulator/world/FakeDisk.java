@@ -1,0 +1,142 @@
+package dev.millrace.simulator.world;
+
+import dev.millrace.records.wire.Bytes;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/** A machine's disk as a test sees it. Replace its contents only while the node is down. */
+public final class FakeDisk {
+    /** The contents of a disk at one moment. */
+    public static final class Image {
+        private final Map<String, FakeFile> files;
+
+        private Image(Map<String, FakeFile> files) {
+            this.files = files;
+        }
+    }
+
+    /** A failed disk call. It stops the node and not the run. */
+    @SuppressWarnings("serial")
+    static final class Failure extends UncheckedIOException {
+        Failure(String reason) {
+            super(new IOException(reason));
+        }
+    }
+
+    private final RandomGenerator random;
+    private Map<String, FakeFile> files = new TreeMap<>();
+    private long capacityBytes = 1L << 40;
+    private long callNanos = 20_000;
+    private long syncNanos = 500_000;
+    private boolean ignoresSyncs;
+    private boolean broken;
+
+    FakeDisk(RandomGenerator random) {
+        this.random = random;
+    }
+
+    /** The mean time of a sync, and of any other call. */
+    public void setLatencyMicros(long syncMicros, long callMicros) {
+        syncNanos = syncMicros * 1_000;
+        callNanos = callMicros * 1_000;
+    }
+
+    /** An append that does not fit writes what it can, and fails. */
+    public void setCapacityBytes(long bytes) {
+        capacityBytes = bytes;
+    }
+
+    /** While it is set, every change fails. */
+    public void setBroken(boolean isBroken) {
+        broken = isBroken;
+    }
+
+    /** Plants a bug, to show that a test would notice a missing sync. */
+    public void setIgnoresSyncs(boolean ignores) {
+        ignoresSyncs = ignores;
+    }
+
+    public List<String> paths() {
+        return List.copyOf(files.keySet());
+    }
+
+    public long usedBytes() {
+        return files.values().stream().mapToLong(FakeFile::size).sum();
+    }
+
+    public void wipe() {
+        files = new TreeMap<>();
+    }
+
+    /** Flips one bit in one of the files whose paths start so. Returns false if they hold no bytes. */
+    public boolean corrupt(String pathPrefix) {
+        List<FakeFile> candidates = files.entrySet().stream()
+                .filter(entry -> entry.getKey().startsWith(pathPrefix)
+                        && entry.getValue().size() > 0)
+                .map(Map.Entry::getValue)
+                .toList();
+        if (candidates.isEmpty()) {
+            return false;
+        }
+        candidates.get(random.nextInt(candidates.size())).flipBit(0, random);
+        return true;
+    }
+
+    public Image copy() {
+        return new Image(copyOf(files));
+    }
+
+    public void restore(Image image) {
+        files = copyOf(image.files);
+    }
+
+    void losePower() {
+        files.values().forEach(file -> file.losePower(random));
+    }
+
+    Map<String, FakeFile> files() {
+        return files;
+    }
+
+    long freeBytes() {
+        return Math.max(0, capacityBytes - usedBytes());
+    }
+
+    long callNanos() {
+        return callNanos;
+    }
+
+    long syncNanos() {
+        return syncNanos;
+    }
+
+    void checkWorking() {
+        if (broken) {
+            throw new Failure("Input/output error");
+        }
+    }
+
+    void append(FakeFile file, Bytes bytes) {
+        int fitting = (int) Math.min(bytes.length(), freeBytes());
+        file.append(bytes.slice(0, fitting));
+        if (fitting < bytes.length()) {
+            throw new Failure("No space left on device");
+        }
+    }
+
+    void sync(FakeFile file) {
+        if (!ignoresSyncs) {
+            file.sync();
+        }
+    }
+
+    private static Map<String, FakeFile> copyOf(Map<String, FakeFile> originals) {
+        Map<String, FakeFile> copies = new TreeMap<>();
+        originals.forEach((path, file) -> copies.put(path, file.copy()));
+        return copies;
+    }
+}

@@ -1,0 +1,125 @@
+package dev.millrace.simulator.world;
+
+import dev.millrace.cluster.runtime.Network;
+import dev.millrace.records.Invariants;
+import dev.millrace.records.wire.Bytes;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.random.RandomGenerator;
+
+/** The wires between machines. At first they lose nothing, and keep each sender's frames to a peer in order. */
+public final class FakeNetwork {
+    private record Link(String from, String to) {}
+
+    private final World world;
+    private final RandomGenerator random;
+    private final Set<Link> cutLinks = new HashSet<>();
+    private final Map<Link, Long> lastArrivalNanos = new HashMap<>();
+    private BiPredicate<String, String> slowLinks = (from, to) -> false;
+    private long slowLinkNanos;
+    private long minDelayNanos = 50_000;
+    private long maxDelayNanos = 300_000;
+    private double lossRate;
+    private double repeatRate;
+    private double reorderRate;
+    private long maxReorderNanos;
+    private long framesSent;
+    private long bytesSent;
+
+    FakeNetwork(World world, RandomGenerator random) {
+        this.world = world;
+        this.random = random;
+    }
+
+    public void setDelayMicros(long min, long max) {
+        minDelayNanos = min * 1_000;
+        maxDelayNanos = max * 1_000;
+    }
+
+    /** Adds a delay to the links (from, to) that match. It replaces the last such call. */
+    public void setSlowLinks(BiPredicate<String, String> links, long extraMs) {
+        slowLinks = links;
+        slowLinkNanos = extraMs * World.NANOS_PER_MS;
+    }
+
+    public void setLossRate(double rate) {
+        lossRate = rate;
+    }
+
+    public void setRepeatRate(double rate) {
+        repeatRate = rate;
+    }
+
+    /** This share of frames is held back for up to this long, so that others overtake them. */
+    public void setReordering(double rate, long maxHoldMs) {
+        reorderRate = rate;
+        maxReorderNanos = maxHoldMs * World.NANOS_PER_MS;
+    }
+
+    /** Adds to the cuts that are already in force. */
+    public void partition(Collection<String> side, Collection<String> otherSide) {
+        partitionOneWay(side, otherSide);
+        partitionOneWay(otherSide, side);
+    }
+
+    public void partitionOneWay(Collection<String> senders, Collection<String> receivers) {
+        senders.forEach(from -> receivers.forEach(to -> cutLinks.add(new Link(from, to))));
+    }
+
+    /** Cuts a machine off from all that exist now. */
+    public void isolate(String address) {
+        partition(
+                List.of(address),
+                world.machines().stream().map(Machine::address).toList());
+    }
+
+    /** Ends all partitions. Delay, loss, repeats and reordering stay as they are. */
+    public void heal() {
+        cutLinks.clear();
+    }
+
+    public long framesSent() {
+        return framesSent;
+    }
+
+    public long bytesSent() {
+        return bytesSent;
+    }
+
+    void send(String from, String to, Bytes frame) {
+        Invariants.check(frame.length() <= Network.MAX_FRAME_BYTES, "a frame is within the limit");
+        framesSent++;
+        bytesSent += frame.length();
+        Link link = new Link(from, to);
+        if (cutLinks.contains(link) || happens(lossRate)) {
+            return;
+        }
+        deliver(link, frame);
+        if (happens(repeatRate)) {
+            deliver(link, frame);
+        }
+    }
+
+    /** A frame goes to whichever start of the node is up when it arrives. */
+    private void deliver(Link link, Bytes frame) {
+        long delayNanos = random.nextLong(minDelayNanos, maxDelayNanos + 1);
+        if (slowLinks.test(link.from(), link.to())) {
+            delayNanos += slowLinkNanos;
+        }
+        if (happens(reorderRate)) {
+            delayNanos += random.nextLong(maxReorderNanos + 1);
+        } else {
+            delayNanos = lastArrivalNanos.merge(link, world.nowNanos() + delayNanos, Math::max) - world.nowNanos();
+        }
+        world.events().add(delayNanos, () -> world.machine(link.to()).ifUp(node -> node.receive(link.from(), frame)));
+    }
+
+    private boolean happens(double rate) {
+        return rate > 0 && random.nextDouble() < rate;
+    }
+}

@@ -1,0 +1,129 @@
+package dev.millrace.simulator.world;
+
+import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.records.Invariants;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A box that runs one node. Its disk, clock and speed outlast each start. A fault does nothing to a node that is down. */
+public final class Machine {
+    private static final int MAX_DISK_CALLS_BEFORE_CRASH = 6;
+    private static final long MAX_WAIT_FOR_DISK_CALLS_MS = 50;
+
+    private final World world;
+    private final String address;
+    private final SplittableRandom random;
+    private final FakeDisk disk;
+    private @Nullable NodeProcess process;
+    private int cpuCount = 2;
+    private long cpuTaskNanos = 20_000;
+    private long clockErrorMs;
+
+    Machine(World world, String address, SplittableRandom random) {
+        this.world = world;
+        this.address = address;
+        this.random = random;
+        disk = new FakeDisk(random.split());
+    }
+
+    public String address() {
+        return address;
+    }
+
+    public FakeDisk disk() {
+        return disk;
+    }
+
+    /** True of a paused node too. */
+    public boolean isUp() {
+        return process != null;
+    }
+
+    public boolean isPaused() {
+        return process != null && process.isPaused();
+    }
+
+    /** Begins a new process. If the disk may fail while the node is built, build it inside {@link #execute}. */
+    public Environment start() {
+        Invariants.check(process == null, address + " is down before it starts");
+        process = new NodeProcess(world, this, random.split(), cpuCount);
+        return process.environment();
+    }
+
+    /** Runs a task on the node's loop, unless the node is down or goes down first. */
+    public void execute(Runnable task) {
+        ifUp(running -> running.execute(task));
+    }
+
+    /** Like SIGKILL: what was written stays, though a later power cut can still take what was never synced. */
+    public void kill() {
+        ifUp(NodeProcess::end);
+        process = null;
+    }
+
+    /** Kills the node if it is up, and damages what the disk has not synced. */
+    public void cutPower() {
+        kill();
+        disk.losePower();
+    }
+
+    /** Kills the node between two of its next few disk calls, or after 50 ms if it makes too few. */
+    public void killMidWrite() {
+        crashMidWrite(this::kill);
+    }
+
+    /** Cuts the power between two of the next few disk calls, or after 50 ms if there are too few. */
+    public void cutPowerMidWrite() {
+        crashMidWrite(this::cutPower);
+    }
+
+    /** Like SIGSTOP: frames and timers wait, and clocks go on. */
+    public void pause() {
+        ifUp(NodeProcess::pause);
+    }
+
+    public void resume() {
+        ifUp(NodeProcess::resume);
+    }
+
+    /** Takes effect at the next start. */
+    public void setCpuCount(int count) {
+        cpuCount = count;
+    }
+
+    /** The mean cost of a CPU task. It pays again each time it reads the steady clock, so it can time itself. */
+    public void setCpuTaskMicros(long micros) {
+        cpuTaskNanos = micros * 1_000;
+    }
+
+    /** Makes the wall clock jump to this far from the true time. */
+    public void setClockErrorMs(long errorMs) {
+        clockErrorMs = errorMs;
+    }
+
+    long wallMs() {
+        return world.wallMs() + clockErrorMs;
+    }
+
+    long cpuTaskNanos() {
+        return cpuTaskNanos;
+    }
+
+    void ifUp(Consumer<NodeProcess> action) {
+        if (process != null) {
+            action.accept(process);
+        }
+    }
+
+    private void crashMidWrite(Runnable crash) {
+        ifUp(doomed -> {
+            doomed.crashAfterDiskCalls(random.nextInt(MAX_DISK_CALLS_BEFORE_CRASH), crash);
+            world.after(MAX_WAIT_FOR_DISK_CALLS_MS, () -> {
+                if (doomed.isAlive()) {
+                    crash.run();
+                }
+            });
+        });
+    }
+}

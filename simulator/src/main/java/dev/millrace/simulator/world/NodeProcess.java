@@ -1,0 +1,230 @@
+package dev.millrace.simulator.world;
+
+import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.runtime.Disk;
+import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.Loop;
+import dev.millrace.cluster.runtime.Network;
+import dev.millrace.records.wire.Bytes;
+import java.util.ArrayDeque;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One start of a node: its loop, thread pools and clock.
+ *
+ * <p>A pool task runs all at once, and runs up a bill of virtual time. Whatever it hands to the loop or to a pool
+ * arrives only when the bill so far has passed, and its thread is busy until then. Loop tasks cost nothing.
+ */
+final class NodeProcess implements Loop, Clock, Network {
+    private static final int IO_THREADS = 4;
+
+    private final World world;
+    private final Machine machine;
+    private final SplittableRandom random;
+    private final Environment environment;
+    private final long steadyOriginNanos;
+    private final ArrayDeque<Runnable> heldByPause = new ArrayDeque<>();
+    private BiConsumer<String, Bytes> receiver = (from, frame) -> {};
+    private boolean alive = true;
+    private boolean paused;
+
+    private @Nullable Pool runningPool;
+    private long billNanos;
+
+    private @Nullable Runnable plannedCrash;
+    private int diskCallsBeforeCrash;
+
+    NodeProcess(World world, Machine machine, SplittableRandom random, int cpuCount) {
+        this.world = world;
+        this.machine = machine;
+        this.random = random;
+        steadyOriginNanos = random.nextLong(-(1L << 50), 1L << 50);
+        Pool cpu = new Pool(cpuCount, machine::cpuTaskNanos);
+        Pool io = new Pool(IO_THREADS, () -> 0);
+        Disk disk = new MountedDisk(machine.disk(), this);
+        environment = new Environment(machine.address(), this, this, random.split(), this, disk, cpu, cpuCount, io);
+    }
+
+    Environment environment() {
+        return environment;
+    }
+
+    boolean isAlive() {
+        return alive;
+    }
+
+    boolean isPaused() {
+        return paused;
+    }
+
+    void end() {
+        alive = false;
+        heldByPause.clear();
+    }
+
+    void pause() {
+        paused = true;
+    }
+
+    void resume() {
+        paused = false;
+        world.events().add(0, () -> {
+            while (!paused && !heldByPause.isEmpty()) {
+                runNow(heldByPause.remove());
+            }
+        });
+    }
+
+    void crashAfterDiskCalls(int calls, Runnable crash) {
+        diskCallsBeforeCrash = calls;
+        plannedCrash = crash;
+    }
+
+    /** Comes before each call that changes the disk. It does not return if the process dies here. */
+    void beginDiskWrite() {
+        if (alive && plannedCrash != null && diskCallsBeforeCrash-- == 0) {
+            plannedCrash.run();
+        }
+        if (!alive) {
+            throw new ProcessEnded();
+        }
+    }
+
+    /** Bills the running pool task for something that takes about this long. */
+    void spend(long meanNanos) {
+        if (runningPool != null && meanNanos > 0) {
+            billNanos += meanNanos / 2 + random.nextLong(meanNanos);
+        }
+    }
+
+    void receive(String from, Bytes frame) {
+        runUnlessPaused(() -> receiver.accept(from, frame));
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        post(0, task);
+    }
+
+    @Override
+    public Timer schedule(long delayMs, Runnable task) {
+        Cancellable timer = new Cancellable(task);
+        post(delayMs * World.NANOS_PER_MS, timer);
+        return timer;
+    }
+
+    @Override
+    public long wallMs() {
+        return machine.wallMs();
+    }
+
+    @Override
+    public long steadyNanos() {
+        if (runningPool != null) {
+            spend(runningPool.taskNanos.getAsLong());
+        }
+        return steadyOriginNanos + world.nowNanos() + billNanos;
+    }
+
+    @Override
+    public void send(String to, Bytes frame) {
+        if (alive) {
+            world.network().send(machine.address(), to, frame);
+        }
+    }
+
+    @Override
+    public void listen(BiConsumer<String, Bytes> newReceiver) {
+        receiver = newReceiver;
+    }
+
+    private void post(long delayNanos, Runnable task) {
+        world.events().add(billNanos + delayNanos, () -> runUnlessPaused(task));
+    }
+
+    private void runUnlessPaused(Runnable task) {
+        if (alive && (paused || !heldByPause.isEmpty())) {
+            heldByPause.add(task);
+        } else if (alive) {
+            runNow(task);
+        }
+    }
+
+    private void runNow(Runnable task) {
+        try {
+            task.run();
+        } catch (ProcessEnded | FakeDisk.Failure e) {
+            if (alive) {
+                machine.kill();
+            }
+        } catch (RuntimeException | AssertionError e) {
+            throw new AssertionError(machine.address() + " failed, " + world + ": " + e, e);
+        }
+    }
+
+    private final class Pool implements Executor {
+        private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
+        private final LongSupplier taskNanos;
+        private int idleThreads;
+
+        Pool(int threads, LongSupplier taskNanos) {
+            idleThreads = threads;
+            this.taskNanos = taskNanos;
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            post(0, () -> {
+                waiting.add(task);
+                runNext();
+            });
+        }
+
+        private void runNext() {
+            if (idleThreads == 0 || waiting.isEmpty()) {
+                return;
+            }
+            idleThreads--;
+            runningPool = this;
+            try {
+                spend(taskNanos.getAsLong());
+                waiting.remove().run();
+                post(0, () -> {
+                    idleThreads++;
+                    runNext();
+                });
+            } finally {
+                runningPool = null;
+                billNanos = 0;
+            }
+        }
+    }
+
+    private static final class Cancellable implements Timer, Runnable {
+        private @Nullable Runnable task;
+
+        Cancellable(Runnable task) {
+            this.task = task;
+        }
+
+        @Override
+        public void cancel() {
+            task = null;
+        }
+
+        @Override
+        public void run() {
+            if (task != null) {
+                task.run();
+            }
+        }
+    }
+
+    /** Unwinds the task that was running when its process died. An Error, so that the node's code lets it pass. */
+    @SuppressWarnings("serial")
+    private static final class ProcessEnded extends Error {}
+}
