@@ -1,0 +1,80 @@
+package dev.millrace.bench.check;
+
+import dev.millrace.bench.measure.Delays;
+import dev.millrace.bench.reference.AcceptedRequest;
+import dev.millrace.bench.reference.LiveQuery;
+import dev.millrace.bench.workload.Grid;
+import dev.millrace.bench.workload.Workload;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** Checks a finished run. Faults go to the ledger's findings. */
+public final class Checker {
+    private final Workload workload;
+    private final Ledger ledger;
+    private final long startedAt;
+    private final Lateness lateness = new Lateness();
+    private final Delays delays;
+    private long nextOffset;
+    private long lastAcceptedAt;
+
+    private Checker(Workload workload, Ledger ledger, long startedAt) {
+        this.workload = workload;
+        this.ledger = ledger;
+        this.startedAt = startedAt;
+        delays = new Delays(workload.schedule(), startedAt);
+    }
+
+    /**
+     * Compares everything in the ledger with the reference, and gives the delays.
+     *
+     * @param startedAt the time from which requests' due times count
+     * @param horizon later than every accepted_at; each window that ends by then must have come
+     */
+    public static Delays check(Workload workload, Ledger ledger, long startedAt, long horizon) {
+        ledger.flush();
+        long firstStart =
+                ledger.queries().stream().mapToLong(LiveQuery::startsAt).min().orElse(horizon);
+        NavigableSet<Long> epochs = ledger.epochs().headSet(Spool.epochOf(horizon), true);
+        LongStream.rangeClosed(Spool.epochOf(firstStart), Spool.epochOf(horizon))
+                .forEach(epochs::add);
+
+        Checker checker = new Checker(workload, ledger, startedAt);
+        epochs.forEach(checker::checkAcks);
+        IntStream.range(0, Grid.REGIONS).parallel().forEach(region -> checker.checkRegion(region, epochs, horizon));
+        return checker.delays;
+    }
+
+    private void checkAcks(long epoch) {
+        List<Ledger.AckEntry> acks = IntStream.range(0, Grid.REGIONS)
+                .boxed()
+                .flatMap(region -> ledger.acks(region, epoch).stream())
+                .sorted(Comparator.comparingLong(ack -> ack.accepted().firstOffset()))
+                .toList();
+        for (Ledger.AckEntry ack : acks) {
+            AcceptedRequest accepted = ack.accepted();
+            if (accepted.firstOffset() != nextOffset) {
+                ledger.findings().addWrong("after offset " + nextOffset + ", the next ack is " + accepted);
+            }
+            if (accepted.acceptedAt() < lastAcceptedAt) {
+                ledger.findings().addWrong("accepted_at fell from " + lastAcceptedAt + " at " + accepted);
+            }
+            nextOffset = accepted.firstOffset() + accepted.request().rows();
+            lastAcceptedAt = accepted.acceptedAt();
+            long dueAt = startedAt + accepted.request().dueMs();
+            lateness.add(accepted.acceptedAt(), dueAt);
+            delays.addAck(dueAt, ack.ackedAt());
+        }
+    }
+
+    private void checkRegion(int region, NavigableSet<Long> epochs, long horizon) {
+        Delays inRegion = new Delays(workload.schedule(), startedAt);
+        new RegionCheck(region, workload.generator(), ledger, lateness, inRegion).run(epochs, horizon);
+        synchronized (delays) {
+            delays.addAll(inRegion);
+        }
+    }
+}

@@ -1,0 +1,53 @@
+package dev.millrace.bench.check;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+
+/** What went right and wrong, in counts, with the first few faults in words. Safe for any number of threads. */
+public final class Findings {
+    private static final int EXAMPLES = 10;
+
+    private final LongAdder checked = new LongAdder();
+    private final LongAdder wrong = new LongAdder();
+    private final LongAdder missing = new LongAdder();
+    private final List<String> examples = new ArrayList<>();
+
+    void countChecked() {
+        checked.increment();
+    }
+
+    /** A result that differs from the reference, or any other broken promise. */
+    public void addWrong(String what) {
+        wrong.increment();
+        keep(what);
+    }
+
+    public void addMissing(String what) {
+        missing.increment();
+        keep(what);
+    }
+
+    /** Windows that arrived and were compared with the reference. */
+    public long checked() {
+        return checked.sum();
+    }
+
+    public long wrong() {
+        return wrong.sum();
+    }
+
+    public long missing() {
+        return missing.sum();
+    }
+
+    public synchronized List<String> examples() {
+        return List.copyOf(examples);
+    }
+
+    private synchronized void keep(String what) {
+        if (examples.size() < EXAMPLES) {
+            examples.add(what);
+        }
+    }
+}

@@ -1,0 +1,109 @@
+package dev.millrace.bench.check;
+
+import dev.millrace.bench.reference.AcceptedRequest;
+import dev.millrace.bench.reference.LiveQuery;
+import dev.millrace.bench.workload.Request;
+import dev.millrace.bench.workload.Schedule;
+import dev.millrace.bench.workload.StormQuery;
+import dev.millrace.records.Ack;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.concurrent.atomic.LongAdder;
+
+/** All that the cluster told the driver in one run. Safe for any number of threads. */
+public final class Ledger {
+    record AckEntry(AcceptedRequest accepted, long ackedAt) {}
+
+    record WindowEntry(long end, int queryId, long digest, int rows, long decodedAt) {}
+
+    private final Schedule schedule;
+    private final Spool acks;
+    private final Spool windows;
+    private final Findings findings = new Findings();
+    private final Map<Integer, LiveQuery> queries = new ConcurrentHashMap<>();
+    private final LongAdder acceptedRows = new LongAdder();
+    private final LongAdder resultRows = new LongAdder();
+    private final LongAccumulator latestAcceptedAt = new LongAccumulator(Math::max, 0);
+
+    /** Keeps its files in an existing folder, which the caller deletes. */
+    public Ledger(Schedule schedule, Path dir) {
+        this.schedule = schedule;
+        acks = new Spool(dir, "acks");
+        windows = new Spool(dir, "windows");
+    }
+
+    /** Notes a new query, or replaces the note on one that has been dropped. */
+    public void addQuery(LiveQuery live) {
+        queries.put(live.query().id(), live);
+    }
+
+    public void addAck(Request request, Ack ack, long ackedAt) {
+        if (ack.accepted() != request.rows()) {
+            findings.addWrong("a request of " + request.rows() + " records was answered with " + ack);
+        }
+        acks.append(
+                request.region(), ack.acceptedAt(), ack.firstOffset(), request.producer(), request.number(), ackedAt);
+        acceptedRows.add(ack.accepted());
+        latestAcceptedAt.accumulate(ack.acceptedAt());
+    }
+
+    public void addWindow(StormQuery query, long end, long digest, int rows, long decodedAt) {
+        windows.append(query.region(), end, query.id(), digest, rows, decodedAt);
+        resultRows.add(rows);
+    }
+
+    /** Moves what has been added to disk. Calling it every second or so is what bounds the memory. */
+    public void flush() {
+        acks.flush();
+        windows.flush();
+    }
+
+    public Findings findings() {
+        return findings;
+    }
+
+    public long acceptedRows() {
+        return acceptedRows.sum();
+    }
+
+    public long resultRows() {
+        return resultRows.sum();
+    }
+
+    public long latestAcceptedAt() {
+        return latestAcceptedAt.get();
+    }
+
+    Collection<LiveQuery> queries() {
+        return queries.values();
+    }
+
+    NavigableSet<Long> epochs() {
+        NavigableSet<Long> epochs = acks.epochs();
+        epochs.addAll(windows.epochs());
+        return epochs;
+    }
+
+    /** In offset order. */
+    List<AckEntry> acks(int region, long epoch) {
+        List<AckEntry> entries = acks.read(region, epoch, in -> {
+            long acceptedAt = in.get();
+            long firstOffset = in.get();
+            Request request = schedule.request((int) in.get(), in.get());
+            return new AckEntry(new AcceptedRequest(request, acceptedAt, firstOffset), in.get());
+        });
+        entries.sort(Comparator.comparingLong(entry -> entry.accepted.firstOffset()));
+        return entries;
+    }
+
+    List<WindowEntry> windows(int region, long epoch) {
+        return windows.read(
+                region, epoch, in -> new WindowEntry(in.get(), (int) in.get(), in.get(), (int) in.get(), in.get()));
+    }
+}

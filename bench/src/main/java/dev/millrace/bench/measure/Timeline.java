@@ -1,0 +1,55 @@
+package dev.millrace.bench.measure;
+
+import java.util.stream.IntStream;
+
+/** Delays by the tenth of a second in which a result or ack was due. Times count from the start of the load. */
+public final class Timeline {
+    private static final int STEP_MS = 100;
+
+    private final long[] samples;
+    private final long[] late;
+    private final long[] longestWaitMs;
+
+    Timeline(long durationMs) {
+        int steps = (int) (durationMs / STEP_MS) + 1;
+        samples = new long[steps];
+        late = new long[steps];
+        longestWaitMs = new long[steps];
+    }
+
+    /** The wait runs from the due time to the arrival. The delay may be longer, if records were stamped late. */
+    void add(long dueMs, long waitMs, long delayMs) {
+        if (dueMs >= 0 && dueMs / STEP_MS < samples.length) {
+            int step = (int) (dueMs / STEP_MS);
+            samples[step]++;
+            late[step] += delayMs >= Delays.BOUND_MS ? 1 : 0;
+            longestWaitMs[step] = Math.max(longestWaitMs[step], waitMs);
+        }
+    }
+
+    void addAll(Timeline other) {
+        for (int step = 0; step < samples.length; step++) {
+            samples[step] += other.samples[step];
+            late[step] += other.late[step];
+            longestWaitMs[step] = Math.max(longestWaitMs[step], other.longestWaitMs[step]);
+        }
+    }
+
+    /** The longest that anything due in a span was overdue. A stall of even one query shows here. */
+    public long longestStallMs(long fromMs, long toMs) {
+        return steps(fromMs, toMs).mapToLong(step -> longestWaitMs[step]).max().orElse(0);
+    }
+
+    /** When the last sample arrived of those steps in a span whose p99 broke the bound, or 0 if none did. */
+    public long recoveredAtMs(long fromMs, long toMs) {
+        return steps(fromMs, toMs)
+                .filter(step -> late[step] * 100 > samples[step])
+                .mapToLong(step -> (step + 1L) * STEP_MS + longestWaitMs[step])
+                .max()
+                .orElse(0);
+    }
+
+    private IntStream steps(long fromMs, long toMs) {
+        return IntStream.range((int) Math.max(0, fromMs / STEP_MS), (int) Math.min(samples.length, toMs / STEP_MS));
+    }
+}

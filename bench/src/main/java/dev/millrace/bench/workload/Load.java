@@ -1,0 +1,45 @@
+package dev.millrace.bench.workload;
+
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+
+/**
+ * The size and timing of the input.
+ *
+ * @param peakRate records a second in the storm
+ * @param warmupMs how long the calm lasts before the storm
+ * @param shortestPeriodMs with {@code longestPeriodMs}, the range from which each producer draws its time between sends
+ */
+public record Load(
+        long peakRate, long warmupMs, long stormMs, int producers, int shortestPeriodMs, int longestPeriodMs) {
+    public static final int STORM_FACTOR = 5;
+
+    public Load {
+        require(peakRate >= 1 && peakRate <= 1_000_000_000, "the rate must be from 1 to 1,000,000,000");
+        require(warmupMs >= 0, "the warm-up cannot be negative");
+        require(stormMs >= 1000, "the storm must last at least a second");
+        require(producers >= Grid.REGIONS, "there must be a producer for each of the " + Grid.REGIONS + " regions");
+        require(
+                1 <= shortestPeriodMs && shortestPeriodMs <= longestPeriodMs && longestPeriodMs <= 10_000,
+                "the time between sends must be a range within 1 to 10,000 ms");
+    }
+
+    public double calmRate() {
+        return (double) peakRate / STORM_FACTOR;
+    }
+
+    /** What the storm adds, all of it in one region. */
+    public double extraRate() {
+        return peakRate - calmRate();
+    }
+
+    public long durationMs() {
+        return warmupMs + stormMs;
+    }
+
+    private static void require(boolean holds, String rule) {
+        if (!holds) {
+            throw new MillraceException(ErrorCode.BAD_REQUEST, rule);
+        }
+    }
+}

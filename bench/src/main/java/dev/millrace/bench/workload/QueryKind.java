@@ -1,0 +1,46 @@
+package dev.millrace.bench.workload;
+
+import java.util.List;
+import java.util.Locale;
+
+/** The rows of the storm's table of queries. */
+public enum QueryKind {
+    FEEDER_AVERAGE(20_000, Grid.FEEDERS_PER_REGION, "mean"),
+    ALERT(10_000, Grid.FEEDERS_PER_REGION, "meter_id", "voltage"),
+    FEEDER_SUMS(6_000, Grid.SUBSTATIONS_PER_REGION, "feeder_id", "total"),
+    LOW_VOLTAGE(3_600, Grid.SUBSTATIONS_PER_REGION, "mean"),
+    REGION_PEAKS(396, 1, "feeder_id", "readings", "peak"),
+    METER_SUMS(4, 1, "meter_id", "total");
+
+    /** The number of queries in the full mix. */
+    public static final int FULL_MIX = 40_000;
+
+    private final int inFullMix;
+    private final int targetsPerRegion;
+
+    @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
+    private final List<String> columns;
+
+    QueryKind(int inFullMix, int targetsPerRegion, String... columns) {
+        this.inFullMix = inFullMix;
+        this.targetsPerRegion = targetsPerRegion;
+        this.columns = List.of(columns);
+    }
+
+    public int inFullMix() {
+        return inFullMix;
+    }
+
+    /** How many of what this kind filters on (feeders, substations or regions) a region has. */
+    public int targetsPerRegion() {
+        return targetsPerRegion;
+    }
+
+    public List<String> columns() {
+        return columns;
+    }
+
+    public String label() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,15 @@
+package dev.millrace.bench.workload;
+
+import dev.millrace.records.ColumnBatch;
+
+/** A reusable block of readings from one region. The arrays are open because inner loops read them directly. */
+public final class Readings {
+    public static final int CAPACITY = ColumnBatch.MAX_ROWS;
+
+    /** Counted from the region's first meter. */
+    public final int[] meter = new int[CAPACITY];
+
+    public final double[] kw = new double[CAPACITY];
+    public final double[] voltage = new double[CAPACITY];
+    public int count;
+}

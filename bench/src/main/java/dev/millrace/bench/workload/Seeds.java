@@ -1,0 +1,23 @@
+package dev.millrace.bench.workload;
+
+import java.util.Random;
+
+/** SplitMix64: any position of a random sequence can be computed directly, without those before it. */
+public final class Seeds {
+    private static final long STEP = 0x9E3779B97F4A7C15L;
+
+    private Seeds() {}
+
+    /** The random bits at a position in a seed's sequence. They also serve as the seed of a sequence of their own. */
+    public static long at(long seed, long position) {
+        long bits = seed + (position + 1) * STEP;
+        bits = (bits ^ (bits >>> 30)) * 0xBF58476D1CE4E5B9L;
+        bits = (bits ^ (bits >>> 27)) * 0x94D049BB133111EBL;
+        return bits ^ (bits >>> 31);
+    }
+
+    /** A generator for one purpose, so that drawing more for one purpose changes nothing for the others. */
+    public static Random random(long seed, String purpose) {
+        return new Random(at(seed, purpose.hashCode()));
+    }
+}

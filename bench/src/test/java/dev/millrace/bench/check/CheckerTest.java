@@ -1,0 +1,140 @@
+package dev.millrace.bench.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.bench.measure.Delays;
+import dev.millrace.bench.measure.Percentiles;
+import dev.millrace.bench.workload.QueryKind;
+import dev.millrace.records.Ack;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CheckerTest {
+    private static final NaiveRun RUN = new NaiveRun();
+    private static final long STORM_AT =
+            NaiveRun.STARTED_AT + RUN.workload.load().warmupMs();
+
+    private final List<NaiveRun.Window> windows = new ArrayList<>(RUN.windows);
+    private final List<NaiveRun.Sent> sent = new ArrayList<>(RUN.sent);
+    private ToLongFunction<NaiveRun.Window> waitMs = window -> 40;
+    private Findings findings;
+
+    @TempDir
+    Path dir;
+
+    @Test
+    void agreesWithANaiveComputationOnEveryKindOfQuery() {
+        check();
+
+        assertThat(windows.stream().map(window -> window.query().kind())).contains(QueryKind.values());
+        assertThat(findings.examples()).isEmpty();
+        assertThat(findings.checked()).isEqualTo(windows.size());
+    }
+
+    @Test
+    void catchesAValueThatIsOffByOneBit() {
+        NaiveRun.Window right = windows.remove(500);
+        List<Double> values = new ArrayList<>(right.values());
+        values.set(values.size() - 1, Math.nextUp(values.get(values.size() - 1)));
+        windows.add(new NaiveRun.Window(right.query(), right.end(), right.start(), right.partial(), values));
+
+        assertOneWrong("differs from the reference");
+    }
+
+    @Test
+    void catchesAWrongPartialFlag() {
+        NaiveRun.Window right = windows.remove(500);
+        windows.add(new NaiveRun.Window(right.query(), right.end(), right.start(), !right.partial(), right.values()));
+
+        assertOneWrong("differs from the reference");
+    }
+
+    @Test
+    void catchesARepeatedWindow() {
+        windows.add(windows.get(500));
+
+        assertOneWrong("came twice");
+    }
+
+    @Test
+    void catchesAWindowThatShouldNotExist() {
+        windows.add(new NaiveRun.Window(windows.get(0).query(), 1000, 0, false, List.of(1.0)));
+
+        assertOneWrong("should not exist");
+    }
+
+    @Test
+    void catchesAGapInTheOffsets() {
+        NaiveRun.Sent last = sent.remove(sent.size() - 1);
+        Ack ack = last.ack();
+        sent.add(new NaiveRun.Sent(
+                last.request(), new Ack(ack.accepted(), ack.acceptedAt(), ack.firstOffset() + 1, false)));
+
+        assertOneWrong("after offset");
+    }
+
+    @Test
+    void countsAMissingWindowAsNeverComing() {
+        windows.remove(windows.stream()
+                .filter(window -> window.end() > STORM_AT + 1000)
+                .findFirst()
+                .orElseThrow());
+
+        Delays delays = check();
+
+        assertThat(findings.missing()).isEqualTo(1);
+        assertThat(findings.wrong()).isZero();
+        assertThat(delays.bounded().get("meter_sums").max()).isGreaterThanOrEqualTo(Delays.NEVER_MS);
+    }
+
+    @Test
+    void aFewLateQueriesShowInTheirOwnClassOnly() {
+        waitMs = window -> window.query().kind() == QueryKind.METER_SUMS ? 900 : 40;
+
+        Map<String, Percentiles> classes = check().bounded();
+
+        assertThat(classes.get("meter_sums").p99()).isEqualTo(909);
+        assertThat(classes.get("feeder_average").p99()).isEqualTo(49);
+        assertThat(classes.get("hot").p99()).isEqualTo(49);
+    }
+
+    @Test
+    void findsAStallAndWhenItEnded() {
+        long stallEnd = STORM_AT + 5930 + 800;
+        waitMs = window -> window.end() >= stallEnd - 800 && window.end() < stallEnd ? stallEnd - window.end() : 40;
+
+        Delays delays = check();
+
+        assertThat(delays.resultTimeline().longestStallMs(50_000, 65_000)).isEqualTo(800);
+        assertThat(delays.resultTimeline().recoveredAtMs(50_000, 65_000)).isBetween(56_730L, 56_830L);
+        assertThat(delays.resultTimeline().recoveredAtMs(60_000, 65_000)).isZero();
+        assertThat(delays.bounded().get("worst_5s").p99()).isGreaterThanOrEqualTo(800);
+    }
+
+    private void assertOneWrong(String how) {
+        check();
+        assertThat(findings.wrong()).isEqualTo(1);
+        assertThat(findings.missing()).isZero();
+        assertThat(findings.examples().get(0)).contains(how);
+    }
+
+    private Delays check() {
+        Ledger ledger = new Ledger(RUN.workload.schedule(), dir);
+        findings = ledger.findings();
+        RUN.queries.forEach(ledger::addQuery);
+        sent.forEach(one -> ledger.addAck(one.request(), one.ack(), one.ack().acceptedAt() + 5));
+        ledger.flush();
+        windows.stream().sorted(Comparator.comparingLong(NaiveRun.Window::end)).forEach(window -> {
+            int rows = window.values().size() / window.query().kind().columns().size();
+            ledger.addWindow(
+                    window.query(), window.end(), window.digest(), rows, window.end() + waitMs.applyAsLong(window));
+        });
+        return Checker.check(RUN.workload, ledger, NaiveRun.STARTED_AT, RUN.horizon);
+    }
+}
