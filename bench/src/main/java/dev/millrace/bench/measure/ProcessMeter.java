@@ -12,6 +12,8 @@ import java.util.function.Supplier;
 /** The CPU and memory that some processes use between the first sample and the last. They may come and go. */
 public final class ProcessMeter {
     /**
+     * What the processes used.
+     *
      * @param cores CPU seconds a second, user and system, all processes together
      * @param meanMemoryMb each process's resident memory, at the sample where the total was highest; 0 off Linux
      */

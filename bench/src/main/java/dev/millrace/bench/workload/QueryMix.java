@@ -40,11 +40,13 @@ public final class QueryMix {
     public StormQuery passing(int id) {
         RandomGenerator random = random(id);
         int position = random.nextInt(QueryKind.FULL_MIX - QueryKind.METER_SUMS.inFullMix());
-        int index = 0;
-        while (position >= QueryKind.values()[index].inFullMix()) {
-            position -= QueryKind.values()[index++].inFullMix();
+        for (QueryKind kind : QueryKind.values()) {
+            position -= kind.inFullMix();
+            if (position < 0) {
+                return draw(id, kind, random);
+            }
         }
-        return draw(id, QueryKind.values()[index], random);
+        throw new IllegalStateException("the kinds add up to the full mix");
     }
 
     private RandomGenerator random(int id) {

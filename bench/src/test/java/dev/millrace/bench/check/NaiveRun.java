@@ -88,8 +88,8 @@ final class NaiveRun {
             int target = region * drawn.kind().targetsPerRegion() + drawn.targetInRegion();
             StormQuery moved = new StormQuery(
                     id, drawn.kind(), target, drawn.measure(), drawn.threshold(), drawn.slideMs(), drawn.sizeMs());
-            long startsAt = STARTED_AT + 45_000 + 10 * random.nextInt(1000);
-            queries.add(new LiveQuery(moved, startsAt, startsAt + 10 * random.nextInt(1000)));
+            long startsAt = STARTED_AT + 45_000 + 10L * random.nextInt(1000);
+            queries.add(new LiveQuery(moved, startsAt, startsAt + 10L * random.nextInt(1000)));
         }
     }
 

@@ -1,0 +1,24 @@
+package dev.millrace.bench;
+
+import java.net.URI;
+import java.util.List;
+
+/** The cluster under test, already running. Nodes are named by their addresses, as in its status. */
+public interface Cluster {
+    List<URI> urls();
+
+    /** The nodes' processes now, or none if they are not ours to see. */
+    List<Long> pids();
+
+    void kill(String node);
+
+    /** Returns once the killed node has caught up. */
+    void restart(String node);
+
+    void pause(String node);
+
+    void resume(String node);
+
+    /** Says that the run has no more use for the cluster, so that the check may have its cores. */
+    void release();
+}

@@ -1,0 +1,86 @@
+package dev.millrace.bench;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import dev.millrace.bench.fault.Recovery;
+import dev.millrace.bench.measure.Percentiles;
+import dev.millrace.bench.measure.ProcessMeter;
+import dev.millrace.bench.workload.Load;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/**
+ * A run's outcome. Its JSON form is kept stable so that commits can be compared: add fields, and never change one.
+ *
+ * @param offered records, as is {@code accepted}
+ * @param checked windows, as are {@code wrong} and {@code missing}; any other broken promise also counts as wrong
+ * @param engineCores used by all nodes together in the storm, or 0 if their processes could not be seen
+ * @param failures why the run did not pass
+ */
+public record Report(
+        long offered,
+        long accepted,
+        long checked,
+        long wrong,
+        long missing,
+        double engineCores,
+        boolean passed,
+        @JsonProperty("p99_ms") Map<String, Long> p99Ms,
+        List<String> failures,
+        Run run,
+        Map<String, Percentiles> delayMs,
+        List<Long> stormP99BySecond,
+        long resultRows,
+        Registration registration,
+        ProcessMeter.Usage nodes,
+        Driver driver,
+        List<Recovery> faults) {
+
+    /** The settings, as given or defaulted. */
+    public record Run(
+            String scenario,
+            long seed,
+            int nodes,
+            long rate,
+            long seconds,
+            long warmup,
+            int queries,
+            int producers,
+            int subscribers,
+            String format) {
+        static Run of(Settings settings, int nodes) {
+            Load load = settings.load();
+            return new Run(
+                    settings.scenario().name(),
+                    settings.seed(),
+                    nodes,
+                    load.peakRate(),
+                    load.stormMs() / 1000,
+                    load.warmupMs() / 1000,
+                    settings.queries(),
+                    load.producers(),
+                    settings.subscribers(),
+                    settings.format().name().toLowerCase(Locale.ROOT));
+        }
+    }
+
+    /** How long it took to register all the standing queries, and single ones in the storm. */
+    public record Registration(long allMs, Percentiles singleMs) {}
+
+    /** The driver's own share. Its lag, from a request's due time to its sending, is part of every delay. */
+    public record Driver(Percentiles lagMs, double cores, long checkMs) {}
+
+    public String toJson() {
+        try {
+            return new ObjectMapper()
+                    .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+                    .writeValueAsString(this);
+        } catch (JsonProcessingException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

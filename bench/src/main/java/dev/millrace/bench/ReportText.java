@@ -1,0 +1,83 @@
+package dev.millrace.bench;
+
+import dev.millrace.bench.fault.Recovery;
+import dev.millrace.bench.measure.Delays;
+import dev.millrace.bench.measure.Percentiles;
+import java.util.List;
+import java.util.Locale;
+
+/** A report, for people. */
+public final class ReportText {
+    private final StringBuilder text = new StringBuilder();
+
+    private ReportText() {}
+
+    public static String of(Report report) {
+        ReportText out = new ReportText();
+        out.delays(report);
+        out.faults(report.faults());
+        out.totals(report);
+        report.failures().forEach(failure -> out.line("  %s", failure));
+        return out.text.toString();
+    }
+
+    private void delays(Report report) {
+        line("%n%-18s %12s %7s %7s %7s %7s", "delay, ms", "samples", "p50", "p99", "p99.9", "max");
+        report.delayMs().forEach(this::row);
+        row("register one", report.registration().singleMs());
+        row("driver lag", report.driver().lagMs());
+    }
+
+    private void row(String label, Percentiles spread) {
+        if (spread.samples() > 0) {
+            line(
+                    "%-18s %,12d %7s %7s %7s %7s",
+                    label, spread.samples(), ms(spread.p50()), ms(spread.p99()), ms(spread.p999()), ms(spread.max()));
+        }
+    }
+
+    private void faults(List<Recovery> faults) {
+        if (!faults.isEmpty()) {
+            line("%n%-26s %7s %13s %10s %9s", "fault, ms", "at", "result stall", "ack stall", "recovery");
+        }
+        for (Recovery fault : faults) {
+            line(
+                    "%-26s %7d %13s %10s %9s",
+                    fault.action() + " " + fault.node(),
+                    fault.atMs(),
+                    ms(fault.resultStallMs()),
+                    ms(fault.ackStallMs()),
+                    ms(fault.recoveryMs()));
+        }
+    }
+
+    private void totals(Report report) {
+        line("%nRecords   %,d offered, %,d accepted", report.offered(), report.accepted());
+        line(
+                "Queries   %,d registered in %,d ms",
+                report.run().queries(), report.registration().allMs());
+        line(
+                "Results   %,d windows checked in %,d ms (%,d rows): %,d wrong, %,d missing",
+                report.checked(), report.driver().checkMs(), report.resultRows(), report.wrong(), report.missing());
+        if (report.engineCores() > 0) {
+            line(
+                    "Nodes     %.2f cores in the storm; %,d MB each on average, %,d MB at most",
+                    report.engineCores(),
+                    report.nodes().meanMemoryMb(),
+                    report.nodes().largestMemoryMb());
+        }
+        line(
+                "Driver    %.2f cores in the storm; seed %d",
+                report.driver().cores(), report.run().seed());
+        line("%s", report.passed() ? "PASSED" : "FAILED");
+    }
+
+    private static String ms(long value) {
+        return value >= Delays.NEVER_MS ? "never" : Long.toString(value);
+    }
+
+    @SuppressWarnings("AnnotateFormatMethod") // The annotation is not among the dependencies.
+    private void line(String format, Object... values) {
+        text.append(String.format(Locale.ROOT, format, values)).append(System.lineSeparator());
+    }
+}

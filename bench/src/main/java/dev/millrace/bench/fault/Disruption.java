@@ -1,0 +1,9 @@
+package dev.millrace.bench.fault;
+
+/**
+ * A fault, or its node's return.
+ *
+ * @param action kill, pause, restart or resume
+ * @param atMs counted from the start of the load
+ */
+public record Disruption(String action, String role, String node, long atMs) {}

@@ -1,0 +1,79 @@
+package dev.millrace.bench.fault;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.millrace.bench.Cluster;
+import dev.millrace.bench.LoadClock;
+import dev.millrace.bench.workload.Load;
+import dev.millrace.bench.workload.Seeds;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Carries out a fault plan on the calling thread. */
+public final class FaultInjector {
+    private final FaultPlan plan;
+    private final Cluster cluster;
+    private final Supplier<JsonNode> status;
+    private final LoadClock clock;
+    private final Random random;
+    private final Consumer<String> say;
+    private final List<Disruption> disruptions = new ArrayList<>();
+
+    public FaultInjector(
+            FaultPlan plan,
+            Cluster cluster,
+            Supplier<JsonNode> status,
+            LoadClock clock,
+            long seed,
+            Consumer<String> say) {
+        this.plan = plan;
+        this.cluster = cluster;
+        this.status = status;
+        this.clock = clock;
+        this.say = say;
+        random = Seeds.random(seed, "faults");
+    }
+
+    /** Returns when the last victim is back. A fault whose time has passed waits for the victim before it. */
+    public List<Disruption> run(Load load) throws InterruptedException {
+        for (long plannedMs : plan.times(load)) {
+            // Most windows end on whole seconds, so a fault's place within the second matters.
+            clock.sleepUntil(plannedMs + random.nextInt(1000) - 500);
+            if (clock.nowMs() < load.durationMs()) {
+                strike(chooseVictim());
+            }
+        }
+        return disruptions;
+    }
+
+    private String chooseVictim() {
+        List<String> candidates = plan.role().candidates(status.get());
+        if (candidates.isEmpty()) {
+            throw new MillraceException(
+                    ErrorCode.BAD_REQUEST, "no node has the role " + plan.role().label());
+        }
+        return candidates.get(random.nextInt(candidates.size()));
+    }
+
+    private void strike(String node) throws InterruptedException {
+        if (plan.kind() == FaultPlan.Kind.KILL) {
+            disrupt("kill", node, cluster::kill);
+            Thread.sleep(plan.lastsMs());
+            disrupt("restart", node, cluster::restart);
+        } else {
+            disrupt("pause", node, cluster::pause);
+            Thread.sleep(plan.lastsMs());
+            disrupt("resume", node, cluster::resume);
+        }
+    }
+
+    private void disrupt(String action, String node, Consumer<String> act) {
+        say.accept("%s %s (%s)".formatted(action, node, plan.role().label()));
+        disruptions.add(new Disruption(action, plan.role().label(), node, clock.nowMs()));
+        act.accept(node);
+    }
+}
