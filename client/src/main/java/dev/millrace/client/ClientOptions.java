@@ -1,0 +1,28 @@
+package dev.millrace.client;
+
+import java.time.Duration;
+
+/**
+ * The settings of a {@link MillraceClient}.
+ *
+ * @param threads the most threads for requests. Subscriptions may have as many again
+ * @param timeout how long a statement or a read is retried
+ */
+public record ClientOptions(int threads, Duration timeout) {
+    public static final ClientOptions DEFAULTS = new ClientOptions(
+            Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 2)), Duration.ofSeconds(30));
+
+    public ClientOptions {
+        if (threads < 1) {
+            throw new IllegalArgumentException("the client needs at least one thread");
+        }
+    }
+
+    public ClientOptions withThreads(int count) {
+        return new ClientOptions(count, timeout);
+    }
+
+    public ClientOptions withTimeout(Duration duration) {
+        return new ClientOptions(threads, duration);
+    }
+}

@@ -1,0 +1,160 @@
+package dev.millrace.client;
+
+import dev.millrace.client.transport.CallPolicy;
+import dev.millrace.client.transport.Json;
+import dev.millrace.client.transport.NumberedSender;
+import dev.millrace.client.transport.Request;
+import dev.millrace.client.transport.Route;
+import dev.millrace.client.transport.Transport;
+import dev.millrace.records.Column;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.Limits;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.Name;
+import dev.millrace.records.Schema;
+import dev.millrace.records.wire.Bytes;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client of one cluster. It is thread-safe, and one serves any number of producers and subscriptions. Methods that wait
+ * for a reply retry on other nodes, and throw {@link MillraceException} when refused or out of time.
+ */
+public final class MillraceClient implements AutoCloseable {
+    private static final int COMPILED_BYTES_PER_MS = 1000;
+
+    private final Transport transport;
+    private final ClientOptions options;
+    private final Route route;
+    private final CallPolicy policy;
+    private final Map<String, Schema> schemas = new ConcurrentHashMap<>();
+    private @Nullable NumberedSender statements;
+
+    private MillraceClient(List<URI> nodes, ClientOptions options) {
+        this.options = options;
+        transport = new Transport(nodes, options.threads());
+        route = transport.requestRoute(List.of());
+        policy = new CallPolicy(options.timeout().toMillis(), COMPILED_BYTES_PER_MS, true, false);
+    }
+
+    /** Takes the URLs of some or all nodes. Connections are made when they are first needed. */
+    public static MillraceClient connect(List<URI> nodes) {
+        return connect(nodes, ClientOptions.DEFAULTS);
+    }
+
+    public static MillraceClient connect(List<URI> nodes, ClientOptions options) {
+        return new MillraceClient(nodes, options);
+    }
+
+    /** Applies statements separated by semicolons, all or none, exactly once. */
+    public List<StatementResult> sql(String text) {
+        Bytes reply = write(Request.post("/v1/sql", "text/plain", Bytes.of(text.getBytes(StandardCharsets.UTF_8))));
+        return Json.objects(
+                Json.parseObject(reply),
+                "results",
+                result -> new StatementResult(
+                        Json.field(result, "name", String.class),
+                        optionalLong(result.get("starts_at")),
+                        optionalLong(result.get("ends_at"))));
+    }
+
+    /** The cluster's status as a tree of Map, List, String, Long, Double and Boolean. Null fields are left out. */
+    public Map<String, Object> status() {
+        return Json.parseObject(read("/v1/status"));
+    }
+
+    public String statusJson() {
+        return get("/v1/status");
+    }
+
+    /** A stream's columns. Their names come unquoted, as the stream spells them. */
+    public Schema schema(String stream) {
+        Map<String, Object> reply = Json.parseObject(read(Request.streamPath(stream)));
+        List<Column> columns = Json.objects(
+                reply,
+                "columns",
+                column -> new Column(
+                        Name.unquoted(Json.field(column, "name", String.class)),
+                        ColumnType.valueOf(
+                                Json.field(column, "type", String.class).toUpperCase(Locale.ROOT))));
+        return new Schema(columns, "ignore".equals(reply.get("unknown_fields")));
+    }
+
+    public Producer producer(String stream) {
+        return producer(stream, ProducerOptions.DEFAULTS);
+    }
+
+    /** Returns at once. An unknown stream is reported by the first records sent to it. */
+    public Producer producer(String stream, ProducerOptions producerOptions) {
+        return new Producer(
+                stream,
+                producerOptions,
+                () -> schemas.computeIfAbsent(stream, this::schema),
+                transport.requestRoute(producerOptions.entryNodes));
+    }
+
+    /** Returns at once. An unknown query fails {@link Subscription#done}. */
+    public Subscription subscribe(List<Cursor> cursors, SubscriptionListener listener) {
+        return new Subscription(transport.feedRoute(), cursors, listener);
+    }
+
+    /**
+     * Reads a stream's log from an offset to its present end, and waits until that is done. The consumer gets each record
+     * as a JSON object with {@code _offset} and {@code accepted_at}, on one of the client's threads.
+     *
+     * @return the offset to go on from
+     */
+    public long readLog(String stream, long fromOffset, Consumer<String> records) {
+        return new LogReader(transport.feedRoute(), stream, fromOffset, records, options.timeout()).readToEnd();
+    }
+
+    /** The reply to a GET of any path of the HTTP API. */
+    public String get(String path) {
+        return text(read(path));
+    }
+
+    /** The reply to a POST of JSON to any path of the HTTP API. It may be sent again, under one producer number. */
+    public String post(String path, String json) {
+        return text(write(Request.post(path, "application/json", Bytes.of(json.getBytes(StandardCharsets.UTF_8)))));
+    }
+
+    /** Fails whatever is unanswered, subscriptions included. Close producers first, which waits for their records. */
+    @Override
+    public void close() {
+        transport.close();
+    }
+
+    private Bytes read(String path) {
+        route.dispatcher().checkMayBlock();
+        return Transport.await(Transport.read(route, Request.get(path), policy));
+    }
+
+    private Bytes write(Request request) {
+        route.dispatcher().checkMayBlock();
+        return Transport.await(statements().send(request));
+    }
+
+    /** Made on first use, since drawing a random id slows the start of a command that only reads. */
+    private synchronized NumberedSender statements() {
+        if (statements == null) {
+            statements = new NumberedSender(route, policy, UUID.randomUUID().toString(), Limits.REMEMBERED_SEQUENCES);
+        }
+        return statements;
+    }
+
+    private static OptionalLong optionalLong(@Nullable Object value) {
+        return value instanceof Long number ? OptionalLong.of(number) : OptionalLong.empty();
+    }
+
+    private static String text(Bytes bytes) {
+        return new String(bytes.array(), bytes.offset(), bytes.length(), StandardCharsets.UTF_8);
+    }
+}

@@ -1,0 +1,90 @@
+package dev.millrace.client;
+
+import dev.millrace.client.transport.Json;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.Name;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** How far a subscription has got in each of its queries. Thread-safe. */
+final class Positions {
+    /** The position of a query that is followed from now, until a line says when that was. */
+    private static final long UNKNOWN = Long.MIN_VALUE;
+
+    private final List<String> names;
+    private final Map<String, Integer> indexByName = new HashMap<>();
+    private final long[] after;
+    private final BitSet live = new BitSet();
+    private long progress = UNKNOWN;
+
+    Positions(List<Cursor> cursors) {
+        names = cursors.stream().map(Cursor::query).toList();
+        after = cursors.stream()
+                .mapToLong(cursor -> cursor.after().orElse(UNKNOWN))
+                .toArray();
+        live.set(0, names.size());
+        for (int index = 0; index < names.size(); index++) {
+            if (indexByName.put(names.get(index), index) != null) {
+                throw new MillraceException(ErrorCode.BAD_REQUEST, "query " + names.get(index) + " is given twice");
+            }
+        }
+        // A node spells a name as its CREATE did, which may be in another case than the cursor's.
+        for (int index = 0; index < names.size(); index++) {
+            indexByName.putIfAbsent(Name.unquoted(names.get(index)).key(), index);
+        }
+    }
+
+    int indexOf(String query) {
+        Integer index = Name.find(indexByName, query);
+        if (index == null) {
+            throw Json.malformed("query " + query + " was not asked for");
+        }
+        return index;
+    }
+
+    String name(int index) {
+        return names.get(index);
+    }
+
+    synchronized boolean isNew(int index, long windowEnd) {
+        return live.get(index) && windowEnd > Math.max(after[index], progress);
+    }
+
+    synchronized void onWindowHandled(int index, long windowEnd) {
+        after[index] = windowEnd;
+    }
+
+    synchronized long progress() {
+        return progress;
+    }
+
+    /** Returns whether this is further than before. */
+    synchronized boolean onProgress(long time) {
+        boolean further = time > progress;
+        progress = Math.max(progress, time);
+        return further;
+    }
+
+    /** Returns whether the query was live until now. */
+    synchronized boolean end(int index) {
+        boolean wasLive = live.get(index);
+        live.clear(index);
+        return wasLive;
+    }
+
+    synchronized boolean allEnded() {
+        return live.isEmpty();
+    }
+
+    synchronized List<Cursor> cursors() {
+        return live.stream().mapToObj(this::cursor).toList();
+    }
+
+    private Cursor cursor(int index) {
+        long position = Math.max(after[index], progress);
+        return position == UNKNOWN ? Cursor.fromNow(names.get(index)) : Cursor.after(names.get(index), position);
+    }
+}

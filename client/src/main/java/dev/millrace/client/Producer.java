@@ -1,0 +1,193 @@
+package dev.millrace.client;
+
+import dev.millrace.client.transport.CallPolicy;
+import dev.millrace.client.transport.Dispatcher;
+import dev.millrace.client.transport.Json;
+import dev.millrace.client.transport.NumberedSender;
+import dev.millrace.client.transport.Request;
+import dev.millrace.client.transport.Route;
+import dev.millrace.client.transport.Transport;
+import dev.millrace.records.Ack;
+import dev.millrace.records.EncodedRows;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.Limits;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.Schema;
+import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.Bytes;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends records to one stream, exactly once. Thread-safe.
+ *
+ * <p>Futures fail with a {@link MillraceException}, whose code is {@code OUTCOME_UNKNOWN} if the records may have been
+ * accepted all the same. They complete on one of the client's threads, so what is chained to them must not block.
+ * Sending waits while the producer's buffer is full.
+ */
+public final class Producer implements AutoCloseable {
+    private static final int BATCH_BYTES = 1 << 20;
+    private static final int PARSED_BYTES_PER_MS = 10_000;
+
+    /** Roughly what a waiting request holds besides its body. */
+    private static final int REQUEST_OVERHEAD_BYTES = 512;
+
+    private final String path;
+    private final ProducerOptions options;
+    private final Supplier<Schema> schema;
+    private final Dispatcher dispatcher;
+    private final NumberedSender sender;
+
+    // Guarded by this.
+    private @Nullable RowBatcher batcher;
+    private CompletableFuture<Ack> batchAck = new CompletableFuture<>();
+    private @Nullable Throwable unreportedFailure;
+    private long bufferedBytes;
+    private boolean closed;
+
+    Producer(String stream, ProducerOptions options, Supplier<Schema> schema, Route route) {
+        this.options = options;
+        this.schema = schema;
+        path = Request.streamPath(stream) + "/records";
+        dispatcher = route.dispatcher();
+        CallPolicy policy = new CallPolicy(
+                options.timeout.toMillis(), PARSED_BYTES_PER_MS, options.retriesRefusals, options.spreads);
+        String id = options.id != null ? options.id : UUID.randomUUID().toString();
+        sender = new NumberedSender(route, policy, id, options.maxInFlight);
+    }
+
+    /**
+     * Adds a row to the current batch. Values go in the order of the stream's columns, as Long, Integer, Double,
+     * Boolean, String, Instant or null.
+     *
+     * @return the acknowledgment of the row's whole batch
+     * @throws MillraceException if a value does not fit its column. The rest of the batch is unharmed
+     */
+    public CompletableFuture<Ack> append(@Nullable Object... values) {
+        Schema columns = schema.get();
+        synchronized (this) {
+            awaitRoom();
+            if (batcher == null) {
+                batcher = new RowBatcher(columns);
+            }
+            if (batcher.mostBytes() + RowBatcher.mostBytesOf(values) > BATCH_BYTES) {
+                sendBatch();
+            }
+            batcher.add(values);
+            CompletableFuture<Ack> ack = batchAck;
+            if (batcher.rowCount() >= options.batchRows) {
+                sendBatch();
+            } else if (batcher.rowCount() == 1) {
+                dispatcher.later(options.linger.toMillis(), () -> onLingerOver(ack));
+            }
+            return ack;
+        }
+    }
+
+    /** Sends these rows as one request, which is accepted whole or not at all. */
+    public CompletableFuture<Ack> send(EncodedRows rows) {
+        return send(rows.bytes(), RecordFormat.BINARY);
+    }
+
+    /** Sends this body as one request. It must not change until the future completes. */
+    public synchronized CompletableFuture<Ack> send(Bytes body, RecordFormat format) {
+        awaitRoom();
+        sendBatch();
+        CompletableFuture<Ack> ack = new CompletableFuture<>();
+        submit(body, format, ack, false);
+        return ack;
+    }
+
+    /**
+     * Sends the current batch, and waits until nothing is unanswered.
+     *
+     * @throws MillraceException if a batch of appended rows has failed since the last flush
+     */
+    public synchronized void flush() {
+        sendBatch();
+        awaitBufferedBelow(1);
+        Throwable failure = unreportedFailure;
+        unreportedFailure = null;
+        if (failure != null) {
+            Transport.await(CompletableFuture.failedFuture(failure));
+        }
+    }
+
+    /** Takes no more records, and flushes. */
+    @Override
+    public synchronized void close() {
+        closed = true;
+        flush();
+    }
+
+    private synchronized void onLingerOver(CompletableFuture<Ack> lingering) {
+        if (lingering == batchAck) {
+            sendBatch();
+        }
+    }
+
+    private void sendBatch() {
+        if (batcher != null && batcher.rowCount() > 0) {
+            CompletableFuture<Ack> ack = batchAck;
+            batchAck = new CompletableFuture<>();
+            submit(batcher.finish().bytes(), RecordFormat.BINARY, ack, true);
+        }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The outcome goes to the ack.
+    private void submit(Bytes body, RecordFormat format, CompletableFuture<Ack> ack, boolean appended) {
+        long size = (long) body.length() + REQUEST_OVERHEAD_BYTES;
+        bufferedBytes += size;
+        CompletableFuture<Bytes> reply = body.length() > Limits.INGEST_BODY_BYTES
+                ? CompletableFuture.failedFuture(new MillraceException(
+                        ErrorCode.LIMIT_EXCEEDED, "a request may hold at most " + Limits.INGEST_BODY_BYTES + " bytes"))
+                : sender.send(Request.post(path, format.mediaType(), body));
+        reply.thenApply(Producer::parseAck).whenComplete((accepted, wrapped) -> {
+            Throwable failure = wrapped == null ? null : wrapped.getCause();
+            if (failure == null) {
+                ack.complete(accepted);
+            } else {
+                ack.completeExceptionally(failure);
+            }
+            onAnswered(size, appended ? failure : null);
+        });
+    }
+
+    private synchronized void onAnswered(long size, @Nullable Throwable failure) {
+        bufferedBytes -= size;
+        if (unreportedFailure == null) {
+            unreportedFailure = failure;
+        }
+        notifyAll();
+    }
+
+    private void awaitRoom() {
+        awaitBufferedBelow(options.maxBufferedBytes);
+        if (closed) {
+            throw new IllegalStateException("the producer is closed");
+        }
+    }
+
+    private synchronized void awaitBufferedBelow(long bytes) {
+        try {
+            while (bufferedBytes >= bytes) {
+                dispatcher.checkMayBlock();
+                wait();
+            }
+        } catch (InterruptedException e) {
+            throw Transport.interrupted();
+        }
+    }
+
+    private static Ack parseAck(Bytes reply) {
+        Map<String, Object> fields = Json.parseObject(reply);
+        return new Ack(
+                Json.field(fields, "accepted", Long.class).intValue(),
+                Json.field(fields, "accepted_at", Long.class),
+                Json.field(fields, "first_offset", Long.class),
+                Json.field(fields, "duplicate", Boolean.class));
+    }
+}

@@ -1,0 +1,29 @@
+package dev.millrace.client;
+
+import dev.millrace.records.MillraceException;
+
+/**
+ * Receives what a {@link Subscription} brings, one call at a time, on one of the client's threads. A slow listener holds
+ * back the subscriptions that share its thread, which catch up from stored results. An exception ends the subscription.
+ */
+public interface SubscriptionListener {
+    /** Each query's windows come once, in order of their ends. The object is reused after the call. */
+    void onWindow(Window window);
+
+    /** No later window ends at or before this time. Called about every 100 ms, even if the time is unchanged. */
+    default void onProgress(long progress) {}
+
+    /** The query was dropped, and all its windows have been given. */
+    default void onQueryEnded(String query, long endsAt) {}
+
+    /** The query has stopped. Unless this is overridden, so does the subscription, so that it cannot go unnoticed. */
+    default void onQueryError(String query, MillraceException error) {
+        throw new MillraceException(error.code(), "query " + query + " has stopped: " + error.getMessage());
+    }
+
+    /** Results are not getting through, so silence means nothing until {@link #onLive}. The client keeps trying. */
+    default void onStale(String reason) {}
+
+    /** Results are getting through again after {@link #onStale}, with none missed or repeated. */
+    default void onLive() {}
+}

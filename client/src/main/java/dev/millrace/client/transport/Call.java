@@ -1,0 +1,194 @@
+package dev.millrace.client.transport;
+
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.wire.Bytes;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/** Pursues one request until some node answers it for good. Runs on its route's thread. */
+final class Call {
+    private static final int MOST_AT_ONCE = 3;
+    private static final long ATTEMPT_TIMEOUT_MS = 10_000;
+    private static final long RECHECK_MS = 50;
+
+    private final Route route;
+    private final Dispatcher dispatcher;
+    private final Request request;
+    private final CallPolicy policy;
+    private final CompletableFuture<Bytes> reply;
+    private final long startedAtMs = Dispatcher.nowMs();
+    private final long allowanceMs;
+    private final List<Attempt> open = new ArrayList<>(2);
+    private final Set<Node> tried = new HashSet<>(4);
+    private @Nullable Future<?> timer;
+    private int failures;
+    private boolean mayBeApplied;
+    private String lastProblem = "no node replied";
+
+    Call(Route route, Request request, CallPolicy policy, CompletableFuture<Bytes> reply) {
+        this.route = route;
+        this.request = request;
+        this.policy = policy;
+        this.reply = reply;
+        dispatcher = route.dispatcher();
+        allowanceMs = request.body().length() / policy.bytesPerMs();
+    }
+
+    void start() {
+        if (policy.spreads()) {
+            route.spreadByBacklog();
+        }
+        onTimer();
+    }
+
+    private void onTimer() {
+        if (reply.isDone()) {
+            return;
+        }
+        if (remainingMs() <= 0) {
+            giveUp("gave up after " + policy.timeoutMs() + " ms: " + lastProblem);
+        } else if (open.isEmpty()) {
+            sendTo(route.next(tried));
+        } else {
+            considerHedge();
+        }
+    }
+
+    private void sendTo(Node node) {
+        Attempt attempt = new Attempt(node);
+        open.add(attempt);
+        attempt.start(dispatcher, request, ATTEMPT_TIMEOUT_MS + 10 * allowanceMs);
+        wakeIn(dispatcher.hedging().delayMs() + allowanceMs);
+    }
+
+    /** A copy is free when it stands in for silent nodes, since it then adds nothing to the cluster's load. */
+    private void considerHedge() {
+        boolean allSilent = true;
+        for (Attempt attempt : open) {
+            if (attempt.node.silentForMs() > dispatcher.hedging().delayMs() / 2) {
+                attempt.node.onSilent();
+                dispatcher.probeIfDue(attempt.node);
+            }
+            allSilent &= attempt.node.health() == Node.Health.SILENT;
+        }
+        Node other = open.size() < MOST_AT_ONCE ? route.best(this::isOpenAt) : null;
+        if (other != null
+                && other.health() != Node.Health.SILENT
+                && (allSilent || dispatcher.hedging().trySpend())) {
+            sendTo(other);
+        } else {
+            wakeIn(RECHECK_MS);
+        }
+    }
+
+    private boolean isOpenAt(Node node) {
+        return open.stream().anyMatch(attempt -> attempt.node == node);
+    }
+
+    private void onRefused(Node node, Refusal refusal) {
+        lastProblem = node.url() + ": " + refusal.error().getMessage();
+        if (!refusal.retryable()) {
+            fail(refusal.error());
+        } else if (refusal.isBackpressure()) {
+            onBackpressure(refusal.error());
+        } else {
+            mayBeApplied = true;
+            node.onFailedToServe();
+            wakeIn(Dispatcher.backoffMs(failures++));
+        }
+    }
+
+    /** A 429 says that nothing was applied, which the caller may be told only if it holds for every attempt. */
+    private void onBackpressure(MillraceException refusal) {
+        long waitMs = refusal.retryAfterMs() + Dispatcher.backoffMs(failures++);
+        if (open.isEmpty() && !mayBeApplied && (!policy.retriesRefusals() || waitMs >= remainingMs())) {
+            fail(refusal);
+            return;
+        }
+        if (!policy.spreads()) {
+            tried.clear();
+        }
+        wakeIn(waitMs);
+    }
+
+    private long remainingMs() {
+        return policy.timeoutMs() - (Dispatcher.nowMs() - startedAtMs);
+    }
+
+    private void wakeIn(long delayMs) {
+        cancelTimer();
+        timer = dispatcher.schedule(Math.min(delayMs, remainingMs()), this::onTimer);
+    }
+
+    private void cancelTimer() {
+        if (timer != null) {
+            timer.cancel(false);
+        }
+    }
+
+    private void giveUp(String message) {
+        boolean unknown = request.number() != null && (mayBeApplied || !open.isEmpty());
+        fail(new MillraceException(unknown ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE, message));
+    }
+
+    private void fail(MillraceException error) {
+        cancelTimer();
+        reply.completeExceptionally(error);
+    }
+
+    /** One that loses the race is left to finish, which saves its connection and shows when its node is back. */
+    private final class Attempt extends Exchange {
+        private final long sentAtMs = Dispatcher.nowMs();
+
+        Attempt(Node node) {
+            super(node);
+        }
+
+        @Override
+        void onReply(int httpStatus, Bytes replyBody) {
+            open.remove(this);
+            if (httpStatus == 200) {
+                onServed(replyBody);
+            } else if (!reply.isDone()) {
+                onRefused(node, Refusal.of(node, httpStatus, replyBody));
+            }
+        }
+
+        private void onServed(Bytes replyBody) {
+            node.onServed();
+            if (reply.isDone()) {
+                return;
+            }
+            dispatcher.hedging().onReply(Math.max(0, Dispatcher.nowMs() - sentAtMs - allowanceMs));
+            for (Attempt overtaken : open) {
+                if (overtaken.sentAtMs < sentAtMs) {
+                    overtaken.node.onFailedToServe();
+                }
+            }
+            cancelTimer();
+            reply.complete(replyBody);
+        }
+
+        @Override
+        void onNoReply(String reason, boolean mayHaveArrived) {
+            open.remove(this);
+            if (reply.isDone()) {
+                return;
+            }
+            node.onSilent();
+            lastProblem = reason;
+            mayBeApplied |= mayHaveArrived;
+            if (open.isEmpty() && route.leadsNowhere(tried)) {
+                giveUp("no node could be reached: " + reason);
+            } else {
+                wakeIn(Dispatcher.backoffMs(failures++));
+            }
+        }
+    }
+}

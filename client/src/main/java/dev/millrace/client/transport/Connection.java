@@ -1,0 +1,137 @@
+package dev.millrace.client.transport;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/** One HTTP/1.1 connection, carrying one exchange at a time. Used only on its dispatcher's thread. */
+final class Connection extends SimpleChannelInboundHandler<HttpObject> {
+    /** Gets a reply's head, content and end in that order, unless a failure cuts them short. */
+    interface Receiver {
+        void onHead(HttpResponse head);
+
+        void onContent(ByteBuf content);
+
+        void onEnd();
+
+        void onFailure(Throwable cause);
+    }
+
+    private final Dispatcher dispatcher;
+    private final Node node;
+    private final Deque<Connection> idlePool;
+    private final ChannelFuture connected;
+    private @Nullable Receiver receiver;
+    private boolean reusable;
+    private long idleSinceMs;
+
+    Connection(Dispatcher dispatcher, Bootstrap bootstrap, Node node, Deque<Connection> idlePool) {
+        this.dispatcher = dispatcher;
+        this.node = node;
+        this.idlePool = idlePool;
+        int port = node.url().getPort();
+        connected = bootstrap
+                .clone()
+                .handler(new ChannelInitializer<Channel>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        channel.pipeline().addLast(new HttpClientCodec(4096, 8192, 1 << 16), Connection.this);
+                    }
+                })
+                .connect(node.url().getHost(), port < 0 ? 80 : port);
+    }
+
+    /** The receiver is never called before this returns. */
+    @SuppressWarnings("FutureReturnValueIgnored") // A failed write reaches exceptionCaught.
+    void send(Request request, Receiver replyReceiver) {
+        receiver = replyReceiver;
+        Channel channel = connected.channel();
+        if (connected.isSuccess()) {
+            channel.writeAndFlush(request.toHttp(node), channel.voidPromise());
+            return;
+        }
+        connected.addListener(done -> {
+            if (done.isSuccess()) {
+                channel.writeAndFlush(request.toHttp(node), channel.voidPromise());
+            } else {
+                fail(done.cause());
+            }
+        });
+    }
+
+    static String describe(Node node, Throwable cause) {
+        String what = cause instanceof ConnectException ? "could not connect" : cause.getMessage();
+        return node.url() + ": " + (what != null ? what : cause.getClass().getSimpleName());
+    }
+
+    long idleForMs() {
+        return Dispatcher.nowMs() - idleSinceMs;
+    }
+
+    /** Its receiver hears nothing more. */
+    @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on how the closing goes.
+    void close() {
+        receiver = null;
+        idlePool.removeLastOccurrence(this);
+        connected.channel().close();
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+        if (message.decoderResult().isFailure()) {
+            fail(message.decoderResult().cause());
+        }
+        if (receiver != null && message instanceof HttpResponse head) {
+            node.onHeard();
+            reusable = HttpUtil.isKeepAlive(head);
+            receiver.onHead(head);
+        }
+        if (receiver != null && message instanceof HttpContent content) {
+            receiver.onContent(content.content());
+        }
+        if (receiver != null && message instanceof LastHttpContent) {
+            Receiver finished = receiver;
+            receiver = null;
+            if (reusable) {
+                idleSinceMs = Dispatcher.nowMs();
+                idlePool.addLast(this);
+            } else {
+                close();
+            }
+            finished.onEnd();
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        fail(new IOException("the connection was closed"));
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        fail(cause);
+    }
+
+    private void fail(Throwable cause) {
+        Receiver failed = receiver;
+        close();
+        if (failed != null) {
+            // Not from inside send, whose caller has yet to note this connection.
+            dispatcher.execute(() -> failed.onFailure(cause));
+        }
+    }
+}

@@ -1,0 +1,146 @@
+package dev.millrace.client.transport;
+
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.Invariants;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.wire.Bytes;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+
+/** One of the client's threads, with its idle connections. Its connections and timers are used only on that thread. */
+public final class Dispatcher {
+    private static final int CONNECT_TIMEOUT_MS = 5000;
+    private static final long IDLE_CONNECTION_MS = 20_000;
+    private static final long PROBE_TIMEOUT_MS = 2000;
+    private static final Request PROBE = Request.get("/v1/ready");
+
+    private final EventLoop loop;
+    private final Bootstrap bootstrap;
+    private final Map<Node, Deque<Connection>> idle = new HashMap<>();
+    private final Hedging hedging = new Hedging();
+    private final Set<CompletableFuture<?>> unfinished = ConcurrentHashMap.newKeySet();
+    private volatile boolean closed;
+
+    Dispatcher(String threadName) {
+        loop = new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(threadName, true), NioIoHandler.newFactory())
+                .next();
+        bootstrap = new Bootstrap()
+                .group(loop)
+                .channel(NioSocketChannel.class)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS);
+        later(IDLE_CONNECTION_MS, this::closeIdleConnections);
+    }
+
+    static long nowMs() {
+        return System.nanoTime() / 1_000_000;
+    }
+
+    /** A random wait whose range doubles with each failure in a row, so that clients do not return in step. */
+    static long backoffMs(int failures) {
+        return ThreadLocalRandom.current().nextLong(Math.min(500, 5L << Math.min(failures, 10)));
+    }
+
+    /** Does nothing once the client is closed, since by then everything that was waiting has been failed. */
+    public void execute(Runnable task) {
+        try {
+            loop.execute(task);
+        } catch (RejectedExecutionException e) {
+            Invariants.check(closed, "only a closed client refuses work");
+        }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // For timers that are never cancelled.
+    public void later(long delayMs, Runnable task) {
+        execute(() -> schedule(delayMs, task));
+    }
+
+    Future<?> schedule(long delayMs, Runnable task) {
+        return loop.schedule(task, delayMs, TimeUnit.MILLISECONDS);
+    }
+
+    /** Refuses a call that would wait for the very thread that it runs on. */
+    public void checkMayBlock() {
+        if (loop.inEventLoop()) {
+            throw new IllegalStateException("this call waits, so it cannot be made from the client's own callback");
+        }
+    }
+
+    /** A future that fails if the client is closed before it completes. */
+    // The callback cannot fail, and futures are meant to be compared by identity.
+    @SuppressWarnings({"FutureReturnValueIgnored", "CollectionUndefinedEquality"})
+    <T> CompletableFuture<T> newFuture() {
+        CompletableFuture<T> future = new CompletableFuture<>();
+        unfinished.add(future);
+        future.whenComplete((value, error) -> unfinished.remove(future));
+        if (closed) {
+            failUnfinished();
+        }
+        return future;
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The thread is a daemon, so nobody need wait for it.
+    void close() {
+        closed = true;
+        failUnfinished();
+        loop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    }
+
+    private void failUnfinished() {
+        MillraceException error = new MillraceException(ErrorCode.OUTCOME_UNKNOWN, "the client was closed");
+        unfinished.forEach(future -> future.completeExceptionally(error));
+    }
+
+    Hedging hedging() {
+        return hedging;
+    }
+
+    /** Takes the connection used last, so that the spare ones go idle and are closed. */
+    Connection connectionTo(Node node) {
+        Deque<Connection> pool = idle.computeIfAbsent(node, unused -> new ArrayDeque<>());
+        Connection pooled = pool.pollLast();
+        return pooled != null ? pooled : new Connection(this, bootstrap, node, pool);
+    }
+
+    private void closeIdleConnections() {
+        for (Deque<Connection> pool : idle.values()) {
+            while (!pool.isEmpty() && pool.getFirst().idleForMs() >= IDLE_CONNECTION_MS) {
+                pool.removeFirst().close();
+            }
+        }
+        later(IDLE_CONNECTION_MS, this::closeIdleConnections);
+    }
+
+    /** Tells a node that is stuck from one that only waits on others: the second answers a probe at once. */
+    void probeIfDue(Node unwell) {
+        if (!unwell.claimProbe()) {
+            return;
+        }
+        new Exchange(unwell) {
+            @Override
+            void onReply(int httpStatus, Bytes replyBody) {
+                node.onProbed(httpStatus == 200 ? Node.Health.WELL : Node.Health.AILING);
+            }
+
+            @Override
+            void onNoReply(String reason, boolean mayHaveArrived) {
+                node.onProbed(Node.Health.SILENT);
+            }
+        }.start(this, PROBE, PROBE_TIMEOUT_MS);
+    }
+}

@@ -1,0 +1,74 @@
+package dev.millrace.client.transport;
+
+import dev.millrace.records.wire.Bytes;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.http.HttpResponse;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.util.Objects;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/** One request to one node, whose whole reply is gathered in memory. */
+abstract class Exchange implements Connection.Receiver {
+    final Node node;
+
+    private final ByteArrayOutputStream body = new ByteArrayOutputStream(128);
+    private int status;
+    private @Nullable Future<?> timer;
+    private boolean over;
+
+    Exchange(Node node) {
+        this.node = node;
+    }
+
+    abstract void onReply(int httpStatus, Bytes replyBody);
+
+    abstract void onNoReply(String reason, boolean mayHaveArrived);
+
+    final void start(Dispatcher dispatcher, Request request, long timeoutMs) {
+        Connection connection = dispatcher.connectionTo(node);
+        timer = dispatcher.schedule(timeoutMs, () -> {
+            connection.close();
+            onFailure(new IOException("no reply in " + timeoutMs + " ms"));
+        });
+        connection.send(request, this);
+    }
+
+    @Override
+    public final void onHead(HttpResponse head) {
+        status = head.status().code();
+        Integer backlogMs = head.headers().getInt("Backlog-Ms");
+        if (backlogMs != null) {
+            node.onBacklog(backlogMs);
+        }
+    }
+
+    @Override
+    public final void onContent(ByteBuf content) {
+        body.writeBytes(ByteBufUtil.getBytes(content));
+    }
+
+    @Override
+    public final void onEnd() {
+        if (end()) {
+            onReply(status, Bytes.of(body.toByteArray()));
+        }
+    }
+
+    @Override
+    public final void onFailure(Throwable cause) {
+        if (end()) {
+            onNoReply(Connection.describe(node, cause), !(cause instanceof ConnectException));
+        }
+    }
+
+    private boolean end() {
+        Objects.requireNonNull(timer).cancel(false);
+        boolean first = !over;
+        over = true;
+        return first;
+    }
+}

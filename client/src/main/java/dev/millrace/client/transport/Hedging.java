@@ -1,0 +1,32 @@
+package dev.millrace.client.transport;
+
+/** When an unanswered request is also sent to a second node. The budget keeps copies from deepening an overload. */
+final class Hedging {
+    private static final long LEAST_DELAY_MS = 150;
+    private static final long GREATEST_DELAY_MS = 2000;
+    private static final double USUAL_REPLIES_TO_WAIT = 3;
+    private static final double SMOOTHING = 0.01;
+    private static final double COPIES_PER_REPLY = 0.05;
+    private static final double MOST_SAVED_COPIES = 100;
+
+    private double usualReplyMs;
+    private double savedCopies = MOST_SAVED_COPIES;
+
+    long delayMs() {
+        return Math.max(LEAST_DELAY_MS, Math.min(GREATEST_DELAY_MS, (long) (USUAL_REPLIES_TO_WAIT * usualReplyMs)));
+    }
+
+    void onReply(long tookMs) {
+        // The cap lets lasting slowness raise the delay, but not one stall.
+        usualReplyMs += SMOOTHING * (Math.min(tookMs, delayMs()) - usualReplyMs);
+        savedCopies = Math.min(MOST_SAVED_COPIES, savedCopies + COPIES_PER_REPLY);
+    }
+
+    boolean trySpend() {
+        if (savedCopies < 1) {
+            return false;
+        }
+        savedCopies--;
+        return true;
+    }
+}

@@ -1,0 +1,226 @@
+package dev.millrace.client.transport;
+
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.wire.Bytes;
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpResponse;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows a reply that is a stream of lines, and asks another node for the rest when its own fails, falls silent or
+ * stops getting anywhere.
+ *
+ * <p>Silence is counted in checks, not read from a clock. The thread reads its sockets between two checks, so a pause of
+ * the client's own, or a slow listener, is not mistaken for the node's.
+ */
+public final class LineFeed {
+    /** What the lines mean. Called on the route's thread. An exception from any method ends the feed. */
+    public interface Reader {
+        /** Asks for everything after the lines read so far. */
+        Request nextRequest();
+
+        /** Takes one or more whole lines, valid during the call. Returns whether they held anything new. */
+        boolean onLines(Bytes lines) throws IOException;
+
+        /** The node ended its reply in good order. Returns whether that completes the feed. */
+        boolean onEnd();
+
+        /** The feed is about to try another node. */
+        void onInterrupted(String reason);
+    }
+
+    private static final long CHECK_MS = 100;
+    private static final int CHECKS_FOR_FIRST_LINE = 10;
+    private static final int CHECKS_FOR_NEWS = 20;
+    private static final int CHECKS_TO_FORGIVE = 50;
+    private static final int MOST_DOUBLINGS = 5;
+
+    private final Route route;
+    private final Reader reader;
+    private final int checksOfSilence;
+    private final CompletableFuture<Void> done;
+    private final Set<Node> tried = new HashSet<>();
+    private @Nullable Attempt current;
+    private int failures;
+
+    /** Patience doubles with each node that runs it out, so a cluster that is slow all over is not besieged. */
+    private int doublings;
+
+    /** @param silenceMs how long a node may send nothing, once it has begun */
+    public LineFeed(Route route, Reader reader, long silenceMs) {
+        this.route = route;
+        this.reader = reader;
+        checksOfSilence = (int) (silenceMs / CHECK_MS);
+        done = route.dispatcher().newFuture();
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback only queues a task.
+    public void start() {
+        done.whenComplete((nothing, error) -> route.dispatcher().execute(this::disconnect));
+        route.dispatcher().execute(this::connect);
+        route.dispatcher().later(CHECK_MS, this::check);
+    }
+
+    /** Completes when the feed is over. Completing it ends the feed. */
+    public CompletableFuture<Void> done() {
+        return done;
+    }
+
+    /** For the reader to call when a line holds an error. */
+    public void onRefused(Refusal refusal) {
+        if (!refusal.retryable()) {
+            done.completeExceptionally(refusal.error());
+        } else if (current != null) {
+            current.node.onFailedToServe();
+            moveOn(
+                    current.node.url() + ": " + refusal.error().getMessage(),
+                    refusal.error().retryAfterMs());
+        }
+    }
+
+    private void connect() {
+        guarded(() -> {
+            Request request = reader.nextRequest();
+            Attempt attempt = new Attempt(route.next(tried));
+            current = attempt;
+            attempt.connection.send(request, attempt);
+        });
+    }
+
+    private void disconnect() {
+        if (current != null) {
+            current.abandon();
+            current = null;
+        }
+    }
+
+    private void moveOn(String reason, long waitMs) {
+        disconnect();
+        route.dispatcher().later(waitMs + Dispatcher.backoffMs(failures++), this::connect);
+        reader.onInterrupted(reason);
+    }
+
+    private void check() {
+        guarded(() -> {
+            if (current != null) {
+                current.check();
+            }
+            route.dispatcher().later(CHECK_MS, this::check);
+        });
+    }
+
+    /** Hands a failure of the reader, or of the user's code behind it, to whoever waits for the feed. */
+    private void guarded(Runnable step) {
+        try {
+            if (!done.isDone()) {
+                step.run();
+            }
+        } catch (RuntimeException | Error e) {
+            done.completeExceptionally(e);
+        }
+    }
+
+    private final class Attempt implements Connection.Receiver {
+        private final Node node;
+        private final Connection connection;
+        private final LineBuffer buffer = new LineBuffer();
+        private int status;
+        private boolean begun;
+        private boolean ended;
+        private int checks;
+        private int silentChecks;
+        private int checksWithoutNews;
+
+        Attempt(Node node) {
+            this.node = node;
+            connection = route.dispatcher().connectionTo(node);
+        }
+
+        void abandon() {
+            if (!ended) {
+                connection.close();
+            }
+        }
+
+        void check() {
+            if (++checks == CHECKS_TO_FORGIVE << doublings) {
+                doublings = 0;
+            }
+            int allowed = begun ? checksOfSilence : Math.max(checksOfSilence, CHECKS_FOR_FIRST_LINE);
+            if (silentChecks++ >= allowed << doublings) {
+                node.onSilent();
+                losePatience("has sent nothing for " + (silentChecks - 1) * CHECK_MS + " ms");
+            } else if (checksWithoutNews++ >= Math.max(allowed, CHECKS_FOR_NEWS) << doublings) {
+                losePatience("has made no progress for " + (checksWithoutNews - 1) * CHECK_MS + " ms");
+            }
+        }
+
+        private void losePatience(String reason) {
+            doublings = Math.min(MOST_DOUBLINGS, doublings + 1);
+            moveOn(node.url() + " " + reason, 0);
+        }
+
+        @Override
+        public void onHead(HttpResponse head) {
+            status = head.status().code();
+        }
+
+        @Override
+        public void onContent(ByteBuf content) {
+            begun = true;
+            silentChecks = 0;
+            buffer.append(content);
+            if (status == 200) {
+                guarded(this::readLines);
+            }
+        }
+
+        private void readLines() {
+            Bytes lines = buffer.wholeLines();
+            try {
+                // Part of a long line is news too: it may take seconds to arrive.
+                if (lines.length() == 0 || reader.onLines(lines)) {
+                    checksWithoutNews = 0;
+                    failures = 0;
+                    tried.retainAll(Set.of(node));
+                }
+            } catch (IOException e) {
+                throw Json.malformed(String.valueOf(e.getMessage()));
+            }
+            buffer.dropWholeLines();
+        }
+
+        @Override
+        public void onEnd() {
+            ended = true;
+            guarded(() -> {
+                if (status != 200) {
+                    onRefused(Refusal.of(node, status, buffer.contents()));
+                } else if (reader.onEnd()) {
+                    done.complete(null);
+                } else {
+                    moveOn(node.url() + " ended its reply", 0);
+                }
+            });
+        }
+
+        @Override
+        public void onFailure(Throwable cause) {
+            if (current != this) {
+                return;
+            }
+            node.onSilent();
+            String reason = Connection.describe(node, cause);
+            if (route.leadsNowhere(tried)) {
+                done.completeExceptionally(
+                        new MillraceException(ErrorCode.UNAVAILABLE, "no node could be reached: " + reason));
+            }
+            guarded(() -> moveOn(reason, 0));
+        }
+    }
+}

@@ -1,0 +1,98 @@
+package dev.millrace.client.transport;
+
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import java.net.URI;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** What the client knows of one node, shared by all its threads. These are hints, so a lost update does no harm. */
+final class Node {
+    /** Best first. */
+    enum Health {
+        WELL,
+        /** It answers, but has lately been unable to serve. */
+        AILING,
+        SILENT
+    }
+
+    private static final long PROBE_GAP_MS = 200;
+    private static final long AILING_MS = 1000;
+    private static final long BACKLOG_HALF_LIFE_MS = 2000;
+
+    private final URI url;
+    private final AtomicBoolean probing = new AtomicBoolean();
+    private volatile Health health = Health.WELL;
+    private volatile boolean everAnswered;
+    private volatile long heardAtMs = Long.MIN_VALUE / 2;
+    private volatile long nextProbeAtMs = Long.MIN_VALUE / 2;
+    private volatile long backlogMs;
+    private volatile long backlogAtMs = Dispatcher.nowMs();
+
+    Node(URI url) {
+        if (!"http".equals(url.getScheme()) || url.getHost() == null) {
+            throw new MillraceException(ErrorCode.BAD_REQUEST, url + " is not a node's URL, such as http://host:port");
+        }
+        this.url = url;
+    }
+
+    URI url() {
+        return url;
+    }
+
+    Health health() {
+        return health;
+    }
+
+    boolean everAnswered() {
+        return everAnswered;
+    }
+
+    long silentForMs() {
+        return Dispatcher.nowMs() - heardAtMs;
+    }
+
+    void onHeard() {
+        everAnswered = true;
+        heardAtMs = Dispatcher.nowMs();
+    }
+
+    void onServed() {
+        health = Health.WELL;
+    }
+
+    /** It may go on passing probes, so it is left alone for a while first. */
+    void onFailedToServe() {
+        if (health == Health.WELL) {
+            health = Health.AILING;
+            nextProbeAtMs = Dispatcher.nowMs() + AILING_MS;
+        }
+    }
+
+    void onSilent() {
+        if (health == Health.WELL) {
+            nextProbeAtMs = Dispatcher.nowMs();
+        }
+        health = Health.SILENT;
+    }
+
+    /** If true, the caller must probe the node and then call {@link #onProbed}. */
+    boolean claimProbe() {
+        return health != Health.WELL && Dispatcher.nowMs() >= nextProbeAtMs && probing.compareAndSet(false, true);
+    }
+
+    void onProbed(Health found) {
+        health = found;
+        nextProbeAtMs = Dispatcher.nowMs() + PROBE_GAP_MS;
+        probing.set(false);
+    }
+
+    void onBacklog(long reportedMs) {
+        backlogMs = reportedMs;
+        backlogAtMs = Dispatcher.nowMs();
+    }
+
+    /** An old report fades, or a node that everyone has left would never be tried again. */
+    long backlogMs() {
+        return backlogMs >> Math.min(Long.SIZE - 1, (Dispatcher.nowMs() - backlogAtMs) / BACKLOG_HALF_LIFE_MS);
+    }
+}

@@ -1,0 +1,59 @@
+package dev.millrace.client.transport;
+
+import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.wire.Bytes;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Gives requests their producer numbers, and holds back any that is too far ahead of the lowest unanswered one for the
+ * cluster to remember both. Thread-safe. It is the caller that bounds how much may wait here.
+ */
+public final class NumberedSender {
+    private record Numbered(Request request, CompletableFuture<Bytes> reply) {}
+
+    private final Route route;
+    private final CallPolicy policy;
+    private final String producerId;
+    private final int span;
+
+    // These belong to the route's thread.
+    private final Deque<Numbered> waiting = new ArrayDeque<>();
+
+    /** The replies to the numbers from the lowest unanswered one up to the highest sent. */
+    private final Deque<CompletableFuture<Bytes>> sent = new ArrayDeque<>();
+
+    private long nextSequence;
+
+    /** @param span how many consecutive numbers may be out at once */
+    public NumberedSender(Route route, CallPolicy policy, String producerId, int span) {
+        this.route = route;
+        this.policy = policy;
+        this.producerId = producerId;
+        this.span = span;
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback only queues a task.
+    public CompletableFuture<Bytes> send(Request request) {
+        Dispatcher dispatcher = route.dispatcher();
+        CompletableFuture<Bytes> reply = dispatcher.newFuture();
+        reply.whenComplete((body, error) -> dispatcher.execute(this::advance));
+        dispatcher.execute(() -> {
+            waiting.add(new Numbered(request.numbered(new ProducerNumber(producerId, nextSequence++)), reply));
+            advance();
+        });
+        return reply;
+    }
+
+    private void advance() {
+        while (!sent.isEmpty() && sent.getFirst().isDone()) {
+            sent.removeFirst();
+        }
+        while (sent.size() < span && !waiting.isEmpty()) {
+            Numbered next = waiting.removeFirst();
+            sent.add(next.reply());
+            new Call(route, next.request(), policy, next.reply()).start();
+        }
+    }
+}

@@ -1,0 +1,117 @@
+package dev.millrace.client.transport;
+
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.wire.Bytes;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * A client's threads and its knowledge of the nodes. Requests and feeds have separate threads, so that a slow listener
+ * cannot delay acknowledgments. Thread-safe.
+ */
+public final class Transport implements AutoCloseable {
+    private final Map<URI, Node> nodesByUrl = new ConcurrentHashMap<>();
+    private final List<Node> nodes;
+    private final Threads requestThreads;
+    private final Threads feedThreads;
+
+    public Transport(List<URI> urls, int threads) {
+        if (urls.isEmpty()) {
+            throw new IllegalArgumentException("the client needs the URL of at least one node");
+        }
+        nodes = nodesAt(urls);
+        requestThreads = new Threads("millrace-requests", threads);
+        feedThreads = new Threads("millrace-feeds", threads);
+    }
+
+    /** A route over these nodes, or over all of them if none is given. Successive routes take turns for a home. */
+    public Route requestRoute(List<URI> entryNodes) {
+        return requestThreads.newRoute(entryNodes.isEmpty() ? nodes : nodesAt(entryNodes));
+    }
+
+    public Route feedRoute() {
+        return feedThreads.newRoute(nodes);
+    }
+
+    private List<Node> nodesAt(List<URI> urls) {
+        return urls.stream()
+                .distinct()
+                .map(url -> nodesByUrl.computeIfAbsent(url, Node::new))
+                .toList();
+    }
+
+    /** Sends a request that changes nothing. */
+    public static CompletableFuture<Bytes> read(Route route, Request request, CallPolicy policy) {
+        CompletableFuture<Bytes> reply = route.dispatcher().newFuture();
+        route.dispatcher().execute(() -> new Call(route, request, policy, reply).start());
+        return reply;
+    }
+
+    /** Waits for a future, and throws its failure as it was raised. */
+    public static <T> T await(CompletableFuture<T> future) {
+        try {
+            return future.get();
+        } catch (InterruptedException e) {
+            throw interrupted();
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof RuntimeException cause) {
+                throw cause;
+            }
+            throw new CompletionException(e.getCause());
+        }
+    }
+
+    /** Restores the thread's interrupt, and returns the error to throw. */
+    public static MillraceException interrupted() {
+        Thread.currentThread().interrupt();
+        return new MillraceException(ErrorCode.OUTCOME_UNKNOWN, "interrupted while waiting");
+    }
+
+    @Override
+    public void close() {
+        requestThreads.close();
+        feedThreads.close();
+    }
+
+    /** Each thread is started by the first route that is given it, so a short command starts only one. */
+    private static final class Threads {
+        private final String name;
+        private final int count;
+        private final List<Dispatcher> started = new ArrayList<>();
+        private int turn = ThreadLocalRandom.current().nextInt(1 << 16);
+        private int nextThread;
+        private boolean closed;
+
+        Threads(String name, int count) {
+            this.name = name;
+            this.count = count;
+        }
+
+        synchronized Route newRoute(List<Node> nodes) {
+            if (closed) {
+                throw new IllegalStateException("the client is closed");
+            }
+            if (nextThread == started.size()) {
+                started.add(new Dispatcher(name));
+            }
+            Route route = new Route(started.get(nextThread), nodes, turn++);
+            nextThread = (nextThread + 1) % count;
+            return route;
+        }
+
+        void close() {
+            synchronized (this) {
+                closed = true;
+            }
+            started.forEach(Dispatcher::close);
+        }
+    }
+}
