@@ -13,6 +13,10 @@ public final class Limits {
     public static final int SQL_REQUEST_BYTES = 32 << 20;
     public static final int STATEMENT_BYTES = 64 << 10;
     public static final int NESTING_DEPTH = 200;
+    public static final int EXPRESSION_DEPTH = 800;
+    public static final int STATEMENT_TERMS = 100_000;
+    public static final int SQL_REQUEST_TERMS = 8_000_000;
+    public static final int AGGREGATES = 1024;
     public static final int CONCATENATED_CHARS = 64 << 10;
     public static final int COLUMNS = 256;
     public static final int NAME_CHARS = 256;
@@ -24,6 +28,7 @@ public final class Limits {
     public static final long MAX_SIZE_MS = 31L * 24 * 3_600_000;
     public static final int SLIDES_IN_SIZE = 10_000;
     public static final int WINDOW_ROWS = 1_000_000;
+    public static final long MAX_RETENTION_MS = 36_500L * 24 * 3_600_000;
     public static final long DEFAULT_RETENTION_MS = 24L * 3_600_000;
 
     private Limits() {}

@@ -10,6 +10,10 @@ public final class Literals {
 
     private Literals() {}
 
+    public static boolean isLiteral(Expr expr) {
+        return !(expr instanceof Expr.Input || expr instanceof Expr.Call);
+    }
+
     /** The literal that the text spells, or null if it is no value of the type. */
     public static @Nullable Expr parse(String text, ColumnType type) {
         String bare = text.strip();

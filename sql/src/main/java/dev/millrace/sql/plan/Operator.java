@@ -52,6 +52,11 @@ public enum Operator {
     LOWER,
     UPPER;
 
+    /** Whether the operator is associative, and takes any number of operands. */
+    public boolean isFlat() {
+        return this == AND || this == OR || this == CONCAT;
+    }
+
     public boolean isComparison() {
         return compareTo(EQUAL) >= 0 && compareTo(GREATER_OR_EQUAL) <= 0;
     }

@@ -1,0 +1,131 @@
+// One statement of Millrace's SQL. Types, functions and options are plain names here: the planner knows them,
+// so they stay usable as column names and a misspelt one gets a message that lists the choices.
+grammar Sql;
+
+options { caseInsensitive = true; }
+
+statement
+    : CREATE STREAM name '(' column (',' column)* ')' settings? EOF       # createStream
+    | CREATE QUERY name before=settings? AS select after=settings? EOF    # createQuery
+    | DROP QUERY name EOF                                                 # dropQuery
+    ;
+
+column : columnName=name type=name ;
+
+settings : WITH '(' setting (',' setting)* ')' ;
+
+setting : (name | quotedKey=STRING) '=' (text=STRING | interval) ;
+
+select
+    : SELECT item (',' item)*
+      FROM source (AS? alias=name)?
+      (WHERE where=condition)?
+      (GROUP BY keys+=condition (',' keys+=condition)*)?
+      (HAVING having=condition)?
+    ;
+
+item : '*' | condition (AS? name)? ;
+
+source : TABLE '(' window ')' | window | name ;
+
+window
+    : function=IDENTIFIER '(' TABLE? stream=name ',' (DESCRIPTOR '(' time=name ')' | time=name) (',' interval)+ ')'
+    ;
+
+interval : INTERVAL amount=(STRING | INTEGER | DECIMAL) UNIT? ;
+
+condition
+    : value test?                                     # tested
+    | NOT condition                                   # negation
+    | left=condition operator=AND right=condition     # connective
+    | left=condition operator=OR right=condition      # connective
+    ;
+
+test
+    : operator=('=' | '<>' | '!=' | '<' | '<=' | '>' | '>=') value    # comparison
+    | NOT? BETWEEN low=value AND high=value                           # between
+    | NOT? IN '(' condition (',' condition)* ')'                      # inList
+    | NOT? LIKE value (ESCAPE STRING)?                                # like
+    | IS NOT? NULL                                                    # nullTest
+    ;
+
+value
+    : (INTEGER | DECIMAL | STRING | TRUE | FALSE | NULL)              # literal
+    | TIMESTAMP STRING                                                # timestampLiteral
+    | interval                                                        # intervalLiteral
+    | CAST '(' condition AS name ')'                                  # cast
+    | CASE subject=condition? branch+ (ELSE otherwise=condition)? END # choice
+    | IDENTIFIER '(' (star='*' | condition (',' condition)*)? ')'     # call
+    | (qualifier=name '.')? columnName=name                           # reference
+    | '(' condition ')'                                               # parenthesized
+    | sign=('-' | '+') value                                          # signed
+    | left=value operator=('*' | '/' | '%') right=value               # arithmetic
+    | left=value operator=('+' | '-') right=value                     # arithmetic
+    | left=value operator='||' right=value                            # concatenation
+    ;
+
+branch : WHEN when=condition THEN then=condition ;
+
+name
+    : IDENTIFIER | QUOTED_NAME
+    | BY | CAST | CREATE | DESCRIPTOR | DROP | END | ESCAPE | INTERVAL | QUERY | STREAM | TABLE | TIMESTAMP | UNIT
+    ;
+
+// Reserved words.
+AND : 'AND' ;
+AS : 'AS' ;
+BETWEEN : 'BETWEEN' ;
+CASE : 'CASE' ;
+DISTINCT : 'DISTINCT' ;
+ELSE : 'ELSE' ;
+FALSE : 'FALSE' ;
+FROM : 'FROM' ;
+GROUP : 'GROUP' ;
+HAVING : 'HAVING' ;
+IN : 'IN' ;
+IS : 'IS' ;
+LIKE : 'LIKE' ;
+NOT : 'NOT' ;
+NULL : 'NULL' ;
+OR : 'OR' ;
+SELECT : 'SELECT' ;
+THEN : 'THEN' ;
+TRUE : 'TRUE' ;
+WHEN : 'WHEN' ;
+WHERE : 'WHERE' ;
+WITH : 'WITH' ;
+
+// Words that also work as names.
+BY : 'BY' ;
+CAST : 'CAST' ;
+CREATE : 'CREATE' ;
+DESCRIPTOR : 'DESCRIPTOR' ;
+DROP : 'DROP' ;
+END : 'END' ;
+ESCAPE : 'ESCAPE' ;
+INTERVAL : 'INTERVAL' ;
+QUERY : 'QUERY' ;
+STREAM : 'STREAM' ;
+TABLE : 'TABLE' ;
+TIMESTAMP : 'TIMESTAMP' ;
+UNIT : ('MILLISECOND' | 'SECOND' | 'MINUTE' | 'HOUR' | 'DAY' | 'WEEK') 'S'? ;
+
+OPEN : '(' ;
+CLOSE : ')' ;
+SEMICOLON : ';' ;
+
+// RequestText shows the lexer every letter outside ASCII as an underscore.
+IDENTIFIER : [A-Z_] [A-Z_0-9]* ;
+QUOTED_NAME : '"' (~'"' | '""')* '"' ;
+STRING : '\'' (~'\'' | '\'\'')* '\'' ;
+INTEGER : [0-9]+ ;
+DECIMAL : ([0-9]+ '.' [0-9]* | '.' [0-9]+) EXPONENT? | [0-9]+ EXPONENT ;
+fragment EXPONENT : 'E' [+-]? [0-9]+ ;
+
+SPACE : ([ \t\r\n\f]+ | '--' ~[\r\n]* | '/*' COMMENT_TEXT '*'+ '/') -> skip ;
+fragment COMMENT_TEXT : (~'*' | '*'+ ~[*/])* ;
+
+// Mistakes. Without the first, 0x10 would be the number 0 with the alias x10.
+MALFORMED_NUMBER : (INTEGER | DECIMAL) IDENTIFIER ;
+UNCLOSED : '/*' | '"' | '\'' ;
+STRAY : . ;

@@ -1,0 +1,29 @@
+package dev.millrace.sql.planner;
+
+/** Where an expression stands, which decides what it may name. */
+enum Clause {
+    ALERT_SELECT("a query with no window"),
+    WINDOWED_SELECT("SELECT"),
+    WHERE("WHERE"),
+    GROUP_BY("GROUP BY"),
+    HAVING("HAVING"),
+    AGGREGATE_ARGUMENT("an aggregate's argument");
+
+    final String description;
+
+    Clause(String description) {
+        this.description = description;
+    }
+
+    boolean allowsAggregates() {
+        return this == WINDOWED_SELECT || this == HAVING;
+    }
+
+    boolean allowsWindowBounds() {
+        return allowsAggregates() || this == GROUP_BY;
+    }
+
+    boolean allowsAliases() {
+        return this == GROUP_BY || this == HAVING;
+    }
+}

@@ -1,0 +1,114 @@
+package dev.millrace.sql.planner;
+
+import dev.millrace.records.Limits;
+import dev.millrace.sql.plan.Aggregate;
+import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Literals;
+import dev.millrace.sql.syntax.SqlErrors;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.antlr.v4.runtime.Token;
+
+/** A windowed query's keys and aggregates, and the check that SELECT and HAVING use nothing else of a record. */
+final class Grouping {
+    /** The group row starts with {@code window_start} and {@code window_end}. */
+    private static final int FIRST_KEY = 2;
+
+    private final StreamColumns columns;
+    private final List<Expr> keys = new ArrayList<>();
+    private final List<Aggregate> aggregates = new ArrayList<>();
+
+    Grouping(StreamColumns columns) {
+        this.columns = columns;
+    }
+
+    List<Expr> keys() {
+        return List.copyOf(keys);
+    }
+
+    List<Aggregate> aggregates() {
+        return List.copyOf(aggregates);
+    }
+
+    /** The column of the wide row that holds the aggregate's value. */
+    Expr addAggregate(Aggregate aggregate, Token place) {
+        int index = aggregates.indexOf(aggregate);
+        if (index < 0) {
+            index = aggregates.size();
+            aggregates.add(aggregate);
+            RequestPlanner.checkCount(aggregates.size(), Limits.AGGREGATES, "aggregates in a query", place);
+        }
+        return new Expr.Input(columns.firstAggregate() + index, aggregate.type());
+    }
+
+    void addKey(Expr key, Token place) {
+        if (!isOverRecordRow(key)) {
+            throw SqlErrors.bad(
+                    place, "a GROUP BY key cannot be computed from an aggregate, window_start or window_end");
+        }
+        if (!keys.contains(key)) {
+            keys.add(key);
+            RequestPlanner.checkCount(keys.size(), Limits.COLUMNS, "GROUP BY keys", place);
+        }
+    }
+
+    boolean groupsBy(Expr.Input column) {
+        return columns.isWindowBound(column) || keys.contains(column);
+    }
+
+    /** Rewrites an expression over the wide row, once every key has been added. */
+    Expr toGroupRow(Expr expr, Token place) {
+        if (Literals.isLiteral(expr)) {
+            return expr;
+        }
+        int key = keys.indexOf(expr);
+        if (key >= 0) {
+            return new Expr.Input(FIRST_KEY + key, expr.type());
+        }
+        if (expr instanceof Expr.Call call) {
+            List<Expr> operands = regroupedOperands(call);
+            for (int i = 0; i < operands.size(); i++) {
+                operands.set(i, toGroupRow(operands.get(i), place));
+            }
+            return new Expr.Call(call.operator(), List.copyOf(operands), call.type());
+        }
+        Expr.Input input = (Expr.Input) expr;
+        int pastRecord = input.index() - columns.recordWidth();
+        if (pastRecord < 0) {
+            throw SqlErrors.bad(
+                    place,
+                    SqlErrors.quote(columns.nameOf(input).written()) + " must be in GROUP BY or inside an aggregate");
+        }
+        return new Expr.Input(pastRecord < FIRST_KEY ? pastRecord : pastRecord + keys.size(), input.type());
+    }
+
+    /** Flattening hides the key {@code a || b} in {@code a || b || c}. This puts such keys back together. */
+    private List<Expr> regroupedOperands(Expr.Call call) {
+        List<Expr> operands = new ArrayList<>(call.operands());
+        if (!call.operator().isFlat()) {
+            return operands;
+        }
+        for (Expr key : keys) {
+            if (key instanceof Expr.Call part && part.operator() == call.operator()) {
+                int at;
+                while ((at = Collections.indexOfSubList(operands, part.operands())) >= 0) {
+                    operands.subList(at + 1, at + part.operands().size()).clear();
+                    operands.set(at, key);
+                }
+            }
+        }
+        return operands;
+    }
+
+    private boolean isOverRecordRow(Expr expr) {
+        if (expr instanceof Expr.Call call) {
+            for (Expr operand : call.operands()) {
+                if (!isOverRecordRow(operand)) {
+                    return false;
+                }
+            }
+        }
+        return !(expr instanceof Expr.Input input) || input.index() < columns.recordWidth();
+    }
+}

@@ -1,0 +1,37 @@
+package dev.millrace.sql.planner;
+
+import dev.millrace.records.Limits;
+import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.syntax.SqlErrors;
+import org.antlr.v4.runtime.Token;
+
+/**
+ * Bounds the depth and size of plans, which later steps walk recursively. Short text can spell a large plan, since
+ * BETWEEN, IN, CASE and aliases repeat an operand. So an expression is charged before anything else walks it.
+ */
+final class PlanBudget {
+    private int statementTerms;
+    private int requestTerms;
+
+    void startStatement() {
+        statementTerms = 0;
+    }
+
+    Expr charge(Expr expr, Token place) {
+        walk(expr, 0, place);
+        return expr;
+    }
+
+    private void walk(Expr expr, int depth, Token place) {
+        RequestPlanner.checkCount(++statementTerms, Limits.STATEMENT_TERMS, "terms in a query's plan", place);
+        RequestPlanner.checkCount(++requestTerms, Limits.SQL_REQUEST_TERMS, "terms in one request's plans", place);
+        if (expr instanceof Expr.Call call) {
+            if (depth == Limits.EXPRESSION_DEPTH) {
+                throw SqlErrors.tooDeep(place);
+            }
+            for (Expr operand : call.operands()) {
+                walk(operand, depth + 1, place);
+            }
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package dev.millrace.sql.planner;
+
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.Name;
+import dev.millrace.sql.plan.Aggregate;
+import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.syntax.SqlErrors;
+import dev.millrace.sql.syntax.SqlParser.ReferenceContext;
+import dev.millrace.sql.syntax.Tokens;
+import java.util.HashMap;
+import java.util.Map;
+import org.antlr.v4.runtime.Token;
+
+/** Resolves one query's names and aggregates to columns of the wide row that {@link StreamColumns} describes. */
+final class Scope {
+    private final Name qualifier;
+    private final StreamColumns columns;
+    private final Grouping grouping;
+    private final PlanBudget budget;
+    private final Map<String, Expr> aliases = new HashMap<>();
+
+    Scope(Name qualifier, StreamColumns columns, Grouping grouping, PlanBudget budget) {
+        this.qualifier = qualifier;
+        this.columns = columns;
+        this.grouping = grouping;
+        this.budget = budget;
+    }
+
+    void addAlias(Name alias, Expr expr) {
+        aliases.put(alias.key(), expr);
+    }
+
+    /** A column goes before an alias of the same name, unless it is one that HAVING cannot use. */
+    Expr resolve(ReferenceContext reference, Clause clause) {
+        Token place = reference.start;
+        boolean qualified = reference.qualifier != null;
+        if (qualified && !Tokens.name(reference.qualifier).key().equals(qualifier.key())) {
+            throw SqlErrors.bad(
+                    place,
+                    SqlErrors.quote(place.getText()) + " is not the query's source, "
+                            + SqlErrors.quote(qualifier.written()));
+        }
+        Name name = Tokens.name(reference.columnName);
+        Expr.Input column = columns.find(name);
+        Expr aliased = clause.allowsAliases() && !qualified ? aliases.get(name.key()) : null;
+        if (aliased != null && (column == null || (clause == Clause.HAVING && !grouping.groupsBy(column)))) {
+            return budget.charge(aliased, place);
+        }
+        if (column == null) {
+            String hint = aliases.containsKey(name.key()) ? "; an alias works only in GROUP BY and HAVING" : "";
+            throw SqlErrors.bad(place, "unknown column " + SqlErrors.quote(name.written()) + hint);
+        }
+        if (columns.isWindowBound(column) && !clause.allowsWindowBounds()) {
+            throw SqlErrors.bad(place, name.key() + " cannot be used in " + clause.description);
+        }
+        return column;
+    }
+
+    Expr aggregate(Aggregate.Kind kind, Expr argument, Token place) {
+        Expr checked = budget.charge(argument, place);
+        if (kind == Aggregate.Kind.SUM || kind == Aggregate.Kind.AVG) {
+            checked = Types.requireNumber(checked, kind.name(), place);
+        }
+        ColumnType type = switch (kind) {
+            case COUNT -> ColumnType.BIGINT;
+            case SUM -> Types.widened(checked.type());
+            case AVG -> ColumnType.DOUBLE;
+            case MIN, MAX -> checked.type();
+        };
+        return grouping.addAggregate(new Aggregate(kind, checked, type), place);
+    }
+}

@@ -1,0 +1,67 @@
+package dev.millrace.sql.planner;
+
+import dev.millrace.records.Limits;
+import dev.millrace.sql.syntax.SqlErrors;
+import dev.millrace.sql.syntax.SqlParser.SettingContext;
+import dev.millrace.sql.syntax.SqlParser.SettingsContext;
+import dev.millrace.sql.syntax.Tokens;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/** The options in a statement's {@code WITH (...)}. */
+final class Settings {
+    static final String RETENTION = "retention";
+    static final String UNKNOWN_FIELDS = "unknown_fields";
+
+    private final Map<String, SettingContext> byKey = new HashMap<>();
+
+    Settings(List<SettingsContext> clauses, List<String> allowed) {
+        for (SettingsContext clause : clauses) {
+            for (SettingContext setting : clause.setting()) {
+                String key = setting.quotedKey != null
+                        ? Tokens.unquote(setting.quotedKey)
+                        : Tokens.name(setting.name()).key();
+                if (!allowed.contains(key)) {
+                    throw SqlErrors.bad(
+                            setting.start,
+                            "unknown option " + SqlErrors.quote(key) + "; the options here are " + allowed);
+                }
+                if (byKey.put(key, setting) != null) {
+                    throw SqlErrors.bad(setting.start, key + " is given twice");
+                }
+            }
+        }
+    }
+
+    long retentionMs() {
+        SettingContext setting = byKey.get(RETENTION);
+        if (setting == null) {
+            return Limits.DEFAULT_RETENTION_MS;
+        }
+        long millis = setting.text != null
+                ? Durations.millis(Tokens.unquote(setting.text), setting.text)
+                : Durations.millis(setting.interval());
+        if (millis <= 0) {
+            throw SqlErrors.bad(setting.start, "retention must be above zero");
+        }
+        if (millis > Limits.MAX_RETENTION_MS) {
+            throw SqlErrors.pastLimit(
+                    setting.start, TimeUnit.MILLISECONDS.toDays(Limits.MAX_RETENTION_MS), "days of retention");
+        }
+        return millis;
+    }
+
+    boolean ignoresUnknownFields() {
+        SettingContext setting = byKey.get(UNKNOWN_FIELDS);
+        if (setting == null) {
+            return false;
+        }
+        String choice = setting.text == null ? "" : Tokens.unquote(setting.text);
+        if (!choice.equalsIgnoreCase("ignore") && !choice.equalsIgnoreCase("reject")) {
+            throw SqlErrors.bad(setting.start, "unknown_fields must be 'ignore' or 'reject'");
+        }
+        return choice.equalsIgnoreCase("ignore");
+    }
+}

@@ -1,0 +1,63 @@
+package dev.millrace.sql.planner;
+
+import dev.millrace.records.Column;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.Name;
+import dev.millrace.records.Schema;
+import dev.millrace.sql.plan.Expr;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a query on one stream can name. While a query is planned, its expressions are over one wide row: the record row,
+ * {@code window_start}, {@code window_end}, then the aggregates. {@link Grouping} moves them to the group row.
+ */
+final class StreamColumns {
+    static final String ACCEPTED_AT = "accepted_at";
+    private static final List<String> IMPLICIT = List.of(ACCEPTED_AT, "window_start", "window_end");
+    static final Set<String> BUILT_IN_NAMES = Set.of(ACCEPTED_AT, "window_start", "window_end", "_offset");
+
+    private final List<Column> declared;
+    private final List<Name> names = new ArrayList<>();
+    private final Map<String, Expr.Input> byKey = new HashMap<>();
+
+    StreamColumns(Schema schema) {
+        declared = schema.columns();
+        declared.forEach(column -> add(column.name(), column.type()));
+        IMPLICIT.forEach(name -> add(Name.unquoted(name), ColumnType.TIMESTAMP));
+    }
+
+    private void add(Name name, ColumnType type) {
+        byKey.put(name.key(), new Expr.Input(names.size(), type));
+        names.add(name);
+    }
+
+    List<Column> declared() {
+        return declared;
+    }
+
+    Expr.@Nullable Input find(Name name) {
+        return byKey.get(name.key());
+    }
+
+    Name nameOf(Expr.Input column) {
+        return names.get(column.index());
+    }
+
+    /** Also the index of {@code window_start}. */
+    int recordWidth() {
+        return declared.size() + 1;
+    }
+
+    int firstAggregate() {
+        return names.size();
+    }
+
+    boolean isWindowBound(Expr expr) {
+        return expr instanceof Expr.Input input && input.index() >= recordWidth() && input.index() < firstAggregate();
+    }
+}

@@ -1,0 +1,95 @@
+package dev.millrace.sql.syntax;
+
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.Limits;
+import dev.millrace.records.MillraceException;
+import dev.millrace.sql.syntax.SqlParser.StatementContext;
+import java.util.ArrayList;
+import java.util.List;
+import org.antlr.v4.runtime.Token;
+import org.jspecify.annotations.Nullable;
+
+/** Parses a request one statement at a time, so that only one statement's tokens and tree are ever in memory. */
+public final class StatementReader {
+    private final String request;
+    private final SqlLexer lexer;
+    private final StrictParser parser = new StrictParser();
+    private final List<Token> tokens = new ArrayList<>();
+
+    public StatementReader(String request) {
+        if (exceedsInUtf8(request, 0, request.length(), Limits.SQL_REQUEST_BYTES)) {
+            throw new MillraceException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the request is over the limit of " + Limits.SQL_REQUEST_BYTES + " bytes");
+        }
+        this.request = request;
+        lexer = new SqlLexer(new RequestText(request));
+    }
+
+    /** Null once there are no more. */
+    public @Nullable StatementContext next() {
+        readTokens();
+        if (tokens.isEmpty()) {
+            return null;
+        }
+        checkLength();
+        return parser.parse(tokens);
+    }
+
+    /** The latest statement as written, without the space and comments around it. */
+    public String text() {
+        return request.substring(start(), end());
+    }
+
+    private void readTokens() {
+        tokens.clear();
+        int nesting = 0;
+        for (Token token = lexer.nextToken(); token.getType() != Token.EOF; token = lexer.nextToken()) {
+            if (token.getType() == SqlLexer.SEMICOLON) {
+                if (tokens.isEmpty()) {
+                    continue;
+                }
+                return;
+            }
+            tokens.add(token);
+            if (tokens.size() > Limits.STATEMENT_BYTES) {
+                checkLength();
+            }
+            switch (token.getType()) {
+                case SqlLexer.OPEN -> nesting++;
+                case SqlLexer.CLOSE -> nesting--;
+                case SqlLexer.UNCLOSED, SqlLexer.STRAY, SqlLexer.MALFORMED_NUMBER -> throw SyntaxErrors.badToken(token);
+                default -> {}
+            }
+            if (nesting > Limits.NESTING_DEPTH) {
+                throw SqlErrors.pastLimit(token, Limits.NESTING_DEPTH, "nested parentheses");
+            }
+        }
+    }
+
+    private void checkLength() {
+        if (exceedsInUtf8(request, start(), end(), Limits.STATEMENT_BYTES)) {
+            throw SqlErrors.pastLimit(tokens.get(0), Limits.STATEMENT_BYTES, "bytes in a statement");
+        }
+    }
+
+    private int start() {
+        return tokens.get(0).getStartIndex();
+    }
+
+    private int end() {
+        return tokens.get(tokens.size() - 1).getStopIndex() + 1;
+    }
+
+    private static boolean exceedsInUtf8(String text, int start, int end, int limitBytes) {
+        if (end - start <= limitBytes / 3) {
+            return false;
+        }
+        long bytes = 0;
+        for (int i = start; i < end; i++) {
+            char unit = text.charAt(i);
+            bytes += unit < 0x80 ? 1 : unit < 0x800 || Character.isSurrogate(unit) ? 2 : 3;
+        }
+        return bytes > limitBytes;
+    }
+}
