@@ -10,8 +10,6 @@ import dev.millrace.records.Schema;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.MalformedBytesException;
-import java.nio.charset.CharacterCodingException;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 
 /** Checks encoded rows from outside, in place. {@link RowsReader} cannot fail on bytes that pass. */
@@ -103,7 +101,9 @@ public final class RowsChecker {
         int[] lengths = new int[column.dictionarySize()];
         for (int code = 0; code < lengths.length; code++) {
             Bytes text = entries.getBytes();
-            checkUtf8(text);
+            if (Utf8.validLength(text) < text.length()) {
+                throw new MalformedBytesException("its text is not UTF-8");
+            }
             lengths[code] = text.length();
         }
         if (entries.remaining() != 0) {
@@ -113,20 +113,6 @@ public final class RowsChecker {
         PackedLongs codes = column.values();
         for (int i = 0; i < codes.count(); i++) {
             textBytes += lengths[(int) codes.get(i)];
-        }
-    }
-
-    private static void checkUtf8(Bytes text) {
-        int highBits = 0;
-        for (int i = 0; i < text.length(); i++) {
-            highBits |= text.array()[text.offset() + i];
-        }
-        if (highBits < 0) {
-            try {
-                StandardCharsets.UTF_8.newDecoder().decode(text.asBuffer());
-            } catch (CharacterCodingException e) {
-                throw new MalformedBytesException("its text is not UTF-8");
-            }
         }
     }
 }

@@ -1,7 +1,6 @@
 package dev.millrace.records.text;
 
 import dev.millrace.records.EncodedRows;
-import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Schema;
 import dev.millrace.records.encoding.RowsChecker;
@@ -43,7 +42,8 @@ public enum RecordFormat {
      */
     public EncodedRows parse(Schema schema, Bytes body) {
         return switch (this) {
-            case NDJSON, CSV -> throw new MillraceException(ErrorCode.BAD_REQUEST, this + " is not supported yet");
+            case NDJSON -> NdjsonParser.parse(schema, body);
+            case CSV -> CsvParser.parse(schema, body);
             case BINARY -> RowsChecker.check(schema, body);
         };
     }

@@ -79,8 +79,7 @@ public final class RandomRows {
     public static List<List<Object>> decode(Schema schema, Bytes bytes) {
         RowsReader reader = new RowsReader(schema.types());
         ColumnBatch batch = new ColumnBatch(schema.types());
-        boolean[] all = new boolean[batch.columnCount()];
-        Arrays.fill(all, true);
+        boolean[] all = allColumns(schema);
         List<List<Object>> rows = new ArrayList<>();
         reader.reset(bytes);
         while (reader.next(batch, all)) {
@@ -93,6 +92,12 @@ public final class RandomRows {
             }
         }
         return rows;
+    }
+
+    public static boolean[] allColumns(Schema schema) {
+        boolean[] all = new boolean[schema.columns().size()];
+        Arrays.fill(all, true);
+        return all;
     }
 
     private static Object valueAt(ColumnVector column, int row) {

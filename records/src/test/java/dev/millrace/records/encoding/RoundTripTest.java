@@ -40,10 +40,8 @@ class RoundTripTest {
         RowsReader reader = new RowsReader(schema.types());
         RowsWriter writer = new RowsWriter(schema.types());
         ColumnBatch batch = new ColumnBatch(schema.types());
-        boolean[] all = new boolean[batch.columnCount()];
-        Arrays.fill(all, true);
         reader.reset(bytes);
-        while (reader.next(batch, all)) {
+        while (reader.next(batch, RandomRows.allColumns(schema))) {
             writer.write(batch);
         }
         return writer.finish().bytes();

@@ -1,0 +1,161 @@
+package dev.millrace.records.text;
+
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import dev.millrace.records.Schema;
+import dev.millrace.records.wire.Bytes;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A CSV body's header, and what it shows of the body's style. The stream's columns settle both without guessing: the
+ * header is the line, and its separator the character, that yields the most of their names.
+ *
+ * @param line its line number, from 1
+ * @param end where the records begin in the body
+ * @param padded whether it has spaces beside its separators, which are then no part of any value
+ * @param columns for each field, the stream's column or {@link ColumnFinder#NONE}
+ */
+record CsvHeader(int line, int end, char separator, boolean padded, List<String> names, int[] columns) {
+    private static final char[] SEPARATORS = {',', ';', '\t', '|'};
+    private static final int MOST_LINES_SEARCHED = 20;
+
+    /**
+     * Lines above the header are a title, but only if each has fewer fields. One that is as wide could be a record, and
+     * must not be dropped.
+     *
+     * @return null if the body is blank
+     */
+    static @Nullable CsvHeader find(Schema schema, Bytes body) {
+        ColumnFinder finder = new ColumnFinder(schema);
+        List<String> above = new ArrayList<>();
+        CsvHeader best = null;
+        int start = 0;
+        for (int line = 1; start < body.length() && above.size() < MOST_LINES_SEARCHED; line++) {
+            int textEnd = endOfLine(body, start);
+            String text = new String(body.array(), body.offset() + start, textEnd - start, StandardCharsets.UTF_8);
+            start = startOfNextLine(body, textEnd);
+            if (text.isBlank()) {
+                continue;
+            }
+            for (char separator : SEPARATORS) {
+                if (separator != ',' && text.indexOf(separator) < 0) {
+                    continue;
+                }
+                CsvHeader candidate = read(text, line, start, separator, finder);
+                if (candidate.named() > (best == null ? 0 : best.named()) && candidate.isWiderThan(above)) {
+                    best = candidate;
+                }
+            }
+            if (best != null && best.isBeyondDoubt(schema)) {
+                break;
+            }
+            above.add(text);
+        }
+        if (best == null && !above.isEmpty()) {
+            throw TextBody.fault(
+                    1,
+                    "expected a header that names the stream's columns, and found " + TextBody.quote(above.get(0))
+                            + ". " + finder.listColumns());
+        }
+        return best == null ? null : best.checked(schema, finder);
+    }
+
+    private static int endOfLine(Bytes body, int start) {
+        int end = start;
+        while (end < body.length() && byteAt(body, end) != '\n' && byteAt(body, end) != '\r') {
+            end++;
+        }
+        return end;
+    }
+
+    private static int startOfNextLine(Bytes body, int textEnd) {
+        boolean crlf =
+                textEnd + 1 < body.length() && byteAt(body, textEnd) == '\r' && byteAt(body, textEnd + 1) == '\n';
+        return Math.min(body.length(), textEnd + (crlf ? 2 : 1));
+    }
+
+    private static byte byteAt(Bytes body, int index) {
+        return body.array()[body.offset() + index];
+    }
+
+    private static CsvHeader read(String text, int line, int end, char separator, ColumnFinder finder) {
+        boolean padded = text.contains(separator + " ") || text.contains(" " + separator);
+        List<String> names = split(text, separator, padded);
+        int[] columns = new int[names.size()];
+        Arrays.setAll(columns, index -> finder.find(names.get(index), index));
+        return new CsvHeader(line, end, separator, padded, names, columns);
+    }
+
+    private static List<String> split(String text, char separator, boolean padded) {
+        try {
+            List<String> names = new ArrayList<>(
+                    reader(separator, padded).ofSingleCsvRecord(text).getFields());
+            names.replaceAll(String::strip);
+            return names;
+        } catch (CsvParseException notAHeader) {
+            return List.of(text);
+        }
+    }
+
+    private static CsvReader.CsvReaderBuilder reader(char separator, boolean padded) {
+        return CsvReader.builder()
+                .fieldSeparator(separator)
+                .trimWhitespacesAroundQuotes(padded)
+                .allowUnclosedQuote(false)
+                .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+                .missingFieldStrategy(FieldMismatchStrategy.IGNORE);
+    }
+
+    /** A reader for the records. It leaves counting their fields to its caller. */
+    CsvReader.CsvReaderBuilder reader() {
+        return reader(separator, padded);
+    }
+
+    private int named() {
+        int count = 0;
+        for (int column : columns) {
+            count += column == ColumnFinder.NONE ? 0 : 1;
+        }
+        return count;
+    }
+
+    private boolean isBeyondDoubt(Schema schema) {
+        return named() == schema.columns().size() || (named() > 1 && 2 * named() > names.size());
+    }
+
+    private boolean isWiderThan(List<String> lines) {
+        return lines.isEmpty() || lines.stream().allMatch(text -> width(split(text, separator, padded)) < width(names));
+    }
+
+    /** A spreadsheet pads a title with empty fields, which do not count. */
+    private static int width(List<String> fields) {
+        int width = fields.size();
+        while (width > 0 && fields.get(width - 1).isEmpty()) {
+            width--;
+        }
+        return width;
+    }
+
+    private CsvHeader checked(Schema schema, ColumnFinder finder) {
+        BitSet seen = new BitSet();
+        for (int index = 0; index < columns.length; index++) {
+            String name = names.get(index);
+            if (columns[index] == ColumnFinder.NONE) {
+                if (!name.isEmpty() && !schema.ignoresUnknownFields()) {
+                    throw TextBody.fault(line, name, finder.noSuchColumn());
+                }
+            } else if (seen.get(columns[index])) {
+                throw TextBody.fault(line, name, "the header has this column twice");
+            } else {
+                seen.set(columns[index]);
+            }
+        }
+        return this;
+    }
+}

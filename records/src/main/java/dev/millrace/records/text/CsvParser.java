@@ -1,0 +1,169 @@
+package dev.millrace.records.text;
+
+import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.EncodedRows;
+import dev.millrace.records.Limits;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.Schema;
+import dev.millrace.records.encoding.RowsWriter;
+import dev.millrace.records.wire.Bytes;
+import java.io.ByteArrayInputStream;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+
+/** Parses one CSV body into encoded rows. It takes each field straight from FastCSV's buffer, with no string between. */
+final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
+    /** A smaller body is decoded whole, which costs less than the buffers for reading it in parts. */
+    private static final int STREAMED_FROM_BYTES = 1 << 15;
+
+    /** These mean NULL in any column but a VARCHAR, where text stays text. */
+    private static final Set<String> NULL_WORDS = Set.of("null", "\\n", "na", "n/a");
+
+    private final Schema schema;
+    private final CsvHeader header;
+    private final int[] columns;
+    private final ColumnType[] types;
+    private final RowsWriter rows;
+    private final DecimalCommas decimalCommas = new DecimalCommas();
+    private boolean blank;
+
+    private CsvParser(Schema schema, CsvHeader header) {
+        this.schema = schema;
+        this.header = header;
+        columns = header.columns();
+        List<ColumnType> typeList = schema.types();
+        types = typeList.toArray(new ColumnType[0]);
+        rows = new RowsWriter(typeList);
+    }
+
+    static EncodedRows parse(Schema schema, Bytes body) {
+        Bytes text = TextBody.checked(body);
+        CsvHeader header = CsvHeader.find(schema, text);
+        if (header == null) {
+            return new EncodedRows(Bytes.EMPTY, 0);
+        }
+        return new CsvParser(schema, header).readRecords(text.slice(header.end(), text.length() - header.end()));
+    }
+
+    private EncodedRows readRecords(Bytes text) {
+        try {
+            open(text).forEach(handled -> {});
+        } catch (CsvParseException e) {
+            // FastCSV wraps whatever is thrown while it reads.
+            if (e.getCause() instanceof MillraceException ours) {
+                throw ours;
+            } else if (e.getCause() == null || e.getCause() instanceof CsvParseException) {
+                throw TextBody.fault(line(), "a quoted field is not closed, or has text after its closing quote");
+            }
+            throw e;
+        }
+        decimalCommas.checkUnambiguous();
+        return TextBody.finish(rows);
+    }
+
+    private CsvReader<Boolean> open(Bytes text) {
+        CsvReader.CsvReaderBuilder reader = header.reader().maxBufferSize(2 * Limits.INGEST_BODY_BYTES);
+        if (text.length() < STREAMED_FROM_BYTES) {
+            return reader.build(this, new String(text.array(), text.offset(), text.length(), StandardCharsets.UTF_8));
+        }
+        ByteArrayInputStream bytes = new ByteArrayInputStream(text.array(), text.offset(), text.length());
+        return reader.build(this, new InputStreamReader(bytes, StandardCharsets.UTF_8));
+    }
+
+    @Override
+    protected void handleBegin(long startingLineNumber) {
+        blank = true;
+    }
+
+    @Override
+    protected void handleField(int index, char[] text, int offset, int length, boolean quoted) {
+        int start = offset;
+        int end = offset + length;
+        while (start < end && isSpace(text[start])) {
+            start++;
+        }
+        while (start < end && isSpace(text[end - 1])) {
+            end--;
+        }
+        blank &= start == end && !quoted;
+        int column = index < columns.length ? columns[index] : ColumnFinder.NONE;
+        if (column == ColumnFinder.NONE) {
+            if (start < end) {
+                checkMayIgnore(index);
+            }
+            return;
+        }
+        try {
+            if (types[column] != ColumnType.VARCHAR) {
+                putValue(index, text, start, end - start);
+            } else if (quoted || (length > 0 && !header.padded())) {
+                rows.putText(column, new String(text, offset, length));
+            } else if (start < end) {
+                rows.putText(column, new String(text, start, end - start));
+            }
+        } catch (MillraceException e) {
+            throw TextBody.fault(line(), header.names().get(index), e.getMessage());
+        }
+    }
+
+    private void checkMayIgnore(int index) {
+        if (index >= columns.length || !schema.ignoresUnknownFields()) {
+            throw TextBody.fault(line(), "field " + (index + 1) + " has a value, but no name in the header");
+        }
+    }
+
+    private void putValue(int index, char[] text, int offset, int length) {
+        if (length == 0 || isNullWord(text, offset, length)) {
+            return;
+        }
+        int column = columns[index];
+        ColumnType type = types[column];
+        if (type == ColumnType.DOUBLE) {
+            rows.putDouble(
+                    column,
+                    decimalCommas.parse(
+                            text, offset, length, line(), header.names().get(index)));
+        } else if (type == ColumnType.BOOLEAN) {
+            rows.putLong(column, TextValues.parseBoolean(new String(text, offset, length)) ? 1 : 0);
+        } else if (type == ColumnType.TIMESTAMP) {
+            rows.putLong(column, Timestamps.parse(text, offset, length));
+        } else {
+            rows.putLong(column, TextValues.parseLong(text, offset, length));
+        }
+    }
+
+    /** Spreadsheets save an empty row as bare separators, so that is no record. One of only NULLs needs a {@code ""}. */
+    @Override
+    protected Boolean buildRecord() {
+        if (blank) {
+            rows.discardRow();
+        } else if (getFieldCount() < columns.length && lacksNamedFields()) {
+            throw TextBody.fault(line(), "it has " + getFieldCount() + " fields, and the header has " + columns.length);
+        } else {
+            TextBody.endRow(rows);
+        }
+        return !blank;
+    }
+
+    private boolean lacksNamedFields() {
+        return header.names().stream().skip(getFieldCount()).anyMatch(name -> !name.isEmpty());
+    }
+
+    private long line() {
+        return header.line() + getStartingLineNumber();
+    }
+
+    private static boolean isNullWord(char[] text, int offset, int length) {
+        return text[offset] > '9' && NULL_WORDS.contains(new String(text, offset, length).toLowerCase(Locale.ROOT));
+    }
+
+    private static boolean isSpace(char character) {
+        return character == ' ' || character == '\t' || character == '\u00A0';
+    }
+}

@@ -1,0 +1,51 @@
+package dev.millrace.records.text;
+
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads numbers such as 1,5 from a CSV body. Alone, 1,500 could also be fifteen hundred, and so could 1.500 in a body that
+ * uses decimal commas. So they are allowed only if some number proves the convention, and none has a point.
+ */
+final class DecimalCommas {
+    private static final Pattern ONE_COMMA = Pattern.compile("[+-]?[0-9]*,[0-9]+([eE][+-]?[0-9]+)?");
+    private static final Pattern COULD_BE_THOUSANDS = Pattern.compile("[+-]?[1-9][0-9]{0,2},[0-9]{3}");
+
+    private record Sighting(long line, String field, String text) {}
+
+    private @Nullable Sighting first;
+    private boolean proven;
+    private boolean sawPoint;
+
+    double parse(char[] text, int offset, int length, long line, String field) {
+        for (int i = offset; i < offset + length; i++) {
+            sawPoint |= text[i] == '.';
+            if (text[i] == ',') {
+                return parseWithComma(new Sighting(line, field, new String(text, offset, length)));
+            }
+        }
+        return TextValues.parseDouble(text, offset, length);
+    }
+
+    private double parseWithComma(Sighting number) {
+        if (!ONE_COMMA.matcher(number.text).matches()) {
+            throw TextValues.refuse(number.text, "is not a number, or has thousands separators");
+        }
+        if (first == null) {
+            first = number;
+        }
+        proven = proven || !COULD_BE_THOUSANDS.matcher(number.text).matches();
+        char[] withPoint = number.text.replace(',', '.').toCharArray();
+        return TextValues.parseDouble(withPoint, 0, withPoint.length);
+    }
+
+    /** To be called once the whole body has been read. */
+    void checkUnambiguous() {
+        if (first != null && (sawPoint || !proven)) {
+            String cause = sawPoint
+                    ? " has a comma, but other numbers have a point"
+                    : " could have a decimal comma or a thousands separator";
+            throw TextBody.fault(first.line, first.field, TextBody.quote(first.text) + cause);
+        }
+    }
+}

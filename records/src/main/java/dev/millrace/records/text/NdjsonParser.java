@@ -1,0 +1,179 @@
+package dev.millrace.records.text;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonFactoryBuilder;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.io.JsonEOFException;
+import com.fasterxml.jackson.core.io.SerializedString;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.EncodedRows;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.Schema;
+import dev.millrace.records.encoding.RowsWriter;
+import dev.millrace.records.wire.Bytes;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Parses one body of JSON objects into encoded rows. */
+final class NdjsonParser {
+    private static final JsonFactory JSON = new JsonFactoryBuilder()
+            .disable(JsonFactory.Feature.CHARSET_DETECTION)
+            .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+            .build();
+
+    private final Schema schema;
+    private final JsonParser parser;
+    private final ColumnType[] types;
+    private final ColumnFinder finder;
+    private final RowsWriter rows;
+
+    /** For each column, the number of the last row that named it, from 1. */
+    private final int[] lastNamedIn;
+
+    /** For each place in a record, the field that was there last. Matching that in place is faster than a look-up. */
+    private final @Nullable Field[] expected;
+
+    /** The line on which the record being read began, or 0 between records. */
+    private int line;
+
+    private record Field(SerializedString name, int column) {}
+
+    private NdjsonParser(Schema schema, JsonParser parser) {
+        this.schema = schema;
+        this.parser = parser;
+        List<ColumnType> typeList = schema.types();
+        types = typeList.toArray(new ColumnType[0]);
+        finder = new ColumnFinder(schema);
+        rows = new RowsWriter(typeList);
+        lastNamedIn = new int[types.length];
+        expected = new Field[types.length];
+    }
+
+    static EncodedRows parse(Schema schema, Bytes body) {
+        Bytes text = TextBody.checked(body);
+        try (JsonParser parser = JSON.createParser(text.array(), text.offset(), text.length())) {
+            return new NdjsonParser(schema, parser).readRecords();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private EncodedRows readRecords() throws IOException {
+        try {
+            for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+                line = parser.currentTokenLocation().getLineNr();
+                if (token != JsonToken.START_OBJECT) {
+                    throw TextBody.fault(line, "expected one JSON object on each line, and found " + describe(token));
+                }
+                readFields();
+                TextBody.endRow(rows);
+                line = 0;
+            }
+        } catch (JsonProcessingException e) {
+            throw notJson(e);
+        }
+        return TextBody.finish(rows);
+    }
+
+    private void readFields() throws IOException {
+        int row = rows.rowCount() + 1;
+        for (int place = 0; ; place++) {
+            Field likely = place < expected.length ? expected[place] : null;
+            int column;
+            if (likely != null && parser.nextFieldName(likely.name)) {
+                column = likely.column;
+            } else if ((likely != null ? parser.currentToken() : parser.nextToken()) == JsonToken.FIELD_NAME) {
+                column = lookUp(parser.currentName(), place);
+            } else {
+                return;
+            }
+            JsonToken value = parser.nextToken();
+            if (column == ColumnFinder.NONE) {
+                parser.skipChildren();
+            } else if (lastNamedIn[column] == row) {
+                throw TextBody.fault(line, parser.currentName(), "the record has this column twice");
+            } else {
+                lastNamedIn[column] = row;
+                put(column, value);
+            }
+        }
+    }
+
+    private int lookUp(String name, int place) {
+        int column = finder.find(name, place);
+        if (column == ColumnFinder.NONE && !schema.ignoresUnknownFields()) {
+            throw TextBody.fault(line, name, finder.noSuchColumn());
+        }
+        // Only the second record sets expectations: a lone one has no use for them, and varied ones would churn them.
+        if (rows.rowCount() == 1 && column != ColumnFinder.NONE && place < expected.length) {
+            expected[place] = new Field(new SerializedString(name), column);
+        }
+        return column;
+    }
+
+    private void put(int column, JsonToken value) throws IOException {
+        try {
+            if (value != JsonToken.VALUE_NULL && !tryPut(column, value)) {
+                throw new MillraceException(
+                        ErrorCode.BAD_RECORD, "expected " + types[column] + ", and found " + describe(value));
+            }
+        } catch (MillraceException e) {
+            throw TextBody.fault(line, parser.currentName(), e.getMessage());
+        }
+    }
+
+    /** Returns false if the column's type cannot be given as this kind of value. */
+    private boolean tryPut(int column, JsonToken value) throws IOException {
+        ColumnType type = types[column];
+        boolean isText = value == JsonToken.VALUE_STRING;
+        if (value.isNumeric() && type == ColumnType.DOUBLE) {
+            rows.putDouble(
+                    column,
+                    TextValues.parseDouble(parser.getTextCharacters(), parser.getTextOffset(), parser.getTextLength()));
+        } else if (value.isNumeric()
+                ? type.heldAsLong() && type != ColumnType.BOOLEAN
+                : isText && type == ColumnType.BIGINT) {
+            rows.putLong(
+                    column,
+                    TextValues.parseLong(parser.getTextCharacters(), parser.getTextOffset(), parser.getTextLength()));
+        } else if (isText && type == ColumnType.VARCHAR) {
+            rows.putText(column, parser.getText());
+        } else if (isText && type == ColumnType.TIMESTAMP) {
+            rows.putLong(
+                    column,
+                    Timestamps.parse(parser.getTextCharacters(), parser.getTextOffset(), parser.getTextLength()));
+        } else if (value.isBoolean() && type == ColumnType.BOOLEAN) {
+            rows.putLong(column, value == JsonToken.VALUE_TRUE ? 1 : 0);
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    private String describe(JsonToken value) throws IOException {
+        return switch (value) {
+            case START_OBJECT -> "an object";
+            case START_ARRAY -> "an array";
+            case VALUE_STRING -> "the string " + TextBody.quote(parser.getText());
+            default -> TextBody.quote(parser.getText());
+        };
+    }
+
+    private MillraceException notJson(JsonProcessingException error) {
+        // Jackson's messages go on to advise on its own settings, which are not the user's to change.
+        String cause = error instanceof JsonEOFException
+                ? "the body ends in the middle of a record"
+                : error.getOriginalMessage().replaceAll("(?s)(: enable `|, from `| \\((for|start|not recog)).*", "");
+        String message = "not valid JSON: " + cause;
+        if (line == 0) {
+            return TextBody.fault(parser.currentLocation().getLineNr(), message);
+        }
+        String field = parser.getParsingContext().getCurrentName();
+        return TextBody.fault(line, field == null ? message : message + ", at or after field " + TextBody.quote(field));
+    }
+}

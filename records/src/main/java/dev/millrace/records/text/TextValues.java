@@ -1,0 +1,86 @@
+package dev.millrace.records.text;
+
+import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/** Reads numbers and booleans from text. Errors name the value and the cause, and the caller adds the place. */
+final class TextValues {
+    /** Any number of this many digits fits a long. */
+    private static final int SAFE_DIGITS = 18;
+
+    /** Spreadsheets and data frames write 17 as 17.0. Three zeros are left out, since 17.000 may mean thousands. */
+    private static final Pattern WHOLE_NUMBER = Pattern.compile("[+-]?[0-9]+(\\.00?)?");
+
+    private static final Set<String> TRUE = Set.of("true", "t", "yes", "y", "on", "1");
+    private static final Set<String> FALSE = Set.of("false", "f", "no", "n", "off", "0");
+
+    private TextValues() {}
+
+    static long parseLong(char[] text, int offset, int length) {
+        boolean negative = length > 1 && text[offset] == '-';
+        if (length == 0 || length > SAFE_DIGITS) {
+            return parseUnusualLong(new String(text, offset, length));
+        }
+        long value = 0;
+        for (int i = negative ? offset + 1 : offset; i < offset + length; i++) {
+            if (!isDigit(text[i])) {
+                return parseUnusualLong(new String(text, offset, length));
+            }
+            value = 10 * value + (text[i] - '0');
+        }
+        return negative ? -value : value;
+    }
+
+    private static long parseUnusualLong(String text) {
+        if (!WHOLE_NUMBER.matcher(text).matches()) {
+            throw refuse(text, "is not a whole number written out in digits");
+        }
+        int point = text.indexOf('.');
+        try {
+            return Long.parseLong(text, 0, point < 0 ? text.length() : point, 10);
+        } catch (NumberFormatException e) {
+            throw refuse(text, "does not fit in 64 bits");
+        }
+    }
+
+    static double parseDouble(char[] text, int offset, int length) {
+        double value;
+        try {
+            value = isDecimal(text, offset, length) ? JavaDoubleParser.parseDouble(text, offset, length) : Double.NaN;
+        } catch (NumberFormatException e) {
+            value = Double.NaN;
+        }
+        if (!Double.isFinite(value)) {
+            throw refuse(new String(text, offset, length), "is not a finite number");
+        }
+        return value;
+    }
+
+    /** Rules out the rest of Java's syntax, in which 5d, 5f and 0x5p0 are numbers. */
+    private static boolean isDecimal(char[] text, int offset, int length) {
+        return length > 0
+                && (isDigit(text[offset + length - 1]) || text[offset + length - 1] == '.')
+                && (length < 3 || (text[offset + 1] <= 'e' && text[offset + 1] != 'X'))
+                && (length < 4 || (text[offset + 2] <= 'e' && text[offset + 2] != 'X'));
+    }
+
+    static boolean parseBoolean(String text) {
+        String word = text.toLowerCase(Locale.ROOT);
+        if (!TRUE.contains(word) && !FALSE.contains(word)) {
+            throw refuse(text, "is not true or false");
+        }
+        return TRUE.contains(word);
+    }
+
+    static boolean isDigit(char character) {
+        return character >= '0' && character <= '9';
+    }
+
+    static MillraceException refuse(String value, String cause) {
+        return new MillraceException(ErrorCode.BAD_RECORD, TextBody.quote(value) + " " + cause);
+    }
+}
