@@ -19,6 +19,6 @@ public interface Cluster {
 
     void resume(String node);
 
-    /** Says that the run has no more use for the cluster, so that the check may have its cores. */
+    /** Says that the run has no more use for the cluster, which may stop. Safe to repeat. */
     void release();
 }

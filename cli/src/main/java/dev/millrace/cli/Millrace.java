@@ -1,5 +1,7 @@
 package dev.millrace.cli;
 
+import dev.millrace.cli.storm.BenchCommand;
+import dev.millrace.cli.storm.DemoCommand;
 import dev.millrace.records.MillraceException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,7 +21,7 @@ import picocli.CommandLine.ScopeType;
         scope = ScopeType.INHERIT,
         usageHelpWidth = 100)
 public final class Millrace {
-    private static final List<Class<?>> COMMANDS = List.of();
+    private static final List<Class<?>> COMMANDS = List.of(DemoCommand.class, BenchCommand.class);
 
     private Millrace() {}
 

@@ -129,6 +129,7 @@ final class ResultReader implements LineFeed.Reader {
         String query = positions.name(index);
         if (line.hasRows) {
             if (!positions.isNew(index, line.windowEnd)) {
+                listener.onRepeatedWindow(query, line.windowEnd);
                 return false;
             }
             markLive();

@@ -10,6 +10,9 @@ public interface SubscriptionListener {
     /** Each query's windows come once, in order of their ends. The object is reused after the call. */
     void onWindow(Window window);
 
+    /** A node broke its promise of order by sending a window that had already been passed. It was left out. */
+    default void onRepeatedWindow(String query, long end) {}
+
     /** No later window ends at or before this time. Called about every 100 ms, even if the time is unchanged. */
     default void onProgress(long progress) {}
 

@@ -32,7 +32,7 @@ public final class Checker {
      * Compares everything in the ledger with the reference, and gives the delays.
      *
      * @param startedAt the time from which requests' due times count
-     * @param horizon later than every accepted_at; each window that ends by then must have come
+     * @param horizon where the check stops; each request accepted before then must be in the ledger
      */
     public static Delays check(Workload workload, Ledger ledger, long startedAt, long horizon) {
         ledger.flush();
@@ -43,15 +43,15 @@ public final class Checker {
                 .forEach(epochs::add);
 
         Checker checker = new Checker(workload, ledger, startedAt);
-        epochs.forEach(checker::checkAcks);
+        epochs.forEach(epoch -> checker.checkAcks(epoch, horizon));
         IntStream.range(0, Grid.REGIONS).parallel().forEach(region -> checker.checkRegion(region, epochs, horizon));
         return checker.delays;
     }
 
-    private void checkAcks(long epoch) {
+    private void checkAcks(long epoch, long horizon) {
         List<Ledger.AckEntry> acks = IntStream.range(0, Grid.REGIONS)
                 .boxed()
-                .flatMap(region -> ledger.acks(region, epoch).stream())
+                .flatMap(region -> ledger.acks(region, epoch, horizon).stream())
                 .sorted(Comparator.comparingLong(ack -> ack.accepted().firstOffset()))
                 .toList();
         for (Ledger.AckEntry ack : acks) {

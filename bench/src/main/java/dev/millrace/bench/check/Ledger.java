@@ -90,14 +90,15 @@ public final class Ledger {
         return epochs;
     }
 
-    /** In offset order. */
-    List<AckEntry> acks(int region, long epoch) {
+    /** Those accepted before the horizon, in offset order. */
+    List<AckEntry> acks(int region, long epoch, long horizon) {
         List<AckEntry> entries = acks.read(region, epoch, in -> {
             long acceptedAt = in.get();
             long firstOffset = in.get();
             Request request = schedule.request((int) in.get(), in.get());
             return new AckEntry(new AcceptedRequest(request, acceptedAt, firstOffset), in.get());
         });
+        entries.removeIf(entry -> entry.accepted.acceptedAt() >= horizon);
         entries.sort(Comparator.comparingLong(entry -> entry.accepted.firstOffset()));
         return entries;
     }

@@ -42,7 +42,7 @@ final class RegionCheck {
                     findings.addWrong(describe(key) + " came twice");
                 }
             }
-            ledger.acks(region, epoch).forEach(ack -> reference.add(ack.accepted()));
+            ledger.acks(region, epoch, horizon).forEach(ack -> reference.add(ack.accepted()));
             reference.advanceTo(Math.min(horizon, (epoch + 1) * Spool.EPOCH_MS - 1));
             unmatched.keySet().forEach(key -> findings.addWrong(describe(key) + " should not exist"));
             unmatched.clear();

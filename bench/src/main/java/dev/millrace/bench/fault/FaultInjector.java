@@ -1,6 +1,5 @@
 package dev.millrace.bench.fault;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.millrace.bench.Cluster;
 import dev.millrace.bench.LoadClock;
 import dev.millrace.bench.workload.Load;
@@ -17,7 +16,7 @@ import java.util.function.Supplier;
 public final class FaultInjector {
     private final FaultPlan plan;
     private final Cluster cluster;
-    private final Supplier<JsonNode> status;
+    private final Supplier<String> status;
     private final LoadClock clock;
     private final Random random;
     private final Consumer<String> say;
@@ -26,7 +25,7 @@ public final class FaultInjector {
     public FaultInjector(
             FaultPlan plan,
             Cluster cluster,
-            Supplier<JsonNode> status,
+            Supplier<String> status,
             LoadClock clock,
             long seed,
             Consumer<String> say) {

@@ -1,6 +1,9 @@
 package dev.millrace.bench.fault;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.ToLongFunction;
@@ -19,8 +22,8 @@ public enum Role {
     ANY;
 
     /** The addresses of the nodes that are up and have this role, given the reply to {@code GET /v1/status}. */
-    List<String> candidates(JsonNode status) {
-        List<JsonNode> up = elements(status.path("nodes"))
+    List<String> candidates(String statusJson) {
+        List<JsonNode> up = elements(parse(statusJson).path("nodes"))
                 .filter(node -> node.path("state").asText().equals("up"))
                 .toList();
         Stream<JsonNode> chosen = switch (this) {
@@ -34,6 +37,14 @@ public enum Role {
 
     public String label() {
         return name().toLowerCase(Locale.ROOT);
+    }
+
+    private static JsonNode parse(String json) {
+        try {
+            return new ObjectMapper().readTree(json);
+        } catch (JsonProcessingException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private boolean isListed(JsonNode node) {

@@ -40,8 +40,7 @@ public final class RegionReference {
         windowed = queries.stream()
                 .filter(live -> live.query().kind() != QueryKind.ALERT)
                 .toList();
-        totals =
-                new RegionTotals(region, windowed.stream().map(LiveQuery::query).toList());
+        totals = new RegionTotals(region, windowed);
         alerts = new RegionAlerts(
                 region,
                 queries.stream()

@@ -15,17 +15,18 @@ final class RegionTotals {
     private final RunningSums kwByFeeder;
     private final RunningSums voltageByFeeder;
     private final RunningPeaks peaks;
+    private final List<LiveQuery> byMeter;
     private final @Nullable RunningSums kwByMeter;
 
-    RegionTotals(int region, List<StormQuery> queries) {
+    RegionTotals(int region, List<LiveQuery> queries) {
         this.region = region;
         long keepMs = longestSize(queries);
         kwByFeeder = new RunningSums(Measure.KW, Grid.FEEDERS_PER_REGION, keepMs);
         voltageByFeeder = new RunningSums(Measure.VOLTAGE, Grid.FEEDERS_PER_REGION, keepMs);
-        List<StormQuery> byPeak = ofKind(QueryKind.REGION_PEAKS, queries);
+        List<LiveQuery> byPeak = ofKind(QueryKind.REGION_PEAKS, queries);
         peaks = new RunningPeaks(
-                byPeak.stream().mapToDouble(StormQuery::threshold).toArray(), longestSize(byPeak));
-        List<StormQuery> byMeter = ofKind(QueryKind.METER_SUMS, queries);
+                byPeak.stream().mapToDouble(live -> live.query().threshold()).toArray(), longestSize(byPeak));
+        byMeter = ofKind(QueryKind.METER_SUMS, queries);
         kwByMeter =
                 byMeter.isEmpty() ? null : new RunningSums(Measure.KW, Grid.METERS_PER_REGION, longestSize(byMeter));
     }
@@ -46,9 +47,15 @@ final class RegionTotals {
         kwByFeeder.mark(time);
         voltageByFeeder.mark(time);
         peaks.mark(time);
-        if (kwByMeter != null) {
+        // These totals are large, so they are copied only where they will be needed.
+        if (kwByMeter != null && byMeter.stream().anyMatch(live -> startsAWindow(live, time))) {
             kwByMeter.mark(time);
         }
+    }
+
+    private static boolean startsAWindow(LiveQuery live, long time) {
+        return time == live.startsAt()
+                || (time + live.query().sizeMs()) % live.query().slideMs() == 0;
     }
 
     /** Adds the query's rows over the readings from a marked time to the latest mark. */
@@ -104,11 +111,11 @@ final class RegionTotals {
         }
     }
 
-    private static List<StormQuery> ofKind(QueryKind kind, List<StormQuery> queries) {
-        return queries.stream().filter(query -> query.kind() == kind).toList();
+    private static List<LiveQuery> ofKind(QueryKind kind, List<LiveQuery> queries) {
+        return queries.stream().filter(live -> live.query().kind() == kind).toList();
     }
 
-    private static long longestSize(List<StormQuery> queries) {
-        return queries.stream().mapToLong(StormQuery::sizeMs).max().orElse(0);
+    private static long longestSize(List<LiveQuery> queries) {
+        return queries.stream().mapToLong(live -> live.query().sizeMs()).max().orElse(0);
     }
 }

@@ -1,0 +1,89 @@
+package dev.millrace.bench.driver;
+
+import dev.millrace.bench.Observer;
+import dev.millrace.bench.check.SubscriptionCheck;
+import dev.millrace.bench.reference.WindowDigest;
+import dev.millrace.bench.workload.StormQuery;
+import dev.millrace.client.Cursor;
+import dev.millrace.client.Subscription;
+import dev.millrace.client.SubscriptionListener;
+import dev.millrace.client.Window;
+import java.util.List;
+
+/** Follows some queries from their start, and takes down a digest of each window with the time it was decoded. */
+final class Subscriber implements SubscriptionListener {
+    private final Session session;
+    private final Observer observer;
+    private final SubscriptionCheck check;
+    private final List<SubscriptionCheck.Position> positions;
+    private final WindowDigest digest = new WindowDigest();
+
+    Subscriber(Session session, List<StormQuery> queries, Observer observer) {
+        this.session = session;
+        this.observer = observer;
+        check = new SubscriptionCheck(session.ledger.findings());
+        positions = queries.stream().map(SubscriptionCheck.Position::new).toList();
+    }
+
+    Subscription subscribe() {
+        List<Cursor> cursors = positions.stream()
+                .map(position -> Cursor.fromStart(session.nameOf(position.query())))
+                .toList();
+        Subscription subscription = session.client.subscribe(cursors, this);
+        session.watch("a subscription", subscription.done());
+        return subscription;
+    }
+
+    long progress() {
+        return check.progress();
+    }
+
+    long endsAt(int queryIndex) {
+        return positions.get(queryIndex).endsAt();
+    }
+
+    @Override
+    public void onWindow(Window window) {
+        long decodedAt = System.currentTimeMillis();
+        SubscriptionCheck.Position position = positions.get(window.queryIndex());
+        StormQuery query = position.query();
+        check.onWindow(position, window.end());
+        if (!query.kind().columns().equals(window.columns())) {
+            session.ledger.findings().addWrong("query " + query.id() + " has the columns " + window.columns());
+        }
+        digest.begin(window.start(), window.partial());
+        for (int row = 0; row < window.rowCount(); row++) {
+            for (int column = 0; column < window.columnCount(); column++) {
+                digest.add(number(window, row, column));
+            }
+        }
+        session.ledger.addWindow(query, window.end(), digest.hash(), window.rowCount(), decodedAt);
+        observer.onWindow(query, window);
+    }
+
+    @Override
+    public void onRepeatedWindow(String query, long end) {
+        session.ledger.findings().addWrong(query + ": the window ending at " + end + " came again, or out of order");
+    }
+
+    @Override
+    public void onProgress(long progress) {
+        check.onProgress(progress);
+    }
+
+    @Override
+    public void onQueryEnded(String query, long endsAt) {
+        positions.stream()
+                .filter(position -> session.nameOf(position.query()).equals(query))
+                .forEach(position -> check.onEnd(position, endsAt));
+    }
+
+    /** No right answer holds a NaN, so anything but a number fails the comparison. */
+    private static double number(Window window, int row, int column) {
+        return switch (window.kind(row, column)) {
+            case LONG -> (double) window.getLong(row, column);
+            case DOUBLE -> window.getDouble(row, column);
+            case NULL, BOOLEAN, TEXT -> Double.NaN;
+        };
+    }
+}

@@ -1,0 +1,38 @@
+package dev.millrace.cli.storm;
+
+import dev.millrace.bench.Report;
+import dev.millrace.bench.ReportText;
+import dev.millrace.bench.Settings;
+import dev.millrace.bench.scenario.DemoStorm;
+import dev.millrace.bench.scenario.Scenario;
+import dev.millrace.bench.workload.Load;
+import dev.millrace.records.text.RecordFormat;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+
+@Command(name = "demo", description = "Runs a small storm on three local nodes, shows live results, and checks them.")
+public final class DemoCommand implements Callable<Integer> {
+    private static final long SEED = 1;
+    private static final int CHURN_PER_SECOND = 2;
+
+    @Override
+    public Integer call() {
+        Scenario scenario = new DemoStorm();
+        Scenario.Defaults size = scenario.defaults();
+        Load load = new Load(size.rate(), 1000L * size.warmup(), 1000L * size.seconds(), size.producers(), 50, 100);
+        Settings settings = new Settings(
+                scenario, SEED, load, size.queries(), CHURN_PER_SECOND, size.subscribers(), RecordFormat.BINARY, null);
+        System.out.printf(
+                "A power grid's meters send readings for %d calm seconds. Then a storm multiplies the load by %d for %d"
+                        + " seconds,%nall of the extra from one region, and moves on to another.%n%n",
+                size.warmup(), Load.STORM_FACTOR, size.seconds());
+        Report report;
+        try (Testbed testbed = new Testbed(null, false, new LiveView(System.out))) {
+            testbed.startCluster(size.nodes(), null, null, List.of());
+            report = testbed.run(settings);
+        }
+        System.out.print(ReportText.of(report));
+        return report.passed() ? 0 : 1;
+    }
+}

@@ -1,0 +1,177 @@
+package dev.millrace.cli.storm;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.millrace.bench.Observer;
+import dev.millrace.bench.Report;
+import dev.millrace.bench.ReportText;
+import dev.millrace.bench.Settings;
+import dev.millrace.bench.fault.FaultPlan;
+import dev.millrace.bench.fault.Role;
+import dev.millrace.bench.scenario.PlainStorm;
+import dev.millrace.bench.scenario.Scenario;
+import dev.millrace.bench.workload.Load;
+import dev.millrace.cli.CommandFailure;
+import dev.millrace.records.text.RecordFormat;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** An option that is null was left out, and takes the scenario's default. */
+@Command(
+        name = "storm",
+        description = "Drives a moving storm through a cluster, checks every answer, and reports delays.",
+        sortOptions = false)
+final class StormCommand implements Callable<Integer> {
+    private static final int PULSE_EVERY_SECONDS = 5;
+
+    @Option(names = "--nodes", paramLabel = "N", description = "Nodes to start (3).")
+    private @Nullable Integer nodes;
+
+    @Option(names = "--rate", paramLabel = "PEAK", description = "Records a second in the storm (2000000).")
+    private @Nullable Double rate;
+
+    @Option(names = "--seconds", paramLabel = "S", description = "The storm's length (30).")
+    private @Nullable Integer seconds;
+
+    @Option(names = "--warmup", paramLabel = "S", description = "The calm before it, at a fifth of the rate (60).")
+    private @Nullable Integer warmup;
+
+    @Option(names = "--queries", paramLabel = "Q", description = "Standing queries (40000).")
+    private @Nullable Integer queries;
+
+    @Option(names = "--churn", paramLabel = "Q", description = "Queries created and dropped each second (10).")
+    private int churn = 10;
+
+    @Option(names = "--producers", paramLabel = "P", description = "Producers, at least 40 (1000).")
+    private @Nullable Integer producers;
+
+    @Option(
+            names = "--send-every",
+            paramLabel = "MS",
+            split = "-",
+            description = "A producer's time between sends, or a range of them (20-100).")
+    private List<Integer> periodsMs = new ArrayList<>(List.of(20, 100));
+
+    @Option(names = "--subscribers", paramLabel = "N", description = "Subscribers that share the queries (600).")
+    private @Nullable Integer subscribers;
+
+    @Option(names = "--format", paramLabel = "FORMAT", description = "binary, ndjson or csv (binary).")
+    private RecordFormat format = RecordFormat.BINARY;
+
+    @Option(names = "--seed", paramLabel = "X", description = "Draws the data, queries and storm (a new one).")
+    private long seed = ThreadLocalRandom.current().nextInt(1_000_000);
+
+    @Option(names = "--scenario", paramLabel = "NAME", description = "Brings its own defaults and pass mark (storm).")
+    private String scenarioName = PlainStorm.NAME;
+
+    @Option(names = "--router", paramLabel = "NAME", description = "The nodes' routing policy.")
+    private @Nullable String router;
+
+    @Option(names = "--cpus", paramLabel = "LIST", description = "Cores for the nodes to share, such as 0-7.")
+    private @Nullable String cpus;
+
+    @Option(names = "--driver-cpus", paramLabel = "LIST", description = "Cores for the driver (the others).")
+    private @Nullable String driverCpus;
+
+    @Option(names = "--port", paramLabel = "P", description = "The first of the nodes' ports (any that are free).")
+    private @Nullable Integer port;
+
+    @Option(names = "--dir", paramLabel = "D", description = "Where to make the run's folder (the temporary folder).")
+    private @Nullable Path dir;
+
+    @Option(names = "--keep", description = "Keep the run's folder, with the nodes' logs and data.")
+    private boolean keep;
+
+    @Option(names = "--urls", paramLabel = "URL", split = ",", description = "Use this running cluster.")
+    private List<URI> urls = new ArrayList<>();
+
+    @Option(names = "--fault", paramLabel = "KIND", description = "kill or pause a node in the storm.")
+    private FaultPlan.@Nullable Kind fault;
+
+    @Option(
+            names = "--fault-role",
+            paramLabel = "ROLE",
+            description = "leader, owner, entry, holder, relay or any (any).")
+    private Role faultRole = Role.ANY;
+
+    @Option(names = "--fault-every", paramLabel = "S", description = "Time between faults (once, in mid-storm).")
+    private int faultEvery;
+
+    @Option(names = "--fault-for", paramLabel = "S", description = "Time until the node is restarted or resumed (4).")
+    private int faultFor = 4;
+
+    @Option(names = "--json", description = "End with the report as one line of JSON.")
+    private boolean json;
+
+    @Override
+    public Integer call() {
+        Scenario scenario = Scenario.named(scenarioName);
+        Settings settings = settings(scenario);
+        if (!urls.isEmpty() && (nodes != null || router != null || port != null || fault != null)) {
+            throw new CommandFailure(
+                    "--urls names a running cluster, so --nodes, --router, --port and --fault do not apply");
+        }
+        Observer observer = progressOnStandardError();
+        observer.say("Seed " + seed);
+        String nodeCpus = Cores.divide(cpus, driverCpus, observer::say);
+        Report report;
+        try (Testbed testbed = new Testbed(dir, keep, observer)) {
+            if (urls.isEmpty()) {
+                List<String> nodeOptions = router == null ? List.of() : List.of("--router", router);
+                testbed.startCluster(
+                        requireNonNullElse(nodes, scenario.defaults().nodes()), port, nodeCpus, nodeOptions);
+            } else {
+                testbed.useCluster(urls);
+            }
+            report = testbed.run(settings);
+        }
+        System.out.print(ReportText.of(report));
+        if (json) {
+            System.out.println(report.toJson());
+        }
+        return report.passed() ? 0 : 1;
+    }
+
+    private Settings settings(Scenario scenario) {
+        Scenario.Defaults defaults = scenario.defaults();
+        Load load = new Load(
+                rate == null ? defaults.rate() : Math.round(rate),
+                1000L * requireNonNullElse(warmup, defaults.warmup()),
+                1000L * requireNonNullElse(seconds, defaults.seconds()),
+                requireNonNullElse(producers, defaults.producers()),
+                periodsMs.get(0),
+                periodsMs.get(periodsMs.size() - 1));
+        return new Settings(
+                scenario,
+                seed,
+                load,
+                requireNonNullElse(queries, defaults.queries()),
+                churn,
+                requireNonNullElse(subscribers, defaults.subscribers()),
+                format,
+                fault == null ? null : new FaultPlan(fault, faultRole, 1000L * faultEvery, 1000L * faultFor));
+    }
+
+    private static Observer progressOnStandardError() {
+        return new Observer() {
+            @Override
+            public void say(String line) {
+                System.err.println(line);
+            }
+
+            @Override
+            public void onPulse(Pulse pulse) {
+                if (pulse.second() % PULSE_EVERY_SECONDS == 0) {
+                    say(pulse.describe());
+                }
+            }
+        };
+    }
+}

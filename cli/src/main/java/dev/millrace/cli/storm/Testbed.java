@@ -1,0 +1,136 @@
+package dev.millrace.cli.storm;
+
+import dev.millrace.bench.Cluster;
+import dev.millrace.bench.Observer;
+import dev.millrace.bench.Report;
+import dev.millrace.bench.Settings;
+import dev.millrace.bench.StormRun;
+import dev.millrace.cli.CommandFailure;
+import dev.millrace.cli.local.LocalCluster;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A run's folder and cluster. Closing it stops the nodes and deletes the folder, and so does Ctrl-C. */
+final class Testbed implements AutoCloseable {
+    /** Below the ports that systems hand to outgoing connections. */
+    private static final int FIRST_PORT = 20_000;
+
+    private static final int PORTS = 10_000;
+    private static final int PORT_TRIES = 100;
+    private static final long UNWIND_SECONDS = 3;
+
+    private final Path folder;
+    private final boolean keep;
+    private final Observer observer;
+    private final CountDownLatch closed = new CountDownLatch(1);
+    private volatile Cluster cluster = new GivenCluster(List.of());
+
+    /** Makes a new folder inside the parent, which by default is the system's temporary folder. */
+    Testbed(@Nullable Path parent, boolean keep, Observer observer) {
+        this.keep = keep;
+        this.observer = observer;
+        Path where = parent != null ? parent : Path.of(System.getProperty("java.io.tmpdir"));
+        try {
+            folder = Files.createTempDirectory(Files.createDirectories(where), "millrace-storm-");
+        } catch (IOException e) {
+            throw new CommandFailure("cannot make a folder in " + where);
+        }
+        Thread owner = Thread.currentThread();
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> abandon(owner)));
+    }
+
+    void startCluster(int nodes, @Nullable Integer port, @Nullable String cpus, List<String> nodeOptions) {
+        int firstPort = port != null ? port : freePorts(2 * nodes);
+        observer.say("Starting %d nodes from port %d in %s".formatted(nodes, firstPort, folder));
+        LocalCluster local = new LocalCluster(folder.resolve("cluster"), nodes, firstPort, cpus, nodeOptions);
+        cluster = new OwnCluster(local);
+        local.start();
+    }
+
+    void useCluster(List<URI> urls) {
+        cluster = new GivenCluster(urls);
+    }
+
+    Report run(Settings settings) {
+        try {
+            return StormRun.run(settings, cluster, Files.createDirectory(folder.resolve("ledger")), observer);
+        } catch (IOException e) {
+            throw new CommandFailure("cannot write in " + folder);
+        } catch (InterruptedException e) {
+            throw new CommandFailure("interrupted");
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        if (closed.getCount() == 0) {
+            return;
+        }
+        Thread.interrupted(); // An interrupt asked for this clean-up, and must not cut it short.
+        try {
+            cluster.release();
+            if (keep) {
+                observer.say("Kept " + folder);
+            } else {
+                deleteFolder();
+            }
+        } finally {
+            closed.countDown();
+        }
+    }
+
+    /** Lets the run unwind first if it can, so that nothing is still starting nodes or writing files. */
+    private void abandon(Thread owner) {
+        synchronized (this) {
+            if (closed.getCount() == 0) {
+                return;
+            }
+            owner.interrupt();
+        }
+        try {
+            if (!closed.await(UNWIND_SECONDS, TimeUnit.SECONDS)) {
+                close();
+            }
+        } catch (InterruptedException e) {
+            close();
+        }
+    }
+
+    private void deleteFolder() {
+        try (Stream<Path> paths = Files.walk(folder)) {
+            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+                Files.delete(path);
+            }
+        } catch (IOException e) {
+            throw new CommandFailure("cannot delete " + e.getMessage());
+        }
+    }
+
+    private static int freePorts(int count) {
+        return ThreadLocalRandom.current()
+                .ints(PORT_TRIES, FIRST_PORT, FIRST_PORT + PORTS)
+                .filter(first -> IntStream.range(first, first + count).allMatch(Testbed::isFree))
+                .findFirst()
+                .orElseThrow(() -> new CommandFailure("cannot find " + count + " free ports in a row"));
+    }
+
+    private static boolean isFree(int port) {
+        try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            return socket.isBound();
+        } catch (IOException inUse) {
+            return false;
+        }
+    }
+}
