@@ -13,7 +13,7 @@ public final class Limits {
     public static final int SQL_REQUEST_BYTES = 32 << 20;
     public static final int STATEMENT_BYTES = 64 << 10;
     public static final int NESTING_DEPTH = 200;
-    public static final int EXPRESSION_DEPTH = 800;
+    public static final int EXPRESSION_DEPTH = 500;
     public static final int STATEMENT_TERMS = 100_000;
     public static final int SQL_REQUEST_TERMS = 8_000_000;
     public static final int AGGREGATES = 1024;

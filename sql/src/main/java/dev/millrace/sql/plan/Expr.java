@@ -2,6 +2,7 @@ package dev.millrace.sql.plan;
 
 import dev.millrace.records.ColumnType;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A checked expression over one row. The planner has inserted every cast, so the operands of a call have the types
@@ -32,5 +33,19 @@ public sealed interface Expr {
 
     record NullLiteral(ColumnType type) implements Expr {}
 
-    record Call(Operator operator, List<Expr> operands, ColumnType type) implements Expr {}
+    /** A record's generated methods take so much stack at each level that a deep expression would overflow it. */
+    record Call(Operator operator, List<Expr> operands, ColumnType type) implements Expr {
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Call that
+                    && operator == that.operator
+                    && type == that.type
+                    && operands.equals(that.operands);
+        }
+
+        @Override
+        public int hashCode() {
+            return 31 * operands.hashCode() + operator.name().hashCode();
+        }
+    }
 }

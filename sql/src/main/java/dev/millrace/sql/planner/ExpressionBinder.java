@@ -1,7 +1,6 @@
 package dev.millrace.sql.planner;
 
 import dev.millrace.records.ColumnType;
-import dev.millrace.records.Limits;
 import dev.millrace.sql.plan.Aggregate;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Literals;
@@ -13,6 +12,7 @@ import dev.millrace.sql.syntax.SqlParser;
 import dev.millrace.sql.syntax.SqlParser.ConcatenationContext;
 import dev.millrace.sql.syntax.SqlParser.ConditionContext;
 import dev.millrace.sql.syntax.SqlParser.ConnectiveContext;
+import dev.millrace.sql.syntax.StatementReader;
 import dev.millrace.sql.syntax.Tokens;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -24,9 +24,6 @@ import org.antlr.v4.runtime.Token;
 
 /** Turns an expression's parse tree into a checked {@link Expr}. */
 final class ExpressionBinder extends SqlBaseVisitor<Expr> {
-    /** An operator or a pair of parentheses is at most two nodes of the tree. */
-    private static final int MAX_TREE_DEPTH = 2 * (Limits.EXPRESSION_DEPTH + Limits.NESTING_DEPTH);
-
     private final Scope scope;
     private Clause clause;
     private int treeDepth;
@@ -37,7 +34,7 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
     }
 
     Expr bind(ParserRuleContext expression) {
-        if (++treeDepth > MAX_TREE_DEPTH) {
+        if (++treeDepth > StatementReader.MAX_TREE_DEPTH) {
             throw SqlErrors.tooDeep(expression.start);
         }
         Expr expr = expression.accept(this);

@@ -11,6 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses a request one statement at a time, so that only one statement's tokens and tree are ever in memory. */
 public final class StatementReader {
+    /**
+     * How deep anything may recurse over an expression's tree, in which an operator or a pair of parentheses is at most
+     * two nodes. A chain such as 1 + 1 + 1 is parsed in a loop, so its tree can be deeper than this.
+     */
+    public static final int MAX_TREE_DEPTH = 2 * (Limits.EXPRESSION_DEPTH + 1);
+
     private final String request;
     private final SqlLexer lexer;
     private final StrictParser parser = new StrictParser();

@@ -1,6 +1,5 @@
 package dev.millrace.sql.syntax;
 
-import dev.millrace.records.Limits;
 import java.util.List;
 import org.antlr.v4.runtime.CommonTokenStream;
 import org.antlr.v4.runtime.DefaultErrorStrategy;
@@ -15,9 +14,6 @@ import org.antlr.v4.runtime.atn.PredictionMode;
 
 /** The generated parser, made to stop at the first error and long before the stack runs out. */
 final class StrictParser extends SqlParser {
-    /** An operator or a pair of parentheses takes at most two recursive rules. */
-    private static final int MAX_RECURSION = 2 * (Limits.EXPRESSION_DEPTH + Limits.NESTING_DEPTH);
-
     StrictParser() {
         super(streamOf(List.of()));
         // The grammar never needs the calling rules to choose an alternative.
@@ -36,7 +32,7 @@ final class StrictParser extends SqlParser {
 
     @Override
     public void enterRecursionRule(ParserRuleContext context, int state, int ruleIndex, int precedence) {
-        if (_precedenceStack.size() > MAX_RECURSION) {
+        if (_precedenceStack.size() > StatementReader.MAX_TREE_DEPTH) {
             throw SqlErrors.tooDeep(getCurrentToken());
         }
         super.enterRecursionRule(context, state, ruleIndex, precedence);
