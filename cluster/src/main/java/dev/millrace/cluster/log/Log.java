@@ -1,64 +1,124 @@
 package dev.millrace.cluster.log;
 
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.cluster.view.Tick;
 import dev.millrace.records.Ack;
+import dev.millrace.records.MillraceException;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A node's part in the replicated log. Every method is called on the loop. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class Log {
-    public Log(Environment environment, Messenger messenger, Ticks ticks, long memoryBytes, Admission admission) {}
+    private final Loop loop;
+    private final ClusterView view;
+    private final BatchStore store;
+    private final BatchCache cache;
+    private final Batches batches;
+    private final History history;
+    private final Intake intake;
+    private final Auditor auditor;
+    private final PageReader pages;
 
+    /** {@code memoryBytes} is the node's whole heap. The log's caches and queues each take an eighth at most. */
+    public Log(Environment environment, Messenger messenger, Ticks ticks, long memoryBytes, Admission admission) {
+        loop = environment.loop();
+        view = ticks.view();
+        store = new BatchStore(environment, memoryBytes);
+        cache = new BatchCache(environment.clock(), memoryBytes / 8);
+        batches = new Batches(loop, messenger, view, store, cache);
+        history = new History(environment, messenger, ticks);
+        intake = new Intake(environment, messenger, ticks, memoryBytes, admission, store);
+        auditor = new Auditor(environment, ticks, history, store, batches, memoryBytes);
+        pages = new PageReader(ticks, history, batches, memoryBytes);
+        ticks.addListener(new Ticks.Listener() {
+            @Override
+            public void onTick(Tick tick) {
+                cache.onTick(tick);
+                auditor.onTick(tick);
+            }
+
+            @Override
+            public void onViewReplaced() {
+                auditor.catchUp();
+            }
+        });
+        // At a random phase, so that nodes that share a disk do not all sync at once.
+        loop.schedule(environment.random().nextLong(Pace.choreGapMs(view)), this::doChores);
+    }
+
+    /** The reply comes once the records are durable and in a tick. It fails only with a {@link MillraceException}. */
     public void ingest(
             String stream,
             RecordFormat format,
             Bytes body,
             @Nullable ProducerNumber number,
             CompletableFuture<Ack> reply) {
-        throw new UnsupportedOperationException("not written yet");
+        intake.ingest(stream, format, body, number, reply);
     }
 
+    /** The page is empty only at the end of the stream. The reply fails only with a {@link MillraceException}. */
     public void read(StreamInfo stream, long fromOffset, CompletableFuture<LogPage> reply) {
-        throw new UnsupportedOperationException("not written yet");
+        pages.read(stream, fromOffset, reply);
     }
 
     public TickHistory history() {
-        throw new UnsupportedOperationException("not written yet");
+        return history;
     }
 
     public BatchSource batches() {
-        throw new UnsupportedOperationException("not written yet");
+        return batches;
     }
 
+    /** The batches that this node has found it lacks. An audit that is under way may find more. */
     public long copiesShort() {
-        throw new UnsupportedOperationException("not written yet");
+        return auditor.copiesShort();
     }
 
+    /** Under the current membership, this node has every copy that it should, of the ticks through this index. */
     public long auditedThrough() {
-        throw new UnsupportedOperationException("not written yet");
+        return auditor.auditedThrough();
     }
 
+    /** Whether its history and audit have reached the tick at which it joined, or last started its audit over. */
     public boolean isCaughtUp() {
-        throw new UnsupportedOperationException("not written yet");
+        return auditor.isCaughtUp();
     }
 
+    /** Since this start, not counting repeats. */
     public long recordsEntered() {
-        throw new UnsupportedOperationException("not written yet");
+        return intake.recordsEntered();
     }
 
+    /** For overload or a full disk, since this start. */
     public long requestsRefused() {
-        throw new UnsupportedOperationException("not written yet");
+        return intake.requestsRefused();
     }
 
+    /** What an operator should know of, a sentence each. */
     public List<String> problems() {
-        throw new UnsupportedOperationException("not written yet");
+        List<String> problems = new ArrayList<>(auditor.problems());
+        problems.addAll(history.problems());
+        if (store.isFull()) {
+            problems.add("the disk is nearly full, so this node takes no records");
+        }
+        return problems;
+    }
+
+    private void doChores() {
+        cache.evict();
+        history.doChores();
+        store.doChores(view);
+        auditor.doChores();
+        loop.schedule(Pace.choreGapMs(view), this::doChores);
     }
 }

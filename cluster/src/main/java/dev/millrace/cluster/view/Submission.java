@@ -9,8 +9,13 @@ public sealed interface Submission {
     /** Changes nothing. Its receipt is a tick that was committed after it was made. */
     record Barrier() implements Submission {}
 
-    /** A batch that enough of its holders have synced. Submit each one once. */
-    record DurableBatch(BatchId id, int streamId, int[] holders, List<Request> requests) implements Submission {}
+    /**
+     * A batch that enough of its holders have synced. Submit each one once.
+     *
+     * @param deadline a tick with a later time must refuse it, since its holders count its retention from then
+     */
+    record DurableBatch(BatchId id, int streamId, int[] holders, List<Request> requests, long deadline)
+            implements Submission {}
 
     record Definitions(
             List<Definition> statements, @Nullable ProducerNumber number, long digest) implements Submission {}

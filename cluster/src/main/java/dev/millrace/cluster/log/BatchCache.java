@@ -1,0 +1,75 @@
+package dev.millrace.cluster.log;
+
+import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.view.BatchId;
+import dev.millrace.cluster.view.Tick;
+import dev.millrace.cluster.view.TickBatch;
+import dev.millrace.records.wire.Bytes;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The batches that queries are about to run on. Each goes soon after its tick, so that few outlive a collection. */
+final class BatchCache {
+    private static final long AFTER_TICK_MS = 400;
+    private static final long WITHOUT_TICK_MS = 5_000;
+
+    private record Held(Bytes rows, long arrivedMs) {}
+
+    private record Ticked(List<TickBatch> batches, long atMs) {}
+
+    private final Clock clock;
+    private final long limitBytes;
+    private final Map<BatchId, Held> byArrival = new LinkedHashMap<>();
+    private final ArrayDeque<Ticked> ticked = new ArrayDeque<>();
+    private long bytes;
+
+    BatchCache(Clock clock, long limitBytes) {
+        this.clock = clock;
+        this.limitBytes = limitBytes;
+    }
+
+    @Nullable
+    Bytes get(BatchId id) {
+        Held held = byArrival.get(id);
+        return held == null ? null : held.rows();
+    }
+
+    void put(BatchId id, Bytes rows) {
+        if (byArrival.putIfAbsent(id, new Held(rows, clock.steadyMs())) == null) {
+            bytes += rows.array().length;
+            evict();
+        }
+    }
+
+    void onTick(Tick tick) {
+        if (!tick.batches().isEmpty()) {
+            ticked.add(new Ticked(tick.batches(), clock.steadyMs()));
+        }
+        evict();
+    }
+
+    void evict() {
+        long nowMs = clock.steadyMs();
+        while (!ticked.isEmpty() && nowMs - ticked.element().atMs() > AFTER_TICK_MS) {
+            ticked.remove().batches().forEach(batch -> remove(batch.id()));
+        }
+        while (!byArrival.isEmpty()) {
+            Map.Entry<BatchId, Held> oldest = byArrival.entrySet().iterator().next();
+            boolean overLimit = bytes > limitBytes && byArrival.size() > 1;
+            if (!overLimit && nowMs - oldest.getValue().arrivedMs() <= WITHOUT_TICK_MS) {
+                return;
+            }
+            remove(oldest.getKey());
+        }
+    }
+
+    private void remove(BatchId id) {
+        Held held = byArrival.remove(id);
+        if (held != null) {
+            bytes -= held.rows().array().length;
+        }
+    }
+}

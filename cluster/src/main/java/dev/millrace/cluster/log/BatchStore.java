@@ -1,0 +1,143 @@
+package dev.millrace.cluster.log;
+
+import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.runtime.Disk;
+import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.WorkQueue;
+import dev.millrace.cluster.view.BatchId;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.records.wire.Bytes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The loop's side of the {@link Shelves}. Copies that arrive during one sync all share the next. */
+final class BatchStore {
+    private static final int MAX_WAITING_READS = 256;
+
+    /** What a waiting copy costs besides its rows. */
+    private static final int COPY_OVERHEAD_BYTES = 256;
+
+    private record Write(Copy copy, Consumer<Copy.Verdict> then) {}
+
+    private final Disk disk;
+    private final Clock clock;
+    private final Shelves shelves;
+    private final WorkQueue writer;
+    private final WorkQueue reader;
+    private final long unsyncedLimitBytes;
+
+    /** Left free for ticks, checkpoints and results, so that the cluster can go on to delete what expires. */
+    private final long reserveBytes;
+
+    private List<Write> waiting = new ArrayList<>();
+    private boolean syncing;
+    private long unsyncedBytes;
+    private long freeBytes;
+    private long scrubAtMs;
+
+    BatchStore(Environment environment, long memoryBytes) {
+        disk = environment.disk();
+        clock = environment.clock();
+        shelves = new Shelves(disk);
+        writer = environment.newIoQueue();
+        reader = environment.newIoQueue();
+        unsyncedLimitBytes = Math.min(memoryBytes / 8, 256 << 20);
+        reserveBytes = Math.min(memoryBytes / 2, 1 << 30);
+        freeBytes = disk.freeBytes();
+        scrubAtMs = clock.steadyMs();
+    }
+
+    boolean isFull() {
+        return freeBytes - unsyncedBytes < reserveBytes;
+    }
+
+    /** A refusal comes at once. */
+    void write(Copy copy, Consumer<Copy.Verdict> then) {
+        if (isFull()) {
+            then.accept(Copy.Verdict.DISK_FULL);
+        } else if (unsyncedBytes > unsyncedLimitBytes) {
+            then.accept(Copy.Verdict.BUSY);
+        } else {
+            unsyncedBytes += costOf(copy);
+            waiting.add(new Write(copy, then));
+            syncWaiting();
+        }
+    }
+
+    boolean isBusyReading() {
+        return reader.size() >= MAX_WAITING_READS;
+    }
+
+    void read(BatchId id, long retentionMs, Consumer<@Nullable Bytes> then) {
+        reader.<@Nullable Bytes>submit(() -> shelves.read(id, retentionMs), then);
+    }
+
+    void findLacking(List<Duty> duties, Consumer<List<Duty>> then) {
+        reader.submit(() -> shelves.lacking(duties), then);
+    }
+
+    Shelves.AuditMark markAtStart() {
+        return shelves.markAtStart();
+    }
+
+    void saveMark(Shelves.AuditMark mark) {
+        writer.post(() -> shelves.saveMark(mark));
+    }
+
+    /** Whether copies were found damaged since the last call. */
+    boolean takeDamage() {
+        return shelves.takeDamage();
+    }
+
+    void doChores(ClusterView view) {
+        if (writer.size() <= 1) {
+            long[] retentionsMs = view.catalog().streams().stream()
+                    .mapToLong(StreamInfo::retentionMs)
+                    .distinct()
+                    .toArray();
+            Horizon horizon = Horizon.of(view);
+            changeDisk(() -> shelves.deleteExpired(retentionsMs, horizon), () -> {});
+        }
+        if (reader.size() == 0 && clock.steadyMs() >= scrubAtMs) {
+            reader.submit(() -> shelves.scrub(Pace.SCRUB_BYTES), finished -> {
+                scrubAtMs = clock.steadyMs() + (finished ? Pace.SCRUB_REST_MS : 0);
+            });
+        }
+    }
+
+    private void syncWaiting() {
+        if (syncing || waiting.isEmpty()) {
+            return;
+        }
+        List<Write> group = waiting;
+        waiting = new ArrayList<>();
+        syncing = true;
+        changeDisk(() -> shelves.writeAndSync(group.stream().map(Write::copy).toList()), () -> {
+            syncing = false;
+            syncWaiting();
+            for (Write write : group) {
+                unsyncedBytes -= costOf(write.copy());
+                write.then().accept(Copy.Verdict.SYNCED);
+            }
+        });
+    }
+
+    private void changeDisk(Runnable change, Runnable then) {
+        writer.submit(
+                () -> {
+                    change.run();
+                    return disk.freeBytes();
+                },
+                nowFree -> {
+                    freeBytes = nowFree;
+                    then.run();
+                });
+    }
+
+    private static long costOf(Copy copy) {
+        return (long) copy.rows().length() + COPY_OVERHEAD_BYTES;
+    }
+}

@@ -1,0 +1,194 @@
+package dev.millrace.cluster.log;
+
+import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.Loop;
+import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.view.BatchId;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Member;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Makes this node's batches durable. No tick knows of a batch yet, so giving up on one is always safe. */
+final class Copier {
+    private static final long GIVE_UP_MS = 4_000;
+    private static final long RESEND_AFTER_MS = 300;
+    private static final int MAX_TRIED = ClusterView.COPIES + 3;
+    private static final long REMEMBER_FULL_MS = 1_000;
+
+    /** A large batch gets this much longer before its holders count as slow. */
+    private static final int BYTES_PER_EXTRA_MS = 50_000;
+
+    private final Loop loop;
+    private final Clock clock;
+    private final Messenger messenger;
+    private final Neighbours neighbours;
+    private final Map<BatchId, Attempt> attempts = new HashMap<>();
+    private long fullUntilMs = Long.MIN_VALUE;
+
+    Copier(Environment environment, Messenger messenger, ClusterView view) {
+        this.loop = environment.loop();
+        this.clock = environment.clock();
+        this.messenger = messenger;
+        this.neighbours = new Neighbours(view, clock);
+        messenger.on(Copy.CopyReceipt.class, (from, receipt) -> {
+            Member holder = view.member(from);
+            Attempt attempt = attempts.get(receipt.id());
+            if (holder != null) {
+                neighbours.onVerdict(holder, receipt.verdict());
+            }
+            if (attempt != null) {
+                attempt.onVerdict(from, receipt.verdict());
+            }
+        });
+    }
+
+    static MillraceException diskFull() {
+        return new MillraceException(
+                ErrorCode.DISK_FULL,
+                "disks are nearly full; free some space or wait for records to expire",
+                REMEMBER_FULL_MS);
+    }
+
+    /** Whether a batch has just failed for lack of room on the other holders. */
+    boolean areHoldersFull() {
+        return clock.steadyMs() < fullUntilMs;
+    }
+
+    /** Gives the ids of the holders to name in the log, with this node first. */
+    void copy(Member self, Copy copy, Consumer<int[]> onDurable, Consumer<MillraceException> onFailure) {
+        Attempt attempt = new Attempt(self, copy, onDurable, onFailure);
+        attempts.put(copy.id(), attempt);
+        attempt.start();
+    }
+
+    private final class Attempt {
+        private final Member self;
+        private final Copy copy;
+        private final Consumer<int[]> onDurable;
+        private final Consumer<MillraceException> onFailure;
+        private final long startMs = clock.steadyMs();
+        private final List<Member> tried = new ArrayList<>();
+        private final List<Member> synced = new ArrayList<>();
+        private final Map<Member, Copy.Verdict> refusals = new HashMap<>();
+        private Loop.Timer timer = () -> {};
+
+        Attempt(Member self, Copy copy, Consumer<int[]> onDurable, Consumer<MillraceException> onFailure) {
+            this.self = self;
+            this.copy = copy;
+            this.onDurable = onDurable;
+            this.onFailure = onFailure;
+        }
+
+        void start() {
+            tried.add(self);
+            // A node that is leaving keeps a copy for the queries to run on, but that copy does not count.
+            int wanted = ClusterView.COPIES + (self.isActive() ? 0 : 1);
+            while (tried.size() < wanted) {
+                Member next = neighbours.pick(
+                        self, tried.stream().filter(Member::isActive).toList(), tried);
+                if (next == null) {
+                    break;
+                }
+                tried.add(next);
+            }
+            send(tried);
+            waitFor(Neighbours.SLOW_MS + copy.rows().length() / BYTES_PER_EXTRA_MS);
+        }
+
+        void onVerdict(String from, Copy.Verdict verdict) {
+            for (Member holder : List.copyOf(tried)) {
+                if (holder.address().equals(from) && holder.isActive() && !synced.contains(holder)) {
+                    if (verdict == Copy.Verdict.SYNCED) {
+                        onSynced(holder);
+                    } else {
+                        onRefused(holder, verdict);
+                    }
+                }
+            }
+        }
+
+        private void onSynced(Member holder) {
+            refusals.remove(holder);
+            synced.add(holder);
+            if (synced.size() >= neighbours.syncsNeeded(self)) {
+                finish();
+                onDurable.accept(holders());
+            }
+        }
+
+        private void onRefused(Member holder, Copy.Verdict verdict) {
+            refusals.put(holder, verdict);
+            long willing = tried.stream().filter(Member::isActive).count() - refusals.size();
+            if (recruit() || willing >= neighbours.syncsNeeded(self)) {
+                return;
+            }
+            finish();
+            if (refusals.containsValue(Copy.Verdict.DISK_FULL)) {
+                fullUntilMs = clock.steadyMs() + REMEMBER_FULL_MS;
+                onFailure.accept(diskFull());
+            } else {
+                onFailure.accept(new MillraceException(
+                        ErrorCode.OVERLOADED, "the disks of the log are behind", Neighbours.SLOW_MS));
+            }
+        }
+
+        private void waitFor(long delayMs) {
+            timer = loop.schedule(delayMs, () -> {
+                long waitedMs = clock.steadyMs() - startMs;
+                if (waitedMs >= GIVE_UP_MS) {
+                    finish();
+                    onFailure.accept(new MillraceException(
+                            ErrorCode.UNAVAILABLE, "too few nodes could store the records; nothing was applied"));
+                    return;
+                }
+                if (!recruit() && waitedMs >= RESEND_AFTER_MS) {
+                    send(tried.stream()
+                            .filter(holder -> !synced.contains(holder) && holder.id() != self.id())
+                            .toList());
+                }
+                waitFor(Math.min(2 * delayMs, GIVE_UP_MS - waitedMs));
+            });
+        }
+
+        private boolean recruit() {
+            Member next = tried.size() < MAX_TRIED ? neighbours.pick(self, synced, tried) : null;
+            if (next == null) {
+                return false;
+            }
+            tried.add(next);
+            send(List.of(next));
+            return true;
+        }
+
+        private void send(List<Member> holders) {
+            holders.forEach(neighbours::onSent);
+            messenger.sendAll(holders.stream().map(Member::address).toList(), copy);
+        }
+
+        /** After those that have it come those that may yet get it. Any that never does will fetch it. */
+        private int[] holders() {
+            List<Member> others = new ArrayList<>(tried.subList(1, tried.size()));
+            others.sort(Comparator.comparing((Member holder) -> !synced.contains(holder))
+                    .thenComparing(refusals::containsKey)
+                    .thenComparing(holder -> !Placement.isInNewRack(holder, synced)));
+            int count = ClusterView.COPIES - (self.isActive() ? 1 : 0);
+            return Stream.concat(Stream.of(self), others.stream().limit(count))
+                    .mapToInt(Member::id)
+                    .toArray();
+        }
+
+        private void finish() {
+            timer.cancel();
+            attempts.remove(copy.id());
+        }
+    }
+}

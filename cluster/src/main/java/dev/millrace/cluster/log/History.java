@@ -1,0 +1,200 @@
+package dev.millrace.cluster.log;
+
+import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.runtime.WorkQueue;
+import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.cluster.view.Tick;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Keeps every tick on this disk, and finds any tick in memory, on this disk or on another node. */
+final class History implements TickHistory {
+    private static final long FETCH_TIMEOUT_MS = 1_500;
+    private static final int OTHERS_TO_ASK = 3;
+    private static final int MAX_WAITING_READS = 64;
+    private static final int FAILURES_TO_REPORT = 5;
+
+    record FetchTicks(long fromIndex) {}
+
+    private final Environment environment;
+    private final Messenger messenger;
+    private final Ticks ticks;
+    private final ClusterView view;
+    private final TickArchive archive;
+    private final WorkQueue io;
+
+    /** Those that let the last fetch time out. They are asked last. */
+    private final Set<String> silent = new HashSet<>();
+
+    private long syncedThrough;
+    private boolean saving;
+    private int failuresInARow;
+    private long scrubAtMs;
+
+    History(Environment environment, Messenger messenger, Ticks ticks) {
+        this.environment = environment;
+        this.messenger = messenger;
+        this.ticks = ticks;
+        this.view = ticks.view();
+        this.archive = new TickArchive(environment.disk());
+        this.io = environment.newIoQueue();
+        this.scrubAtMs = environment.clock().steadyMs();
+        messenger.answer(FetchTicks.class, TickPage.class, (from, request, reply) -> {
+            if (io.size() < MAX_WAITING_READS) {
+                readHere(request.fromIndex(), found -> reply.accept(new TickPage(found)));
+            } else {
+                reply.accept(new TickPage(List.of()));
+            }
+        });
+    }
+
+    @Override
+    public long syncedThrough() {
+        return syncedThrough;
+    }
+
+    @Override
+    public void read(long fromIndex, Consumer<List<Tick>> then) {
+        readHere(fromIndex, found -> {
+            if (found.isEmpty()) {
+                askInTurn(fromIndex, peersToAsk().iterator(), then);
+            } else {
+                then.accept(found);
+            }
+        });
+    }
+
+    /** Gives a tick to start from, in search of the stream's first kept batch that ends after the offset. */
+    void findTick(StreamInfo stream, long offset, Consumer<Long> then) {
+        Horizon horizon = Horizon.of(view);
+        long firstKeptTick = view.cut().firstKeptTick();
+        io.submit(() -> archive.findTick(stream, offset, horizon, firstKeptTick), then);
+    }
+
+    /** Starts to bring the disk up to the view, unless that is under way. */
+    void save() {
+        if (!saving && view.tickIndex() > 0) {
+            saving = true;
+            storeThenContinue(List.of(), view.tickIndex());
+        }
+    }
+
+    void doChores() {
+        if (io.size() < MAX_WAITING_READS && view.tickIndex() > 0) {
+            long firstKeptTick = view.cut().firstKeptTick();
+            long time = view.time();
+            io.run(() -> archive.deleteBefore(firstKeptTick, time), () -> {});
+            if (environment.clock().steadyMs() >= scrubAtMs) {
+                io.submit(() -> archive.scrub(Pace.SCRUB_BYTES), finished -> {
+                    scrubAtMs = environment.clock().steadyMs() + (finished ? Pace.SCRUB_REST_MS : 0);
+                });
+            }
+        }
+        save();
+    }
+
+    List<String> problems() {
+        return failuresInARow < FAILURES_TO_REPORT
+                ? List.of()
+                : List.of("no node that answers has tick " + (syncedThrough + 1) + " of the log");
+    }
+
+    private void storeThenContinue(List<Tick> page, long goal) {
+        long firstKeptTick = view.cut().firstKeptTick();
+        io.submit(
+                () -> {
+                    if (!page.isEmpty()) {
+                        archive.writeAndSync(page);
+                    }
+                    return archive.contiguousThrough(firstKeptTick);
+                },
+                through -> {
+                    syncedThrough = through;
+                    saving = through < goal;
+                    if (saving) {
+                        read(through + 1, next -> onNextPage(next, goal));
+                    }
+                });
+    }
+
+    private void onNextPage(List<Tick> page, long goal) {
+        if (page.isEmpty()) {
+            failuresInARow++;
+            saving = false;
+        } else {
+            failuresInARow = 0;
+            storeThenContinue(page, goal);
+        }
+    }
+
+    private void readHere(long fromIndex, Consumer<List<Tick>> then) {
+        TickPage.Builder page = new TickPage.Builder(fromIndex);
+        for (Tick tick = ticks.recent(fromIndex);
+                tick != null && !page.isFull();
+                tick = ticks.recent(page.nextIndex())) {
+            page.offer(tick);
+        }
+        if (page.ticks().isEmpty()) {
+            io.submit(() -> archive.read(fromIndex), then);
+        } else {
+            environment.loop().execute(() -> then.accept(page.ticks()));
+        }
+    }
+
+    /** A majority of the voters has every tick. A few others are drawn as well, in case the voters are new. */
+    private List<String> peersToAsk() {
+        List<String> peers = new ArrayList<>(view.voters());
+        Collections.rotate(peers, environment.random().nextInt(Math.max(1, peers.size())));
+        List<String> others = new ArrayList<>();
+        view.members().stream()
+                .map(Member::address)
+                .filter(address -> !peers.contains(address))
+                .forEach(others::add);
+        others.remove(messenger.address());
+        Collections.rotate(others, environment.random().nextInt(Math.max(1, others.size())));
+        peers.addAll(others.subList(0, Math.min(OTHERS_TO_ASK, others.size())));
+        peers.remove(messenger.address());
+        peers.sort(Comparator.comparing(this::seemsDown).thenComparing(silent::contains));
+        return peers;
+    }
+
+    private boolean seemsDown(String address) {
+        Member member = view.member(address);
+        return member == null || !member.up();
+    }
+
+    private void askInTurn(long fromIndex, Iterator<String> peers, Consumer<List<Tick>> then) {
+        if (!peers.hasNext()) {
+            then.accept(List.of());
+            return;
+        }
+        String peer = peers.next();
+        messenger.ask(
+                peer,
+                new FetchTicks(fromIndex),
+                TickPage.class,
+                FETCH_TIMEOUT_MS,
+                page -> {
+                    silent.remove(peer);
+                    if (page.ticks().isEmpty()) {
+                        askInTurn(fromIndex, peers, then);
+                    } else {
+                        then.accept(page.ticks());
+                    }
+                },
+                () -> {
+                    silent.add(peer);
+                    askInTurn(fromIndex, peers, then);
+                });
+    }
+}

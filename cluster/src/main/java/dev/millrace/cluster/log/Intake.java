@@ -1,0 +1,200 @@
+package dev.millrace.cluster.log;
+
+import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.cluster.view.Submission;
+import dev.millrace.records.Ack;
+import dev.millrace.records.EncodedRows;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.Bytes;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The door of the log. It refuses a request before spending anything on it, or else parses it and passes it on. */
+final class Intake {
+    private static final long CUT_OFF_MS = 2_000;
+
+    /** Bodies up to these sizes take less time to check than to hand to another thread and back. */
+    private static final int BINARY_BYTES_ON_LOOP = 16 << 10;
+
+    private static final int TEXT_BYTES_ON_LOOP = 1 << 10;
+
+    /** About a tenth of a second of parsing. */
+    private static final long UNPARSED_BYTES_PER_CPU = 8 << 20;
+
+    private static final int REQUEST_OVERHEAD_BYTES = 512;
+    private static final long MIN_RETRY_MS = 10;
+    private static final long MAX_RETRY_MS = 2_000;
+
+    private final Environment environment;
+    private final Ticks ticks;
+    private final Admission admission;
+    private final BatchStore store;
+    private final Copier copier;
+    private final Packer packer;
+    private final long unansweredLimitBytes;
+    private long unansweredBytes;
+    private long unparsedBytes;
+
+    /** A moving average, and so about how long the requests that are now in hand will take to leave. */
+    private double answerMs;
+
+    private long recordsEntered;
+    private long requestsRefused;
+
+    Intake(
+            Environment environment,
+            Messenger messenger,
+            Ticks ticks,
+            long memoryBytes,
+            Admission admission,
+            BatchStore store) {
+        this.environment = environment;
+        this.ticks = ticks;
+        this.admission = admission;
+        this.store = store;
+        this.copier = new Copier(environment, messenger, ticks.view());
+        this.packer = new Packer(environment, ticks, copier);
+        this.unansweredLimitBytes = Math.min(memoryBytes / 8, 128 << 20);
+    }
+
+    static MillraceException notJoined() {
+        return new MillraceException(
+                ErrorCode.UNAVAILABLE, "this node has not joined the cluster yet; nothing was applied");
+    }
+
+    long recordsEntered() {
+        return recordsEntered;
+    }
+
+    long requestsRefused() {
+        return requestsRefused;
+    }
+
+    void ingest(
+            String name,
+            RecordFormat format,
+            Bytes body,
+            @Nullable ProducerNumber number,
+            CompletableFuture<Ack> reply) {
+        MillraceException refusal = refusal();
+        if (refusal != null) {
+            refuse(reply, refusal);
+            return;
+        }
+        Ticket ticket = new Ticket(reply, body.length());
+        StreamInfo stream = ticks.view().catalog().findStream(name);
+        if (stream != null && ticks.self() != null) {
+            parse(stream, format, body, number, ticket);
+            return;
+        }
+        ticks.afterFreshTick(
+                () -> {
+                    StreamInfo fresh = ticks.view().catalog().findStream(name);
+                    if (fresh == null) {
+                        ticket.fail(
+                                new MillraceException(ErrorCode.UNKNOWN_STREAM, "there is no stream named " + name));
+                    } else {
+                        parse(fresh, format, body, number, ticket);
+                    }
+                },
+                ticket::fail);
+    }
+
+    private @Nullable MillraceException refusal() {
+        if (ticks.self() != null && ticks.silenceMs() > CUT_OFF_MS) {
+            return new MillraceException(
+                    ErrorCode.UNAVAILABLE,
+                    "this node has not heard from the sequencer for " + ticks.silenceMs() + " ms; nothing was applied");
+        }
+        if (store.isFull() || copier.areHoldersFull()) {
+            return Copier.diskFull();
+        }
+        long queriesBehindMs = admission.retryAfterMs();
+        if (queriesBehindMs > 0) {
+            return new MillraceException(ErrorCode.OVERLOADED, "queries are behind the log", queriesBehindMs);
+        }
+        if (unansweredBytes > unansweredLimitBytes || unparsedBytes > UNPARSED_BYTES_PER_CPU * environment.cpuCount()) {
+            long retryMs = Math.max(MIN_RETRY_MS, Math.min(MAX_RETRY_MS, Math.round(answerMs)));
+            return new MillraceException(ErrorCode.OVERLOADED, "too many records are waiting on this node", retryMs);
+        }
+        return null;
+    }
+
+    private void refuse(CompletableFuture<Ack> reply, MillraceException error) {
+        if (error.code() == ErrorCode.OVERLOADED || error.code() == ErrorCode.DISK_FULL) {
+            requestsRefused++;
+        }
+        reply.completeExceptionally(error);
+    }
+
+    private void parse(
+            StreamInfo stream, RecordFormat format, Bytes body, @Nullable ProducerNumber number, Ticket ticket) {
+        if (body.length() <= (format == RecordFormat.BINARY ? BINARY_BYTES_ON_LOOP : TEXT_BYTES_ON_LOOP)) {
+            parseNow(stream, format, body, number, ticket).run();
+            return;
+        }
+        unparsedBytes += body.length();
+        environment.cpu().execute(() -> {
+            Runnable nextStep = parseNow(stream, format, body, number, ticket);
+            environment.loop().execute(() -> {
+                unparsedBytes -= body.length();
+                nextStep.run();
+            });
+        });
+    }
+
+    /** Safe on any thread. Gives what is left to do on the loop. */
+    private Runnable parseNow(
+            StreamInfo stream, RecordFormat format, Bytes body, @Nullable ProducerNumber number, Ticket ticket) {
+        try {
+            EncodedRows rows = format.parse(stream.schema(), body);
+            long digest =
+                    number == null ? 0 : (long) body.length() << Integer.SIZE | Integer.toUnsignedLong(body.checksum());
+            Parcel parcel = new Parcel(rows.bytes(), new Submission.Request(rows.rowCount(), number, digest), ticket);
+            return () -> {
+                ticket.charge(rows.bytes().length());
+                packer.add(stream, parcel);
+            };
+        } catch (MillraceException badBody) {
+            return () -> ticket.fail(badBody);
+        }
+    }
+
+    /** A request that was let in. Its bytes count against the limit until it is answered. */
+    private final class Ticket implements Parcel.Answer {
+        private final CompletableFuture<Ack> reply;
+        private final long arrivedMs = environment.clock().steadyMs();
+        private long chargedBytes;
+
+        Ticket(CompletableFuture<Ack> reply, int bodyBytes) {
+            this.reply = reply;
+            charge(bodyBytes);
+        }
+
+        void charge(long bytes) {
+            unansweredBytes -= chargedBytes;
+            chargedBytes = bytes + REQUEST_OVERHEAD_BYTES;
+            unansweredBytes += chargedBytes;
+        }
+
+        @Override
+        public void acknowledge(Ack ack) {
+            unansweredBytes -= chargedBytes;
+            answerMs += (environment.clock().steadyMs() - arrivedMs - answerMs) / 16;
+            recordsEntered += ack.duplicate() ? 0 : ack.accepted();
+            reply.complete(ack);
+        }
+
+        @Override
+        public void fail(MillraceException error) {
+            unansweredBytes -= chargedBytes;
+            refuse(reply, error);
+        }
+    }
+}

@@ -1,0 +1,53 @@
+package dev.millrace.cluster.log;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * What a record of an {@link Archive} holds, or roughly what a whole segment does.
+ *
+ * @param spans at most one for each key
+ * @param latestTime no tick that it concerns has a later time
+ */
+record Label(List<Span> spans, long latestTime) {
+    static final Label NOTHING = new Label(List.of(), 0);
+
+    /** The numbers from first to last, both included, in the series that the key names. */
+    record Span(int key, long first, long last) {
+        Span widenedBy(Span other) {
+            return new Span(key, Math.min(first, other.first), Math.max(last, other.last));
+        }
+    }
+
+    /** The narrowest label that takes in all these spans. */
+    static Label around(Stream<Span> spans, long latestTime) {
+        Map<Integer, Span> byKey = new TreeMap<>();
+        spans.forEach(span -> byKey.merge(span.key(), span, Span::widenedBy));
+        return new Label(List.copyOf(byKey.values()), latestTime);
+    }
+
+    static Label around(List<Label> labels) {
+        long latestTime = labels.stream().mapToLong(Label::latestTime).max().orElse(0);
+        return around(labels.stream().flatMap(label -> label.spans.stream()), latestTime);
+    }
+
+    boolean overlaps(int key, long first, long last) {
+        for (Span span : spans) {
+            if (span.key == key) {
+                return span.first <= last && first <= span.last;
+            }
+        }
+        return false;
+    }
+
+    boolean overlaps(Label other) {
+        return other.spans.stream().anyMatch(span -> overlaps(span.key, span.first, span.last));
+    }
+
+    /** The span with the lowest key. */
+    Span firstSpan() {
+        return spans.get(0);
+    }
+}

@@ -1,0 +1,182 @@
+package dev.millrace.cluster.log;
+
+import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.Loop;
+import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.BatchId;
+import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.Outcome;
+import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.cluster.view.Submission;
+import dev.millrace.records.Ack;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.Invariants;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/**
+ * Packs each stream's requests into batches, and sees each batch into a tick. On a quiet node a request leaves at once;
+ * on a busy one it waits a few milliseconds for company.
+ */
+final class Packer {
+    /** With its headers a batch stays under a mebibyte, which is where small heaps start to treat arrays specially. */
+    private static final int BATCH_BYTES = 1_000_000;
+
+    private static final int BATCH_ROWS = 1 << 18;
+    private static final int BATCH_REQUESTS = 1024;
+
+    /** In tick time. It is well past the time that copying and submitting may take. */
+    private static final long DEADLINE_MS = 15_000;
+
+    private static final class OpenBatch {
+        final StreamInfo stream;
+        final List<Parcel> parcels = new ArrayList<>();
+        int bytes;
+        int rows;
+
+        OpenBatch(StreamInfo stream) {
+            this.stream = stream;
+        }
+
+        boolean hasRoomFor(Parcel parcel) {
+            return bytes + parcel.rows().length() <= BATCH_BYTES
+                    && rows + parcel.request().rowCount() <= BATCH_ROWS
+                    && parcels.size() < BATCH_REQUESTS;
+        }
+
+        void add(Parcel parcel) {
+            parcels.add(parcel);
+            bytes += parcel.rows().length();
+            rows += parcel.request().rowCount();
+        }
+
+        Bytes joinRows() {
+            if (parcels.size() == 1) {
+                return parcels.get(0).rows();
+            }
+            ByteWriter out = new ByteWriter(bytes);
+            parcels.forEach(parcel -> out.putRaw(parcel.rows()));
+            return out.view();
+        }
+    }
+
+    private final Loop loop;
+    private final Clock clock;
+    private final Ticks ticks;
+    private final Copier copier;
+    private final Int2ObjectMap<OpenBatch> openByStream = new Int2ObjectLinkedOpenHashMap<>();
+    private long nextRoundMs;
+    private long lastNumber;
+
+    Packer(Environment environment, Ticks ticks, Copier copier) {
+        this.loop = environment.loop();
+        this.clock = environment.clock();
+        this.ticks = ticks;
+        this.copier = copier;
+        this.nextRoundMs = clock.steadyMs();
+    }
+
+    void add(StreamInfo stream, Parcel parcel) {
+        if (openByStream.isEmpty()) {
+            long waitMs = nextRoundMs - clock.steadyMs();
+            if (waitMs > 0) {
+                loop.schedule(waitMs, this::sendRound);
+            } else {
+                loop.execute(this::sendRound);
+            }
+        }
+        OpenBatch batch = openByStream.get(stream.id());
+        if (batch == null || !batch.hasRoomFor(parcel)) {
+            if (batch != null) {
+                send(batch);
+            }
+            batch = new OpenBatch(stream);
+            openByStream.put(stream.id(), batch);
+        }
+        batch.add(parcel);
+    }
+
+    private void sendRound() {
+        nextRoundMs = clock.steadyMs() + Pace.batchGapMs(ticks.view());
+        List<OpenBatch> batches = List.copyOf(openByStream.values());
+        openByStream.clear();
+        batches.forEach(this::send);
+    }
+
+    /** Its callbacks keep no parcel, so that the bodies of the requests can be collected young. */
+    private void send(OpenBatch batch) {
+        List<Parcel.Answer> answers = batch.parcels.stream().map(Parcel::answer).toList();
+        List<Submission.Request> requests =
+                batch.parcels.stream().map(Parcel::request).toList();
+        Consumer<MillraceException> failAll = error -> answers.forEach(answer -> answer.fail(error));
+        Member self = ticks.self();
+        if (self == null) {
+            failAll.accept(Intake.notJoined());
+            return;
+        }
+        BatchId id = new BatchId(self.incarnation(), ++lastNumber);
+        int streamId = batch.stream.id();
+        long deadline = ticks.view().time() + DEADLINE_MS;
+        copier.copy(
+                ticks.view().member(self.id()),
+                new Copy(id, batch.stream.retentionMs(), deadline, batch.joinRows()),
+                holders -> ticks.submit(
+                        new Submission.DurableBatch(id, streamId, holders, requests, deadline),
+                        outcome -> answer(requests, answers, outcome)),
+                failAll);
+    }
+
+    private static void answer(List<Submission.Request> requests, List<Parcel.Answer> answers, Outcome outcome) {
+        if (outcome instanceof Outcome.Logged logged) {
+            answerLogged(requests, answers, logged);
+        } else if (outcome instanceof Outcome.Refused refused) {
+            answers.forEach(answer -> answer.fail(refused.toException()));
+        } else {
+            Invariants.check(outcome instanceof Outcome.Unknown, "a batch is logged, refused or in doubt");
+            for (int i = 0; i < requests.size(); i++) {
+                answers.get(i).fail(inDoubt(requests.get(i)));
+            }
+        }
+    }
+
+    private static void answerLogged(
+            List<Submission.Request> requests, List<Parcel.Answer> answers, Outcome.Logged logged) {
+        Deque<Outcome.LeftOut> exceptions = new ArrayDeque<>(logged.exceptions());
+        long offset = logged.firstOffset();
+        for (int i = 0; i < requests.size(); i++) {
+            if (!exceptions.isEmpty() && exceptions.element().request() == i) {
+                answerLeftOut(answers.get(i), exceptions.remove());
+            } else {
+                int rowCount = requests.get(i).rowCount();
+                answers.get(i).acknowledge(new Ack(rowCount, logged.acceptedAt(), offset, false));
+                offset += rowCount;
+            }
+        }
+    }
+
+    private static void answerLeftOut(Parcel.Answer answer, Outcome.LeftOut leftOut) {
+        Ack first = leftOut.firstReply();
+        if (first != null) {
+            answer.acknowledge(new Ack(first.accepted(), first.acceptedAt(), first.firstOffset(), true));
+        } else {
+            answer.fail(Objects.requireNonNull(leftOut.refusal()).toException());
+        }
+    }
+
+    private static MillraceException inDoubt(Submission.Request request) {
+        String what = "the sequencer did not answer in time, so the records may or may not be in the log";
+        return request.number() != null
+                ? new MillraceException(ErrorCode.UNAVAILABLE, what + "; send them again with the same Producer-Seq")
+                : new MillraceException(ErrorCode.OUTCOME_UNKNOWN, what + "; a Producer-Id would make a retry safe");
+    }
+}

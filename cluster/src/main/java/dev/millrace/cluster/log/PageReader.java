@@ -1,0 +1,173 @@
+package dev.millrace.cluster.log;
+
+import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.cluster.view.Tick;
+import dev.millrace.cluster.view.TickBatch;
+import dev.millrace.engine.LoggedRows;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads a stream back by offset: the history says which batches come next, and their holders give the rows. */
+final class PageReader {
+    private static final int PAGE_BYTES = 2 << 20;
+    private static final int PAGE_BATCHES = 512;
+
+    /** A node that is still filling its history gives up after this many pages of ticks, and another can answer. */
+    private static final int MAX_SEARCH_STEPS = 64;
+
+    private static final long BUSY_RETRY_MS = 100;
+
+    private final Ticks ticks;
+    private final ClusterView view;
+    private final History history;
+    private final BatchSource source;
+    private final long maxReads;
+    private int reads;
+
+    PageReader(Ticks ticks, History history, BatchSource source, long memoryBytes) {
+        this.ticks = ticks;
+        this.view = ticks.view();
+        this.history = history;
+        this.source = source;
+        this.maxReads = Math.max(4, Math.min(64, memoryBytes / 8 / PAGE_BYTES));
+    }
+
+    void read(StreamInfo stream, long fromOffset, CompletableFuture<LogPage> reply) {
+        if (fromOffset < 0) {
+            reply.completeExceptionally(new MillraceException(ErrorCode.BAD_REQUEST, "an offset cannot be negative"));
+        } else if (reads >= maxReads) {
+            reply.completeExceptionally(new MillraceException(
+                    ErrorCode.OVERLOADED, "this node is serving " + reads + " reads of the log", BUSY_RETRY_MS));
+        } else {
+            reads++;
+            Read read = new Read(stream, fromOffset, reply);
+            ticks.afterFreshTick(read::start, read::fail);
+        }
+    }
+
+    private record Located(long acceptedAt, TickBatch batch) {}
+
+    private final class Read {
+        private final StreamInfo stream;
+        private final CompletableFuture<LogPage> reply;
+        private final ArrayDeque<Located> toFetch = new ArrayDeque<>();
+        private final List<LoggedRows> fetched = new ArrayList<>();
+        private long nextOffset;
+        private long endOffset;
+        private long endTick;
+        private long bytes;
+
+        Read(StreamInfo stream, long fromOffset, CompletableFuture<LogPage> reply) {
+            this.stream = stream;
+            this.nextOffset = fromOffset;
+            this.reply = reply;
+        }
+
+        void start() {
+            endOffset = view.nextOffset(stream.id());
+            endTick = view.tickIndex();
+            if (nextOffset >= endOffset) {
+                finish();
+            } else {
+                history.findTick(stream, nextOffset, index -> search(index, MAX_SEARCH_STEPS));
+            }
+        }
+
+        void fail(MillraceException error) {
+            reads--;
+            reply.completeExceptionally(error);
+        }
+
+        private void search(long index, int stepsLeft) {
+            long fromIndex = Math.max(index, view.cut().firstKeptTick());
+            if (fromIndex > endTick) {
+                failPastRetention(endOffset);
+                return;
+            }
+            history.read(fromIndex, page -> {
+                page.forEach(this::collect);
+                if (!toFetch.isEmpty()) {
+                    onLocated(toFetch.element().batch().firstOffset());
+                } else if (!page.isEmpty() && stepsLeft > 0) {
+                    search(fromIndex + page.size(), stepsLeft - 1);
+                } else {
+                    fail(new MillraceException(ErrorCode.UNAVAILABLE, "this node cannot yet find " + place()));
+                }
+            });
+        }
+
+        private void collect(Tick tick) {
+            if (tick.index() > endTick || Horizon.of(view).hasPassed(tick.time(), stream.retentionMs())) {
+                return;
+            }
+            for (TickBatch batch : tick.batches()) {
+                boolean isAhead = batch.rowCount() > 0 && batch.firstOffset() + batch.rowCount() > nextOffset;
+                if (batch.streamId() == stream.id() && isAhead && toFetch.size() < PAGE_BATCHES) {
+                    toFetch.add(new Located(tick.acceptedAt(), batch));
+                }
+            }
+        }
+
+        private void onLocated(long firstKeptOffset) {
+            if (firstKeptOffset > nextOffset) {
+                failPastRetention(firstKeptOffset);
+            } else {
+                fetchNext();
+            }
+        }
+
+        private void fetchNext() {
+            Located next = toFetch.poll();
+            if (next == null || bytes >= PAGE_BYTES) {
+                finish();
+                return;
+            }
+            TickBatch batch = next.batch();
+            source.fetch(batch, result -> {
+                if (result instanceof BatchSource.Fetched.Found found) {
+                    fetched.add(new LoggedRows(
+                            stream.id(),
+                            stream.schema(),
+                            next.acceptedAt(),
+                            batch.firstOffset(),
+                            found.rows(),
+                            batch.skipped()));
+                    nextOffset = batch.firstOffset() + batch.rowCount();
+                    // Rows that pack into almost nothing still cost the reader something each.
+                    bytes += Math.max(found.rows().length(), (long) Long.BYTES * batch.rowCount());
+                    fetchNext();
+                } else if (!fetched.isEmpty()) {
+                    finish();
+                } else if (Horizon.of(view).hasPassed(next.acceptedAt() + 1, stream.retentionMs())) {
+                    toFetch.clear();
+                    start();
+                } else if (result instanceof BatchSource.Fetched.Gone) {
+                    fail(new MillraceException(ErrorCode.DATA_LOST, "every copy of " + place() + " is gone"));
+                } else {
+                    fail(new MillraceException(ErrorCode.UNAVAILABLE, "no node that answers has " + place()));
+                }
+            });
+        }
+
+        private void failPastRetention(long firstKeptOffset) {
+            fail(new MillraceException(
+                    ErrorCode.PAST_RETENTION,
+                    place() + " is past retention; the log now starts at offset " + firstKeptOffset));
+        }
+
+        private String place() {
+            return "offset " + nextOffset + " of stream " + stream.name().written();
+        }
+
+        private void finish() {
+            reads--;
+            reply.complete(new LogPage(fetched, nextOffset, endOffset));
+        }
+    }
+}

@@ -1,0 +1,86 @@
+package dev.millrace.cluster.log;
+
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.TickBatch;
+import dev.millrace.records.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Who should hold a batch. It is a function of the view alone, so every node finds the same answer unaided. */
+final class Placement {
+    private Placement() {}
+
+    /** The named holders that are active, made up to strength by the next members on the ring, in new racks if any. */
+    static List<Member> holdersOf(TickBatch batch, ClusterView view) {
+        List<Member> holders = new ArrayList<>(ClusterView.COPIES);
+        for (int id : batch.holders()) {
+            if (view.member(id).isActive()) {
+                holders.add(view.member(id));
+            }
+        }
+        addStandIns(holders, batch, view, member -> isInNewRack(member, holders));
+        addStandIns(holders, batch, view, member -> !holders.contains(member));
+        return holders;
+    }
+
+    static boolean holds(int memberId, TickBatch batch, ClusterView view) {
+        for (Member holder : holdersOf(batch, view)) {
+            if (holder.id() == memberId) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Everyone who may have a copy, the likeliest first. A draining member may have been a stand-in. */
+    static List<Member> sourcesOf(TickBatch batch, ClusterView view) {
+        Set<Member> sources = new LinkedHashSet<>();
+        Arrays.stream(batch.holders()).mapToObj(view::member).forEach(sources::add);
+        boolean allActive = sources.stream().allMatch(Member::isActive);
+        sources.addAll(holdersOf(batch, view));
+        if (!allActive || batch.holders().length < ClusterView.COPIES) {
+            view.members().stream()
+                    .filter(member -> member.standing() == Member.Standing.DRAINING)
+                    .forEach(sources::add);
+        }
+        return new ArrayList<>(sources);
+    }
+
+    /**
+     * Changes whenever a member may have gained duties for old batches. A newcomer leaves it alone in most cases: the
+     * duties that move go to the newcomer, which audits everything anyway.
+     */
+    static int fingerprint(ClusterView view) {
+        ByteWriter out = new ByteWriter();
+        view.members().stream().filter(member -> !member.isActive()).forEach(member -> out.putInt(member.id()));
+        long racks = view.members().stream()
+                .filter(Member::isActive)
+                .map(Member::rack)
+                .distinct()
+                .limit(ClusterView.COPIES)
+                .count();
+        return out.putLong(racks).view().checksum();
+    }
+
+    static boolean isInNewRack(Member member, Collection<Member> others) {
+        return others.stream().noneMatch(other -> other.rack().equals(member.rack()));
+    }
+
+    private static void addStandIns(List<Member> holders, TickBatch batch, ClusterView view, Predicate<Member> suits) {
+        for (int step = 0;
+                holders.size() < ClusterView.COPIES && step < view.members().size();
+                step++) {
+            Member member =
+                    view.member((batch.holders()[0] + step) % view.members().size());
+            if (member.isActive() && suits.test(member)) {
+                holders.add(member);
+            }
+        }
+    }
+}

@@ -1,0 +1,162 @@
+package dev.millrace.cluster.log;
+
+import dev.millrace.cluster.runtime.Disk;
+import dev.millrace.cluster.storage.SealedFile;
+import dev.millrace.cluster.view.BatchId;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.records.wire.Codec;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The batches on this disk. Streams with about the same retention share a <em>shelf</em>, so that one sync serves them
+ * all and its segments expire whole. Calls block. One thread at a time may write, while one other reads.
+ */
+final class Shelves {
+    private static final int FORMAT_VERSION = 1;
+    private static final int SEGMENTS_IN_RETENTION = 8;
+
+    /** How far an audit got under one {@link Placement#fingerprint}. */
+    record AuditMark(long throughTick, int placement) {
+        static final AuditMark NONE = new AuditMark(0, 0);
+    }
+
+    /** A mark holds only while each shelf is as long as it was then. An old disk thus carries its own old mark. */
+    record SavedMark(AuditMark mark, List<ShelfEnd> ends) {}
+
+    record ShelfEnd(long retentionMs, long position) {}
+
+    private final Disk disk;
+    private final SealedFile markFile;
+    private final ConcurrentNavigableMap<Long, Archive> byRetention = new ConcurrentSkipListMap<>();
+    private final AuditMark markAtStart;
+
+    /** Whether copies have been lost since {@link #takeDamage} last said so. */
+    private final AtomicBoolean damaged = new AtomicBoolean();
+
+    private long scrubbedRetentionMs;
+
+    Shelves(Disk disk) {
+        this.disk = disk;
+        this.markFile = new SealedFile(disk, "batches/audit", FORMAT_VERSION);
+        this.markAtStart = provenMark();
+    }
+
+    AuditMark markAtStart() {
+        return markAtStart;
+    }
+
+    boolean takeDamage() {
+        return damaged.getAndSet(false);
+    }
+
+    void writeAndSync(List<Copy> copies) {
+        Set<Archive> written = new LinkedHashSet<>();
+        for (Copy copy : copies) {
+            Archive shelf = shelfFor(copy.retentionMs());
+            shelf.append(new Label(List.of(spanOf(copy.id())), copy.latestTime()), copy.rows());
+            written.add(shelf);
+        }
+        written.forEach(Archive::commit);
+    }
+
+    void saveMark(AuditMark mark) {
+        List<ShelfEnd> ends = new ArrayList<>();
+        byRetention.forEach((retentionMs, shelf) -> ends.add(new ShelfEnd(retentionMs, shelf.endPosition())));
+        markFile.write(Codec.of(SavedMark.class).encode(new SavedMark(mark, ends)));
+    }
+
+    /** The streams' retentions name the shelves, some of which may not have been opened since the start. */
+    void deleteExpired(long[] streamRetentionsMs, Horizon horizon) {
+        for (long retentionMs : streamRetentionsMs) {
+            if (!byRetention.containsKey(roundUp(retentionMs))
+                    && !disk.list(folderOf(roundUp(retentionMs))).isEmpty()) {
+                shelfFor(retentionMs);
+            }
+        }
+        byRetention.forEach((retentionMs, shelf) -> {
+            shelf.sealIfFirst(label -> horizon.hasPassed(label.latestTime(), retentionMs / SEGMENTS_IN_RETENTION));
+            shelf.deleteSegments(label -> horizon.hasPassed(label.latestTime(), retentionMs));
+        });
+    }
+
+    @Nullable
+    Bytes read(BatchId id, long retentionMs) {
+        Archive shelf = shelfFor(retentionMs);
+        Bytes[] rows = {null};
+        shelf.search(label -> label.overlaps(id.incarnation(), id.number(), id.number()), entry -> {
+            rows[0] = shelf.read(entry);
+            return rows[0] == null;
+        });
+        return rows[0];
+    }
+
+    /** Those that no shelf has, in the order given. */
+    List<Duty> lacking(List<Duty> duties) {
+        Map<Label.Span, Duty> lacking = new LinkedHashMap<>();
+        duties.forEach(duty -> lacking.put(spanOf(duty.batch().id()), duty));
+        Label wanted = Label.around(lacking.keySet().stream(), 0);
+        for (long retentionMs :
+                duties.stream().mapToLong(Duty::retentionMs).distinct().toArray()) {
+            shelfFor(retentionMs).search(wanted::overlaps, entry -> {
+                lacking.remove(entry.label().firstSpan());
+                return !lacking.isEmpty();
+            });
+        }
+        return List.copyOf(lacking.values());
+    }
+
+    /** As {@link Archive#scrub}, over each shelf in turn. */
+    boolean scrub(int bytes) {
+        Map.Entry<Long, Archive> next = byRetention.higherEntry(scrubbedRetentionMs);
+        if (next == null) {
+            scrubbedRetentionMs = 0;
+        } else if (next.getValue().scrub(bytes)) {
+            scrubbedRetentionMs = next.getKey();
+        }
+        return next == null;
+    }
+
+    private AuditMark provenMark() {
+        Bytes bytes = markFile.readIfIntact();
+        if (bytes == null) {
+            return AuditMark.NONE;
+        }
+        SavedMark saved = Codec.of(SavedMark.class).decode(bytes);
+        boolean complete = saved.ends().stream()
+                .allMatch(end -> shelfFor(end.retentionMs()).endPosition() >= end.position());
+        if (!takeDamage() && complete) {
+            return saved.mark();
+        }
+        markFile.delete();
+        return AuditMark.NONE;
+    }
+
+    private synchronized Archive shelfFor(long retentionMs) {
+        return byRetention.computeIfAbsent(
+                roundUp(retentionMs), rounded -> new Archive(disk, folderOf(rounded), () -> damaged.set(true)));
+    }
+
+    private static String folderOf(long shelfRetentionMs) {
+        return "batches/keep-" + shelfRetentionMs + "ms";
+    }
+
+    /** To four significant bits, which bounds the number of shelves and keeps records at most an eighth longer. */
+    private static long roundUp(long retentionMs) {
+        long bounded = Math.max(1, Math.min(retentionMs, 1L << 62));
+        long step = Math.max(1, Long.highestOneBit(bounded) >> 3);
+        return (bounded + step - 1) / step * step;
+    }
+
+    private static Label.Span spanOf(BatchId id) {
+        return new Label.Span(id.incarnation(), id.number(), id.number());
+    }
+}

@@ -1,0 +1,45 @@
+package dev.millrace.cluster.log;
+
+import dev.millrace.cluster.view.Tick;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Consecutive ticks, as they are stored and sent. They have no receipts, which matter only as a tick commits. */
+record TickPage(List<Tick> ticks) {
+    /** Gathers ticks from an index on, until going through them would hold up the loop for about a millisecond. */
+    static final class Builder {
+        private static final int FULL_WEIGHT = 8_000;
+        private static final int CHANGE_WEIGHT = 8;
+
+        private final List<Tick> ticks = new ArrayList<>();
+        private long nextIndex;
+        private long weight;
+
+        Builder(long fromIndex) {
+            nextIndex = fromIndex;
+        }
+
+        long nextIndex() {
+            return nextIndex;
+        }
+
+        boolean isFull() {
+            return weight >= FULL_WEIGHT;
+        }
+
+        /** Ignores any tick but the next. */
+        void offer(Tick tick) {
+            if (tick.index() == nextIndex) {
+                ticks.add(new Tick(tick.index(), tick.time(), tick.batches(), tick.changes(), List.of()));
+                weight += 1
+                        + tick.batches().size()
+                        + (long) CHANGE_WEIGHT * tick.changes().size();
+                nextIndex++;
+            }
+        }
+
+        List<Tick> ticks() {
+            return ticks;
+        }
+    }
+}
