@@ -8,7 +8,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Reads numbers and booleans from text. Errors name the value and the cause, and the caller adds the place. */
-final class TextValues {
+public final class TextValues {
     /** Any number of this many digits fits a long. */
     private static final int SAFE_DIGITS = 18;
 
@@ -20,7 +20,7 @@ final class TextValues {
 
     private TextValues() {}
 
-    static long parseLong(char[] text, int offset, int length) {
+    public static long parseLong(char[] text, int offset, int length) {
         boolean negative = length > 1 && text[offset] == '-';
         if (length == 0 || length > SAFE_DIGITS) {
             return parseUnusualLong(new String(text, offset, length));
@@ -47,7 +47,7 @@ final class TextValues {
         }
     }
 
-    static double parseDouble(char[] text, int offset, int length) {
+    public static double parseDouble(char[] text, int offset, int length) {
         double value;
         try {
             value = isDecimal(text, offset, length) ? JavaDoubleParser.parseDouble(text, offset, length) : Double.NaN;
@@ -68,7 +68,7 @@ final class TextValues {
                 && (length < 4 || (text[offset + 2] <= 'e' && text[offset + 2] != 'X'));
     }
 
-    static boolean parseBoolean(String text) {
+    public static boolean parseBoolean(String text) {
         String word = text.toLowerCase(Locale.ROOT);
         if (!TRUE.contains(word) && !FALSE.contains(word)) {
             throw refuse(text, "is not true or false");

@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
  * Reads times as epoch milliseconds, or as ISO 8601 and its everyday variants. A time with no offset is in UTC, and
  * digits past the millisecond are dropped.
  */
-final class Timestamps {
+public final class Timestamps {
     private static final Pattern YEAR_FIRST = Pattern.compile(
             "(\\d{4})[-/]?(\\d\\d)[-/]?(\\d\\d)"
                     + "(?:[T ](\\d\\d?):?(\\d\\d)(?::?(\\d\\d)(?:[.,](\\d{1,3})\\d*)?)?"
@@ -33,7 +33,7 @@ final class Timestamps {
 
     private Timestamps() {}
 
-    static long parse(char[] text, int offset, int length) {
+    public static long parse(char[] text, int offset, int length) {
         int end = offset + length;
         int position = length > 1 && text[offset] == '-' ? offset + 1 : offset;
         while (position < end && TextValues.isDigit(text[position])) {

@@ -1,6 +1,9 @@
 package dev.millrace.sql.plan;
 
 import dev.millrace.records.ColumnType;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.text.TextValues;
+import dev.millrace.records.text.Timestamps;
 import org.jspecify.annotations.Nullable;
 
 /** Constants, and the one meaning of text as a value: the planner and the evaluator both cast with it. */
@@ -14,25 +17,23 @@ public final class Literals {
         return !(expr instanceof Expr.Input || expr instanceof Expr.Call);
     }
 
-    /** The literal that the text spells, or null if it is no value of the type. */
+    /** The literal that the text spells, read as ingest reads it, or null if it is no value of the type. */
     public static @Nullable Expr parse(String text, ColumnType type) {
-        String bare = text.strip();
+        char[] bare = text.strip().toCharArray();
         try {
             return switch (type) {
-                case BIGINT -> new Expr.LongLiteral(Long.parseLong(bare), type);
-                case INT -> new Expr.LongLiteral(Integer.parseInt(bare), type);
-                case DOUBLE -> finite(Double.parseDouble(bare));
-                case BOOLEAN -> bare.equalsIgnoreCase("true") ? TRUE : bare.equalsIgnoreCase("false") ? FALSE : null;
+                case BIGINT, INT -> integer(TextValues.parseLong(bare, 0, bare.length), type);
+                case DOUBLE -> new Expr.DoubleLiteral(TextValues.parseDouble(bare, 0, bare.length) + 0.0);
+                case BOOLEAN -> TextValues.parseBoolean(text.strip()) ? TRUE : FALSE;
                 case VARCHAR -> new Expr.TextLiteral(text);
-                case TIMESTAMP ->
-                    new Expr.LongLiteral(java.time.Instant.parse(bare).toEpochMilli(), type);
+                case TIMESTAMP -> new Expr.LongLiteral(Timestamps.parse(bare, 0, bare.length), type);
             };
-        } catch (NumberFormatException | java.time.DateTimeException | ArithmeticException notAValue) {
+        } catch (MillraceException notAValue) {
             return null;
         }
     }
 
-    private static @Nullable Expr finite(double value) {
-        return Double.isFinite(value) ? new Expr.DoubleLiteral(value + 0.0) : null;
+    private static @Nullable Expr integer(long value, ColumnType type) {
+        return type == ColumnType.INT && value != (int) value ? null : new Expr.LongLiteral(value, type);
     }
 }

@@ -8,7 +8,7 @@ package dev.millrace.sql.plan;
  * expressions are left to the evaluator.
  *
  * <p>INT and BIGINT mix without a cast. A comparison or NULLIF may also mix an integer with a DOUBLE, and then compares
- * their exact values. A literal there has the other side's type whenever that type can hold it: {@code kw > 5} has a
+ * their exact values. A literal there is held like the other side whenever that is exact: {@code kw > 5} has a
  * double literal, but {@code feeder_id > 5.5} stays mixed.
  */
 public enum Operator {
@@ -22,7 +22,7 @@ public enum Operator {
     GREATER,
     GREATER_OR_EQUAL,
     /**
-     * The value, then two or more literals of its type, none NULL, distinct and in their Java natural order. Any other
+     * The value, then two or more literals that are held as it is, none NULL, distinct and in their Java natural order. Any other
      * candidate becomes an equality under an OR.
      */
     IN,
