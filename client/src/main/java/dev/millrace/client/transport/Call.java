@@ -63,7 +63,7 @@ final class Call {
     private void sendTo(Node node) {
         Attempt attempt = new Attempt(node);
         open.add(attempt);
-        attempt.start(dispatcher, request, ATTEMPT_TIMEOUT_MS + 10 * allowanceMs);
+        attempt.start(dispatcher, ATTEMPT_TIMEOUT_MS + 10 * allowanceMs);
         wakeIn(dispatcher.hedging().delayMs() + allowanceMs);
     }
 
@@ -147,7 +147,12 @@ final class Call {
         private final long sentAtMs = Dispatcher.nowMs();
 
         Attempt(Node node) {
-            super(node);
+            super(node, request);
+        }
+
+        @Override
+        public boolean stillWaiting() {
+            return super.stillWaiting() && !reply.isDone();
         }
 
         @Override

@@ -1,6 +1,5 @@
 package dev.millrace.client.transport;
 
-import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -15,7 +14,6 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
 import java.net.ConnectException;
-import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP/1.1 connection, carrying one exchange at a time. Used only on its dispatcher's thread. */
@@ -33,26 +31,28 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
     private final Dispatcher dispatcher;
     private final Node node;
-    private final Deque<Connection> idlePool;
+    private final ConnectionPool pool;
     private final ChannelFuture connected;
     private @Nullable Receiver receiver;
     private boolean reusable;
+    private boolean closed;
     private long idleSinceMs;
 
-    Connection(Dispatcher dispatcher, Bootstrap bootstrap, Node node, Deque<Connection> idlePool) {
+    Connection(Dispatcher dispatcher, Node node, ConnectionPool pool) {
         this.dispatcher = dispatcher;
         this.node = node;
-        this.idlePool = idlePool;
+        this.pool = pool;
         int port = node.url().getPort();
-        connected = bootstrap
-                .clone()
+        connected = dispatcher
+                .newBootstrap()
                 .handler(new ChannelInitializer<Channel>() {
                     @Override
                     protected void initChannel(Channel channel) {
                         channel.pipeline().addLast(new HttpClientCodec(4096, 8192, 1 << 16), Connection.this);
                     }
                 })
-                .connect(node.url().getHost(), port < 0 ? 80 : port);
+                .connect(node.url().getHost(), port < 0 ? 80 : port)
+                .addListener(done -> pool.onConnectEnded());
     }
 
     /** The receiver is never called before this returns. */
@@ -86,8 +86,11 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on how the closing goes.
     void close() {
         receiver = null;
-        idlePool.removeLastOccurrence(this);
-        connected.channel().close();
+        if (!closed) {
+            closed = true;
+            pool.onClosed(this);
+            connected.channel().close();
+        }
     }
 
     @Override
@@ -108,7 +111,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
             receiver = null;
             if (reusable) {
                 idleSinceMs = Dispatcher.nowMs();
-                idlePool.addLast(this);
+                pool.onIdle(this);
             } else {
                 close();
             }

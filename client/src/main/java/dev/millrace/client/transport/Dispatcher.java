@@ -11,8 +11,6 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -23,7 +21,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
-/** One of the client's threads, with its idle connections. Its connections and timers are used only on that thread. */
+/** One of the client's threads, with its connections. Its connections and timers are used only on that thread. */
 public final class Dispatcher {
     private static final int CONNECT_TIMEOUT_MS = 5000;
     private static final long IDLE_CONNECTION_MS = 20_000;
@@ -31,19 +29,16 @@ public final class Dispatcher {
     private static final Request PROBE = Request.get("/v1/ready");
 
     private final EventLoop loop;
-    private final Bootstrap bootstrap;
-    private final Map<Node, Deque<Connection>> idle = new HashMap<>();
+    private final Map<Node, ConnectionPool> pools = new HashMap<>();
     private final Hedging hedging = new Hedging();
     private final Set<CompletableFuture<?>> unfinished = ConcurrentHashMap.newKeySet();
+    private int spareConnections;
     private volatile boolean closed;
 
-    Dispatcher(String threadName) {
+    Dispatcher(String threadName, int connectionBudget) {
         loop = new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(threadName, true), NioIoHandler.newFactory())
                 .next();
-        bootstrap = new Bootstrap()
-                .group(loop)
-                .channel(NioSocketChannel.class)
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS);
+        spareConnections = connectionBudget;
         later(IDLE_CONNECTION_MS, this::closeIdleConnections);
     }
 
@@ -110,19 +105,27 @@ public final class Dispatcher {
         return hedging;
     }
 
-    /** Takes the connection used last, so that the spare ones go idle and are closed. */
-    Connection connectionTo(Node node) {
-        Deque<Connection> pool = idle.computeIfAbsent(node, unused -> new ArrayDeque<>());
-        Connection pooled = pool.pollLast();
-        return pooled != null ? pooled : new Connection(this, bootstrap, node, pool);
+    ConnectionPool poolFor(Node node) {
+        return pools.computeIfAbsent(node, unused -> new ConnectionPool(this, node));
+    }
+
+    Bootstrap newBootstrap() {
+        return new Bootstrap()
+                .group(loop)
+                .channel(NioSocketChannel.class)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS);
+    }
+
+    int spareConnections() {
+        return spareConnections;
+    }
+
+    void countConnections(int change) {
+        spareConnections -= change;
     }
 
     private void closeIdleConnections() {
-        for (Deque<Connection> pool : idle.values()) {
-            while (!pool.isEmpty() && pool.getFirst().idleForMs() >= IDLE_CONNECTION_MS) {
-                pool.removeFirst().close();
-            }
-        }
+        pools.values().forEach(pool -> pool.closeIdle(IDLE_CONNECTION_MS));
         later(IDLE_CONNECTION_MS, this::closeIdleConnections);
     }
 
@@ -131,7 +134,7 @@ public final class Dispatcher {
         if (!unwell.claimProbe()) {
             return;
         }
-        new Exchange(unwell) {
+        new Exchange(unwell, PROBE) {
             @Override
             void onReply(int httpStatus, Bytes replyBody) {
                 node.onProbed(httpStatus == 200 ? Node.Health.WELL : Node.Health.AILING);
@@ -141,6 +144,6 @@ public final class Dispatcher {
             void onNoReply(String reason, boolean mayHaveArrived) {
                 node.onProbed(Node.Health.SILENT);
             }
-        }.start(this, PROBE, PROBE_TIMEOUT_MS);
+        }.startAtOnce(this, PROBE_TIMEOUT_MS);
     }
 }

@@ -12,15 +12,18 @@ import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** One request to one node, whose whole reply is gathered in memory. */
-abstract class Exchange implements Connection.Receiver {
+abstract class Exchange implements ConnectionPool.Waiter, Connection.Receiver {
     final Node node;
 
     private final ByteArrayOutputStream body = new ByteArrayOutputStream(128);
+    private final Request request;
+    private @Nullable Connection connection;
     private int status;
     private @Nullable Future<?> timer;
     private boolean over;
 
-    Exchange(Node node) {
+    Exchange(Node node, Request request) {
+        this.request = request;
         this.node = node;
     }
 
@@ -28,13 +31,35 @@ abstract class Exchange implements Connection.Receiver {
 
     abstract void onNoReply(String reason, boolean mayHaveArrived);
 
-    final void start(Dispatcher dispatcher, Request request, long timeoutMs) {
-        Connection connection = dispatcher.connectionTo(node);
+    /** Sends the request when its turn for a connection comes. The wait counts towards the timeout. */
+    final void start(Dispatcher dispatcher, long timeoutMs) {
+        startTimer(dispatcher, timeoutMs);
+        dispatcher.poolFor(node).enqueue(this);
+    }
+
+    final void startAtOnce(Dispatcher dispatcher, long timeoutMs) {
+        startTimer(dispatcher, timeoutMs);
+        use(dispatcher.poolFor(node).take());
+    }
+
+    private void startTimer(Dispatcher dispatcher, long timeoutMs) {
         timer = dispatcher.schedule(timeoutMs, () -> {
-            connection.close();
+            if (connection != null) {
+                connection.close();
+            }
             onFailure(new IOException("no reply in " + timeoutMs + " ms"));
         });
-        connection.send(request, this);
+    }
+
+    @Override
+    public boolean stillWaiting() {
+        return !over;
+    }
+
+    @Override
+    public final void use(Connection granted) {
+        connection = granted;
+        granted.send(request, this);
     }
 
     @Override
@@ -61,7 +86,7 @@ abstract class Exchange implements Connection.Receiver {
     @Override
     public final void onFailure(Throwable cause) {
         if (end()) {
-            onNoReply(Connection.describe(node, cause), !(cause instanceof ConnectException));
+            onNoReply(Connection.describe(node, cause), connection != null && !(cause instanceof ConnectException));
         }
     }
 

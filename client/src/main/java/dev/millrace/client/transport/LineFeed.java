@@ -138,7 +138,7 @@ public final class LineFeed {
 
         Attempt(Node node) {
             this.node = node;
-            connection = route.dispatcher().connectionTo(node);
+            connection = route.dispatcher().poolFor(node).take();
         }
 
         void abandon() {

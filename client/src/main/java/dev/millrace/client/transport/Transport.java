@@ -18,6 +18,8 @@ import java.util.concurrent.ThreadLocalRandom;
  * cannot delay acknowledgments. Thread-safe.
  */
 public final class Transport implements AutoCloseable {
+    private static final int CONNECTION_BUDGET = 4096;
+
     private final Map<URI, Node> nodesByUrl = new ConcurrentHashMap<>();
     private final List<Node> nodes;
     private final Threads requestThreads;
@@ -100,7 +102,7 @@ public final class Transport implements AutoCloseable {
                 throw new IllegalStateException("the client is closed");
             }
             if (nextThread == started.size()) {
-                started.add(new Dispatcher(name));
+                started.add(new Dispatcher(name, CONNECTION_BUDGET / count));
             }
             Route route = new Route(started.get(nextThread), nodes, turn++);
             nextThread = (nextThread + 1) % count;

@@ -1,0 +1,59 @@
+package dev.millrace.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.client.FakeNode.Received;
+import dev.millrace.records.ErrorCode;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(FakeNode.PATIENCE_S)
+class MillraceClientTest {
+    @Test
+    void statementsAreRetriedUnderOneNumber() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(1)) {
+            CompletableFuture<List<StatementResult>> results =
+                    CompletableFuture.supplyAsync(() -> cluster.client.sql("DROP QUERY q"));
+            Received first = cluster.next();
+            first.refuse(ErrorCode.UNAVAILABLE);
+            Received second = cluster.next();
+            second.reply(200, "{'results':[{'name':'q','ends_at':7}]}");
+
+            assertThat(results.get())
+                    .containsExactly(new StatementResult("q", OptionalLong.empty(), OptionalLong.of(7)));
+            assertThat(second.header("Producer-Id")).isNotBlank().isEqualTo(first.header("Producer-Id"));
+            assertThat(second.sequence()).isEqualTo(first.sequence());
+        }
+    }
+
+    @Test
+    void theLogIsReadOnFromWhereANodeLeftOff() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(2)) {
+            List<String> records = new CopyOnWriteArrayList<>();
+            CompletableFuture<Long> end =
+                    CompletableFuture.supplyAsync(() -> cluster.client.readLog("s", 4, records::add));
+            cluster.next().write("{'error':4}\n{'error':5}\n" + Received.error(ErrorCode.UNAVAILABLE));
+            Received rest = cluster.next();
+            rest.reply(200, "{'error':6}\n");
+
+            assertThat(end.get()).isEqualTo(7);
+            assertThat(rest.path()).isEqualTo("/v1/streams/s/records?from=6");
+            assertThat(records).containsExactly("{\"error\":4}", "{\"error\":5}", "{\"error\":6}");
+        }
+    }
+
+    @Test
+    void aClusterThatWasNeverReachedFailsWithoutWaitingOutTheTimeout() {
+        try (FakeCluster cluster = new FakeCluster(2)) {
+            cluster.nodes.forEach(FakeNode::close);
+            assertThatThrownBy(cluster.client::status).hasMessageStartingWith("no node could be reached");
+            assertThatThrownBy(cluster.client.subscribe(List.of(Cursor.fromNow("q")), window -> {})::await)
+                    .hasMessageStartingWith("no node could be reached");
+        }
+    }
+}

@@ -1,0 +1,222 @@
+package dev.millrace.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.client.FakeNode.Received;
+import dev.millrace.records.Ack;
+import dev.millrace.records.ColumnBatch;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.encoding.RowsReader;
+import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.Bytes;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(FakeNode.PATIENCE_S)
+class ProducerTest {
+    private static final Bytes BODY = Bytes.of("{}\n".getBytes(StandardCharsets.UTF_8));
+    private static final ProducerOptions STICKY = ProducerOptions.DEFAULTS.withSpreading(false);
+
+    private static CompletableFuture<Ack> send(Producer producer) {
+        return producer.send(BODY, RecordFormat.NDJSON);
+    }
+
+    private static void assertFails(CompletableFuture<?> future, ErrorCode code) {
+        assertThatThrownBy(future::join)
+                .cause()
+                .isInstanceOfSatisfying(
+                        MillraceException.class, e -> assertThat(e.code()).isEqualTo(code));
+    }
+
+    @Test
+    void aRequestKeepsItsNumberThroughEveryKindOfRetry() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(3)) {
+            CompletableFuture<Ack> ack = send(cluster.client.producer("my stream"));
+            Received first = cluster.next();
+            first.refuse(ErrorCode.UNAVAILABLE);
+            Received second = cluster.next();
+            second.node().close();
+            cluster.next().refuse(ErrorCode.OVERLOADED);
+            Received last = cluster.ack(0);
+
+            assertThat(ack.get()).isEqualTo(new Ack(1, 5, 0, false));
+            assertThat(second.node()).isNotSameAs(first.node());
+            assertThat(List.of(first, second, last)).allSatisfy(request -> {
+                assertThat(request.path()).isEqualTo("/v1/streams/my%20stream/records");
+                assertThat(request.header("Producer-Id")).isNotBlank().isEqualTo(first.header("Producer-Id"));
+                assertThat(request.sequence()).isZero();
+                assertThat(request.body()).isEqualTo(BODY.toArray());
+            });
+        }
+    }
+
+    @Test
+    void aSilentNodeIsBypassedByAllProducersUntilItAnswersAgain() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(2)) {
+            cluster.nodes.forEach(node -> node.answerProbes(false));
+            Producer producer = cluster.client.producer("s", STICKY);
+            CompletableFuture<Ack> ack = send(producer);
+            Received stuck = cluster.next();
+            assertThat(cluster.ack(0).node()).isNotSameAs(stuck.node());
+            ack.get();
+
+            for (int other = 0; other < 4; other++) {
+                ack = send(cluster.client.producer("s", STICKY));
+                assertThat(cluster.ack(0).node()).isNotSameAs(stuck.node());
+                ack.get();
+            }
+
+            stuck.ack();
+            FakeNode used = null;
+            for (long sequence = 1; used != stuck.node(); sequence++) {
+                ack = send(producer);
+                used = cluster.ack(sequence).node();
+                assertThat(ack.get().firstOffset()).isEqualTo(sequence);
+            }
+        }
+    }
+
+    @Test
+    void staysWithin63OfItsLowestUnansweredNumber() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(1)) {
+            Producer producer = cluster.client.producer("s");
+            List<CompletableFuture<Ack>> acks =
+                    Stream.generate(() -> send(producer)).limit(70).toList();
+            Received lowest = null;
+            for (int i = 0; i < 64; i++) {
+                Received request = cluster.next();
+                assertThat(request.sequence()).isLessThan(64);
+                if (request.sequence() == 0) {
+                    lowest = request;
+                } else {
+                    request.ack();
+                }
+            }
+            acks.subList(1, 64).forEach(CompletableFuture::join);
+            lowest.refuse(ErrorCode.OVERLOADED);
+            assertThat(cluster.ack(0).sequence()).as("the next to arrive").isZero();
+            for (int i = 64; i < 70; i++) {
+                cluster.next().ack();
+            }
+            producer.close();
+            assertThat(acks).allMatch(CompletableFuture::isDone);
+        }
+    }
+
+    @Test
+    void aRefusalIsPassedOnOnlyIfNothingCanHaveBeenApplied() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(1)) {
+            Producer producer = cluster.client.producer("s", STICKY.withRetryOnRefusal(false));
+            CompletableFuture<Ack> refused = send(producer);
+            cluster.next().refuse(ErrorCode.OVERLOADED);
+            assertFails(refused, ErrorCode.OVERLOADED);
+
+            CompletableFuture<Ack> bad = send(producer);
+            cluster.next().refuse(ErrorCode.BAD_RECORD);
+            assertFails(bad, ErrorCode.BAD_RECORD);
+
+            CompletableFuture<Ack> inDoubt = send(producer);
+            cluster.next().refuse(ErrorCode.UNAVAILABLE);
+            cluster.next().refuse(ErrorCode.OVERLOADED);
+            cluster.ack(2);
+            assertThat(inDoubt.get().firstOffset()).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void anUnansweredRequestEndsWithItsOutcomeUnknown() throws Exception {
+        CompletableFuture<Ack> abandoned;
+        try (FakeCluster cluster = new FakeCluster(1)) {
+            assertFails(
+                    send(cluster.client.producer("s", STICKY.withTimeout(Duration.ofMillis(300)))),
+                    ErrorCode.OUTCOME_UNKNOWN);
+            abandoned = send(cluster.client.producer("s"));
+        }
+        assertFails(abandoned, ErrorCode.OUTCOME_UNKNOWN);
+    }
+
+    @Test
+    void sendingWaitsWhileTheBufferIsFull() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(1)) {
+            Producer producer = cluster.client.producer("s", STICKY.withMaxBufferedBytes(1));
+            CompletableFuture<Ack> first = send(producer);
+            CompletableFuture<Boolean> firstWasAnswered =
+                    CompletableFuture.supplyAsync(() -> !send(producer).isDone() && first.isDone());
+            cluster.ack(0);
+            assertThat(firstWasAnswered.get()).isTrue();
+        }
+    }
+
+    @Test
+    void producersLeaveANodeThatReportsABacklog() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(2)) {
+            FakeNode busy = cluster.nodes.get(0);
+            List<Producer> producers = Stream.generate(() -> cluster.client.producer("s"))
+                    .limit(40)
+                    .toList();
+            Set<String> startedThere = new HashSet<>();
+            Set<String> moved = new HashSet<>();
+            while (moved.size() < 3) {
+                List<CompletableFuture<Ack>> acks =
+                        producers.stream().map(ProducerTest::send).toList();
+                for (int i = 0; i < acks.size(); i++) {
+                    Received request = cluster.next();
+                    String id = request.header("Producer-Id");
+                    if (request.node() == busy) {
+                        startedThere.add(id);
+                        request.exchange().getResponseHeaders().add("Backlog-Ms", "500");
+                    } else if (startedThere.contains(id)) {
+                        moved.add(id);
+                    }
+                    request.ack();
+                }
+            }
+            assertThat(startedThere).containsAll(moved);
+        }
+    }
+
+    @Test
+    void appendedRowsAreBatchedAndABadOneHarmsNoOther() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(1)) {
+            Producer producer =
+                    cluster.client.producer("s", STICKY.withBatchRows(2).withLinger(Duration.ofHours(1)));
+            AtomicReference<CompletableFuture<Ack>> first = new AtomicReference<>();
+            CompletableFuture<Void> appended = CompletableFuture.runAsync(() -> first.set(producer.append(1, "a")));
+            cluster.next().reply(200, "{'columns':[{'name':'id','type':'INT'},{'name':'site','type':'VARCHAR'}]}");
+            appended.get();
+            assertThatThrownBy(() -> producer.append(2, 2.5).get()).hasMessageStartingWith("column site");
+            assertThat(producer.append(3, null)).isSameAs(first.get());
+
+            Received request = cluster.next();
+            List<ColumnType> types = List.of(ColumnType.INT, ColumnType.VARCHAR);
+            ColumnBatch batch = new ColumnBatch(types);
+            RowsReader reader = new RowsReader(types);
+            reader.reset(Bytes.of(request.body()));
+            reader.next(batch, new boolean[] {true, true});
+            assertThat(request.header("Content-Type")).isEqualTo(RecordFormat.BINARY.mediaType());
+            assertThat(Arrays.copyOf(batch.column(0).longs, batch.rowCount())).containsExactly(1, 3);
+            assertThat(batch.column(1).isNull(1)).isTrue();
+
+            request.refuse(ErrorCode.UNKNOWN_STREAM);
+            assertThatThrownBy(producer::flush)
+                    .isInstanceOf(MillraceException.class)
+                    .hasMessage("as told");
+
+            CompletableFuture<Ack> lingering = cluster.client.producer("s").append(4, "alone");
+            cluster.ack(0);
+            assertThat(lingering.get().accepted()).isEqualTo(1);
+        }
+    }
+}

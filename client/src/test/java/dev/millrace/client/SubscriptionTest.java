@@ -1,0 +1,136 @@
+package dev.millrace.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.client.FakeNode.Received;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(FakeNode.PATIENCE_S)
+class SubscriptionTest {
+    private final List<String> events = new CopyOnWriteArrayList<>();
+
+    private final SubscriptionListener recorder = new SubscriptionListener() {
+        @Override
+        public void onWindow(Window window) {
+            events.add(window.query() + " " + window.end() + (window.partial() ? " partial " : " ") + window.rows());
+        }
+
+        @Override
+        public void onQueryEnded(String query, long endsAt) {
+            events.add(query + " ended " + endsAt);
+        }
+
+        @Override
+        public void onQueryError(String query, MillraceException error) {
+            events.add(query + " stopped " + error.code());
+        }
+
+        @Override
+        public void onStale(String reason) {
+            events.add("stale");
+        }
+
+        @Override
+        public void onLive() {
+            events.add("live");
+        }
+    };
+
+    private static String window(String query, long end) {
+        return "{'query':'%s','window_start':0,'window_end':%d,'rows':[{'n':1}]}\n".formatted(query, end);
+    }
+
+    @Test
+    void valuesKeepTheirKindsHoweverTheLineIsSplit() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(1)) {
+            Subscription subscription =
+                    cluster.client.subscribe(List.of(Cursor.fromStart("LOAD"), Cursor.after("b", 5)), recorder);
+            Received request = cluster.next();
+            request.write(
+                    "{'news':[1]}\n{'query':'Load','window_start':0,'window_end':10,'partial':true,'rows':[{'id':9007");
+            request.write("199254740993,'kw':2.0,'s':'é','on':true},{'id':null,'kw':1E-7,'s':'','on':false}]}\n");
+            request.write("{'query':'Load','ends_at':12}\n{'query':'b','error':{'code':'limit_exceeded'}}\n");
+            subscription.await();
+
+            assertThat(request.json()).isEqualTo("{'queries':[{'name':'LOAD','after':0},{'name':'b','after':5}]}");
+            assertThat(events)
+                    .containsExactly(
+                            "LOAD 10 partial [{id=9007199254740993, kw=2.0, s=é, on=true}, {id=null, kw=1.0E-7, s=, on=false}]",
+                            "LOAD ended 12",
+                            "b stopped LIMIT_EXCEEDED");
+        }
+    }
+
+    @Test
+    void resumesElsewhereAfterAnErrorASilenceAndABrokenLine() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(3)) {
+            Subscription subscription =
+                    cluster.client.subscribe(List.of(Cursor.fromNow("a"), Cursor.fromNow("b")), recorder);
+            Received first = cluster.next();
+            assertThat(first.json()).isEqualTo("{'queries':[{'name':'a'},{'name':'b'}]}");
+            first.write("{'progress':10}\n" + window("a", 20) + Received.error(ErrorCode.UNAVAILABLE));
+
+            Received second = cluster.next();
+            assertThat(second.node()).isNotSameAs(first.node());
+            assertThat(second.json()).isEqualTo("{'queries':[{'name':'a','after':20},{'name':'b','after':10}]}");
+            second.write(window("b", 20) + "{'progress':25}\n{'query':'b','ends_at':25}\n");
+
+            Received third = cluster.next();
+            assertThat(third.node()).isNotSameAs(second.node());
+            assertThat(third.json()).isEqualTo("{'queries':[{'name':'a','after':25}]}");
+            third.reply(200, window("a", 30).substring(0, 50));
+
+            Received fourth = cluster.next();
+            assertThat(fourth.json()).isEqualTo(third.json());
+            assertThat(subscription.isStale()).isTrue();
+            assertThat(subscription.cursors()).containsExactly(Cursor.after("a", 25));
+            fourth.write(window("a", 20) + window("a", 30) + "{'query':'a','ends_at':30}\n");
+            subscription.await();
+
+            assertThat(String.join("; ", events))
+                    .isEqualTo(
+                            "a 20 [{n=1}]; stale; live; b 20 [{n=1}]; b ended 25; stale; live; a 30 [{n=1}]; a ended 30");
+        }
+    }
+
+    @Test
+    void leavesANodeWhoseProgressStandsStill() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(2)) {
+            Subscription subscription = cluster.client.subscribe(List.of(Cursor.fromStart("a")), recorder);
+            Received stuck = cluster.next();
+            assertThatThrownBy(() -> {
+                        while (true) {
+                            stuck.write("{'progress':10}\n");
+                            Thread.sleep(50);
+                        }
+                    })
+                    .isInstanceOf(IOException.class);
+            assertThat(cluster.next().node()).isNotSameAs(stuck.node());
+            assertThat(subscription.isStale()).isTrue();
+        }
+    }
+
+    @Test
+    void aFinalErrorOrTheListenersOwnEndsIt() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(1)) {
+            Subscription tooOld = cluster.client.subscribe(List.of(Cursor.fromStart("a")), recorder);
+            cluster.next().refuse(ErrorCode.PAST_RETENTION);
+            assertThatThrownBy(tooOld::await)
+                    .isInstanceOf(MillraceException.class)
+                    .hasMessage("as told");
+
+            Subscription mistaken =
+                    cluster.client.subscribe(List.of(Cursor.fromStart("a")), window -> window.getText(0, 0));
+            cluster.next().write(window("a", 20));
+            assertThatThrownBy(mistaken::await).hasMessage("n in row 0 is LONG, not TEXT");
+            assertThat(mistaken.cursors()).containsExactly(Cursor.fromStart("a"));
+        }
+    }
+}
