@@ -39,6 +39,7 @@ public final class StormRun {
     private static final long PATIENCE_MS = 30_000;
 
     private static final long POLL_MS = 50;
+    private static final int MOST_CLIENT_THREADS = 12;
 
     /** With sane clocks, nothing is stamped this long before it was sent. */
     private static final long STAMP_SLACK_MS = 200;
@@ -70,10 +71,11 @@ public final class StormRun {
         int cores = Runtime.getRuntime().availableProcessors();
         workload = Workload.of(settings.seed(), settings.load());
         ledger = new Ledger(workload.schedule(), scratch);
-        client = MillraceClient.connect(cluster.urls(), ClientOptions.DEFAULTS.withThreads(Math.max(1, cores / 2)));
+        client = MillraceClient.connect(
+                cluster.urls(), ClientOptions.DEFAULTS.withThreads(Math.min(cores, MOST_CLIENT_THREADS)));
         session = new Session(client, workload, ledger);
         standing = new StandingQueries(session);
-        producers = new Producers(session, settings.format(), cores);
+        producers = new Producers(session, settings.scenario().entryNodes(cluster.urls()), settings.format(), cores);
         churn = new Churn(session, observer);
         nodeMeter = new ProcessMeter(cluster::pids);
     }
@@ -127,7 +129,7 @@ public final class StormRun {
     /** Returns at the load's end, with whatever ran beside it and may not have finished. */
     private CompletableFuture<Void> offerLoad(int standingCount, LoadClock clock) throws InterruptedException {
         Load load = settings.load();
-        producers.start(settings.scenario().entryNodes(cluster.urls()), clock);
+        producers.start(clock);
         churn.start(standingCount, settings.churnPerSecond(), clock);
         CompletableFuture<Void> sideWork = CompletableFuture.allOf(
                 beside("a fault", () -> injectFaults(clock)),

@@ -3,6 +3,7 @@ package dev.millrace.bench.check;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 
 /** What went right and wrong, in counts, with the first few faults in words. Safe for any number of threads. */
 public final class Findings {
@@ -20,10 +21,11 @@ public final class Findings {
     /** A result that differs from the reference, or any other broken promise. */
     public void addWrong(String what) {
         wrong.increment();
-        keep(what);
+        keep(() -> what);
     }
 
-    public void addMissing(String what) {
+    /** Takes its words lazily, since a broken run misses millions. */
+    void addMissing(Supplier<String> what) {
         missing.increment();
         keep(what);
     }
@@ -45,9 +47,9 @@ public final class Findings {
         return List.copyOf(examples);
     }
 
-    private synchronized void keep(String what) {
+    private synchronized void keep(Supplier<String> what) {
         if (examples.size() < EXAMPLES) {
-            examples.add(what);
+            examples.add(what.get());
         }
     }
 }

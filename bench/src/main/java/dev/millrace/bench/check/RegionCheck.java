@@ -53,7 +53,7 @@ final class RegionCheck {
         WindowKey key = new WindowKey(expected.query().id(), expected.end());
         Ledger.WindowEntry got = unmatched.remove(key);
         if (got == null) {
-            findings.addMissing(describe(key) + " never came: " + expected.query());
+            findings.addMissing(() -> describe(key) + " never came: " + expected.query());
             delays.addMissing(expected);
             return;
         }

@@ -9,48 +9,54 @@ import dev.millrace.bench.workload.Schedule;
 import dev.millrace.client.Producer;
 import dev.millrace.client.ProducerOptions;
 import dev.millrace.records.Ack;
-import dev.millrace.records.Limits;
 import dev.millrace.records.text.RecordFormat;
 import java.net.URI;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 
-/**
- * Offers the load, open loop: a request falls due whatever became of those before it. While a producer has too much
- * unanswered, its due requests wait unmade, and keep their due times.
- */
+/** Offers the load, open loop: a request falls due whatever became of those before it. */
 public final class Producers implements AutoCloseable {
-    private static final int MOST_ROWS_IN_FLIGHT = 1 << 20;
     private static final long WARM_UP_MS = 500;
 
     private final Session session;
     private final Schedule schedule;
     private final RecordFormat format;
     private final ScheduledExecutorService threads;
-    private final List<Source> sources = new ArrayList<>();
+    private final Producer[] producers;
+    private final AtomicLongArray nextBeats;
+    private final InFlight inFlight;
     private final Histogram lagMs = new ConcurrentHistogram(Delays.NEVER_MS, 2);
 
     @SuppressWarnings("ThreadLocalUsage") // The threads end with this object.
     private final ThreadLocal<BodyEncoder> encoders;
 
-    public Producers(Session session, RecordFormat format, int threadCount) {
+    public Producers(Session session, List<URI> entryNodes, RecordFormat format, int threadCount) {
         this.session = session;
         this.format = format;
         schedule = session.workload.schedule();
         threads = Executors.newScheduledThreadPool(threadCount);
         encoders = ThreadLocal.withInitial(() -> new BodyEncoder(session.workload.generator(), format));
+        inFlight = new InFlight(schedule.load());
+        producers = new Producer[schedule.load().producers()];
+        nextBeats = new AtomicLongArray(producers.length);
+        // InFlight is the bound, so that sending never blocks a thread that other producers share.
+        ProducerOptions options =
+                ProducerOptions.DEFAULTS.withEntryNodes(entryNodes).withMaxBufferedBytes(Long.MAX_VALUE);
+        // The client deals out threads and nodes in turn. Going region by region spreads each region over them.
+        IntStream.range(0, producers.length)
+                .boxed()
+                .sorted(Comparator.comparingInt(Schedule::regionOf))
+                .forEach(index -> producers[index] = session.client.producer(session.stream(), options));
     }
 
     /** Has the code for large and small requests compiled, so that the storm's onset does not time the driver's JIT. */
@@ -62,25 +68,21 @@ public final class Producers implements AutoCloseable {
         }
     }
 
-    public void start(List<URI> entryNodes, LoadClock clock) {
-        // Room is counted here, so that sending never blocks a thread that other producers share.
-        ProducerOptions options =
-                ProducerOptions.DEFAULTS.withEntryNodes(entryNodes).withMaxBufferedBytes(Long.MAX_VALUE);
-        // The client deals out threads and nodes in turn. Going region by region spreads each region over them.
-        IntStream.range(0, schedule.load().producers())
-                .boxed()
-                .sorted(Comparator.comparingInt(Schedule::regionOf))
-                .forEach(index ->
-                        sources.add(new Source(index, session.client.producer(session.stream(), options), clock)));
-        sources.forEach(Source::awaitNextBeat);
+    public void start(LoadClock clock) {
+        IntStream.range(0, producers.length).forEach(producer -> awaitBeat(producer, 0, clock));
     }
 
     /** The due time of the earliest request that is unanswered or yet to be sent, if there is one. */
     public OptionalLong earliestOutstandingMs() {
-        return sources.stream().flatMapToLong(Source::outstandingDueTimes).min();
+        OptionalLong nextDue = IntStream.range(0, producers.length)
+                .filter(producer -> nextBeats.get(producer) < schedule.beats(producer))
+                .mapToLong(producer -> schedule.dueMs(producer, nextBeats.get(producer)))
+                .min();
+        return LongStream.concat(nextDue.stream(), inFlight.unansweredDueTimes())
+                .min();
     }
 
-    /** From when a request could be sent to when the client had it. */
+    /** In the storm, from when a request could be sent to when the client had it. */
     public Percentiles lag() {
         return Percentiles.of(lagMs.copy());
     }
@@ -90,74 +92,41 @@ public final class Producers implements AutoCloseable {
         threads.shutdownNow();
     }
 
-    private final class Source {
-        private final int index;
-        private final Producer producer;
-        private final LoadClock clock;
-        private final Deque<Request> waiting = new ArrayDeque<>();
-        private final Deque<Request> inFlight = new ArrayDeque<>();
-        private int rowsInFlight;
-        private long nextBeat;
-
-        Source(int index, Producer producer, LoadClock clock) {
-            this.index = index;
-            this.producer = producer;
-            this.clock = clock;
+    @SuppressWarnings("FutureReturnValueIgnored") // A lost beat stays outstanding, which fails the run.
+    private void awaitBeat(int producer, long beat, LoadClock clock) {
+        nextBeats.set(producer, beat);
+        if (beat < schedule.beats(producer)) {
+            long dueMs = schedule.dueMs(producer, beat);
+            Runnable onBeat = () -> {
+                sendAll(inFlight.onDue(schedule.requests(producer, beat)), dueMs, clock);
+                awaitBeat(producer, beat + 1, clock);
+            };
+            threads.schedule(onBeat, dueMs - clock.nowMs(), TimeUnit.MILLISECONDS);
         }
+    }
 
-        @SuppressWarnings("FutureReturnValueIgnored") // A lost beat stays outstanding, which fails the run.
-        synchronized void awaitNextBeat() {
-            if (nextBeat < schedule.beats(index)) {
-                threads.schedule(this::onBeat, schedule.dueMs(index, nextBeat) - clock.nowMs(), TimeUnit.MILLISECONDS);
-            }
+    /** Each request is a task of its own, so that the parts of a large beat are made side by side. */
+    private void sendAll(List<Request> requests, long readyMs, LoadClock clock) {
+        for (Request request : requests) {
+            session.watch(
+                    "a request",
+                    CompletableFuture.completedFuture(request)
+                            .thenComposeAsync(due -> send(due, readyMs, clock), threads)
+                            .thenAccept(ack -> onAck(request, ack, clock)));
         }
+    }
 
-        private synchronized void onBeat() {
-            waiting.addAll(schedule.requests(index, nextBeat));
-            sendWhatFits(schedule.dueMs(index, nextBeat++));
-            awaitNextBeat();
+    private CompletableFuture<Ack> send(Request request, long readyMs, LoadClock clock) {
+        CompletableFuture<Ack> ack =
+                producers[request.producer()].send(encoders.get().encode(request), format);
+        if (request.dueMs() >= schedule.load().warmupMs()) {
+            lagMs.recordValue(Math.max(0, Math.min(Delays.NEVER_MS, clock.nowMs() - readyMs)));
         }
+        return ack;
+    }
 
-        private void sendWhatFits(long readyMs) {
-            while (!waiting.isEmpty()
-                    && inFlight.size() < Limits.REMEMBERED_SEQUENCES
-                    && rowsInFlight < MOST_ROWS_IN_FLIGHT) {
-                Request request = waiting.remove();
-                inFlight.add(request);
-                rowsInFlight += request.rows();
-                session.watch(
-                        "a request",
-                        CompletableFuture.completedFuture(request)
-                                .thenComposeAsync(due -> send(due, readyMs), threads)
-                                .thenAccept(ack -> onAck(request, ack)));
-            }
-        }
-
-        private CompletableFuture<Ack> send(Request request, long readyMs) {
-            CompletableFuture<Ack> ack = producer.send(encoders.get().encode(request), format);
-            if (request.dueMs() >= schedule.load().warmupMs()) {
-                lagMs.recordValue(Math.max(0, Math.min(Delays.NEVER_MS, clock.nowMs() - readyMs)));
-            }
-            return ack;
-        }
-
-        private void onAck(Request request, Ack ack) {
-            session.ledger.addAck(request, ack, System.currentTimeMillis());
-            synchronized (this) {
-                inFlight.remove(request);
-                rowsInFlight -= request.rows();
-                sendWhatFits(clock.nowMs());
-            }
-        }
-
-        synchronized LongStream outstandingDueTimes() {
-            Request earliest = inFlight.isEmpty() ? waiting.peek() : inFlight.peek();
-            if (earliest != null) {
-                return LongStream.of(earliest.dueMs());
-            }
-            return nextBeat < schedule.beats(index)
-                    ? LongStream.of(schedule.dueMs(index, nextBeat))
-                    : LongStream.empty();
-        }
+    private void onAck(Request request, Ack ack, LoadClock clock) {
+        session.ledger.addAck(request, ack, System.currentTimeMillis());
+        sendAll(inFlight.onAnswered(request), clock.nowMs(), clock);
     }
 }

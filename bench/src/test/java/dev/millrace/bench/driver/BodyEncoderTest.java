@@ -1,0 +1,54 @@
+package dev.millrace.bench.driver;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.bench.workload.ReadingGenerator;
+import dev.millrace.bench.workload.Readings;
+import dev.millrace.bench.workload.Request;
+import dev.millrace.records.Column;
+import dev.millrace.records.ColumnBatch;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.Name;
+import dev.millrace.records.Schema;
+import dev.millrace.records.encoding.RowsReader;
+import dev.millrace.records.text.RecordFormat;
+import java.util.Arrays;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class BodyEncoderTest {
+    private static final Schema SCHEMA = new Schema(
+            Stream.of(BodyEncoder.COLUMNS_SQL.split(", ", -1))
+                    .map(column -> column.split(" ", -1))
+                    .map(words -> new Column(Name.unquoted(words[0]), ColumnType.valueOf(words[1])))
+                    .toList(),
+            false);
+
+    @ParameterizedTest
+    @EnumSource(RecordFormat.class)
+    void aNodeReadsTheVeryReadingsThatTheReferenceRegenerates(RecordFormat format) {
+        ReadingGenerator generator = new ReadingGenerator(4);
+        Request request = new Request(47, 12, 0, 300, 1700);
+        Readings expected = new Readings();
+        generator.fill(request, 0, expected);
+
+        RowsReader reader = new RowsReader(SCHEMA.types());
+        reader.reset(format.parse(SCHEMA, new BodyEncoder(generator, format).encode(request))
+                .bytes());
+        ColumnBatch batch = new ColumnBatch(SCHEMA.types());
+        reader.next(batch, new boolean[] {true, true, true, true, true, true});
+
+        assertThat(batch.rowCount()).isEqualTo(2000);
+        assertThat(batch.column(4).doubles).startsWith(Arrays.copyOf(expected.kw, 2000));
+        assertThat(batch.column(5).doubles).startsWith(Arrays.copyOf(expected.voltage, 2000));
+        for (int row = 0; row < 2000; row++) {
+            long meter = 7 * 50_000L + expected.meter[row];
+            long[] ids = new long[4];
+            for (int column = 0; column < ids.length; column++) {
+                ids[column] = batch.column(column).longs[row];
+            }
+            assertThat(ids).containsExactly(meter, meter / 200, meter / 1000, 7);
+        }
+    }
+}
