@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class Call {
     private static final int MOST_AT_ONCE = 3;
     private static final long ATTEMPT_TIMEOUT_MS = 10_000;
-    private static final long RECHECK_MS = 50;
+    private static final long LEAST_RECHECK_MS = 50;
 
     private final Route route;
     private final Dispatcher dispatcher;
@@ -77,13 +77,16 @@ final class Call {
             }
             allSilent &= attempt.node.health() == Node.Health.SILENT;
         }
-        Node other = open.size() < MOST_AT_ONCE ? route.best(this::isOpenAt) : null;
+        // A request that still waits for a connection is held up by this client, and a copy would only add to that.
+        boolean mayHelp = allSilent || open.get(open.size() - 1).isSent();
+        Node other = mayHelp && open.size() < MOST_AT_ONCE ? route.best(this::isOpenAt) : null;
         if (other != null
                 && other.health() != Node.Health.SILENT
                 && (allSilent || dispatcher.hedging().trySpend())) {
             sendTo(other);
         } else {
-            wakeIn(RECHECK_MS);
+            // Checks thin out with age, or their cost alone could keep a backlog from clearing.
+            wakeIn(Math.max(LEAST_RECHECK_MS, (Dispatcher.nowMs() - open.get(0).sentAtMs) / 2));
         }
     }
 

@@ -7,10 +7,11 @@ import dev.millrace.records.wire.Bytes;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -28,6 +29,9 @@ public final class Dispatcher {
     private static final long PROBE_TIMEOUT_MS = 2000;
     private static final Request PROBE = Request.get("/v1/ready");
 
+    /** Netty's default is a second, in which a busy client would take replies that it has not read for silence. */
+    private static final long TASKS_BETWEEN_READS_MS = 5;
+
     private final EventLoop loop;
     private final Map<Node, ConnectionPool> pools = new HashMap<>();
     private final Hedging hedging = new Hedging();
@@ -36,8 +40,13 @@ public final class Dispatcher {
     private volatile boolean closed;
 
     Dispatcher(String threadName, int connectionBudget) {
-        loop = new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(threadName, true), NioIoHandler.newFactory())
-                .next();
+        loop = new SingleThreadIoEventLoop(
+                null,
+                new DefaultThreadFactory(threadName, true),
+                NioIoHandler.newFactory(),
+                Integer.MAX_VALUE,
+                RejectedExecutionHandlers.reject(),
+                TASKS_BETWEEN_READS_MS);
         spareConnections = connectionBudget;
         later(IDLE_CONNECTION_MS, this::closeIdleConnections);
     }

@@ -51,6 +51,10 @@ abstract class Exchange implements ConnectionPool.Waiter, Connection.Receiver {
         });
     }
 
+    final boolean isSent() {
+        return connection != null;
+    }
+
     @Override
     public boolean stillWaiting() {
         return !over;
@@ -86,7 +90,7 @@ abstract class Exchange implements ConnectionPool.Waiter, Connection.Receiver {
     @Override
     public final void onFailure(Throwable cause) {
         if (end()) {
-            onNoReply(Connection.describe(node, cause), connection != null && !(cause instanceof ConnectException));
+            onNoReply(Connection.describe(node, cause), isSent() && !(cause instanceof ConnectException));
         }
     }
 
