@@ -1,6 +1,5 @@
 package dev.millrace.cluster.log;
 
-import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Disk;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.WorkQueue;
@@ -23,10 +22,10 @@ final class BatchStore {
     private record Write(Copy copy, Consumer<Copy.Verdict> then) {}
 
     private final Disk disk;
-    private final Clock clock;
     private final Shelves shelves;
     private final WorkQueue writer;
     private final WorkQueue reader;
+    private final Scrubber scrubber;
     private final long unsyncedLimitBytes;
 
     /** Left free for ticks, checkpoints and results, so that the cluster can go on to delete what expires. */
@@ -36,18 +35,16 @@ final class BatchStore {
     private boolean syncing;
     private long unsyncedBytes;
     private long freeBytes;
-    private long scrubAtMs;
 
     BatchStore(Environment environment, long memoryBytes) {
         disk = environment.disk();
-        clock = environment.clock();
         shelves = new Shelves(disk);
         writer = environment.newIoQueue();
         reader = environment.newIoQueue();
         unsyncedLimitBytes = Math.min(memoryBytes / 8, 256 << 20);
         reserveBytes = Math.min(memoryBytes / 2, 1 << 30);
         freeBytes = disk.freeBytes();
-        scrubAtMs = clock.steadyMs();
+        scrubber = new Scrubber(environment.clock(), reader, shelves::scrub);
     }
 
     boolean isFull() {
@@ -101,11 +98,7 @@ final class BatchStore {
             Horizon horizon = Horizon.of(view);
             changeDisk(() -> shelves.deleteExpired(retentionsMs, horizon), () -> {});
         }
-        if (reader.size() == 0 && clock.steadyMs() >= scrubAtMs) {
-            reader.submit(() -> shelves.scrub(Pace.SCRUB_BYTES), finished -> {
-                scrubAtMs = clock.steadyMs() + (finished ? Pace.SCRUB_REST_MS : 0);
-            });
-        }
+        scrubber.step();
     }
 
     private void syncWaiting() {

@@ -7,9 +7,7 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.records.wire.Bytes;
-import java.util.Comparator;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -29,9 +27,8 @@ final class Batches implements BatchSource {
     private final ClusterView view;
     private final BatchStore store;
     private final BatchCache cache;
-
-    /** Those that let the last fetch time out. They are asked last. */
-    private final Set<String> silent = new HashSet<>();
+    private final Canvass canvass;
+    private final Set<BatchId> beingWritten = new HashSet<>();
 
     Batches(Loop loop, Messenger messenger, ClusterView view, BatchStore store, BatchCache cache) {
         this.loop = loop;
@@ -39,6 +36,7 @@ final class Batches implements BatchSource {
         this.view = view;
         this.store = store;
         this.cache = cache;
+        this.canvass = new Canvass(messenger, view);
         messenger.on(Copy.class, this::onCopy);
         messenger.answer(FetchBatch.class, Fetched.class, (from, request, reply) -> serve(request, reply));
     }
@@ -60,37 +58,19 @@ final class Batches implements BatchSource {
             loop.execute(() -> then.accept(new Fetched.Found(rows)));
             return;
         }
-        List<Member> sources = Placement.sourcesOf(batch, view);
-        sources.sort(Comparator.comparing((Member member) -> !member.address().equals(messenger.address()))
-                .thenComparing(member -> !member.up())
-                .thenComparing(member -> silent.contains(member.address())));
-        askInTurn(batch, sources.iterator(), new Fetched.Gone(), then);
-    }
-
-    private void askInTurn(TickBatch batch, Iterator<Member> sources, Fetched ifNoneHasIt, Consumer<Fetched> then) {
-        if (!sources.hasNext()) {
-            then.accept(ifNoneHasIt);
-            return;
-        }
-        String source = sources.next().address();
-        messenger.ask(
-                source,
-                new FetchBatch(
-                        batch.id(), view.catalog().stream(batch.streamId()).retentionMs()),
-                Fetched.class,
-                FETCH_TIMEOUT_MS + batch.rowCount() / ROWS_PER_EXTRA_MS,
-                reply -> {
-                    silent.remove(source);
-                    if (reply instanceof Fetched.Found) {
-                        then.accept(reply);
-                    } else {
-                        askInTurn(batch, sources, reply instanceof Fetched.Gone ? ifNoneHasIt : reply, then);
-                    }
-                },
-                () -> {
-                    silent.add(source);
-                    askInTurn(batch, sources, new Fetched.Unreachable(), then);
-                });
+        FetchBatch request = new FetchBatch(
+                batch.id(), view.catalog().stream(batch.streamId()).retentionMs());
+        long timeoutMs = FETCH_TIMEOUT_MS + batch.rowCount() / ROWS_PER_EXTRA_MS;
+        canvass.ask(
+                Placement.sourcesOf(batch, view).stream().map(Member::address).toList(),
+                new Canvass.Question<>(
+                        request,
+                        Fetched.class,
+                        timeoutMs,
+                        Fetched.Found.class::isInstance,
+                        Fetched.Gone.class::isInstance),
+                then,
+                allDenied -> then.accept(allDenied ? new Fetched.Gone() : new Fetched.Unreachable()));
     }
 
     /** Here {@code Gone} speaks for this node alone. */
@@ -108,9 +88,15 @@ final class Batches implements BatchSource {
         }
     }
 
+    /** A copy that is sent again because this disk is slow must not make it slower. */
     private void onCopy(String from, Copy copy) {
-        silent.remove(from);
-        cache.put(copy.id(), copy.rows());
-        store.write(copy, verdict -> messenger.send(from, new Copy.CopyReceipt(copy.id(), verdict)));
+        BatchId id = copy.id();
+        if (beingWritten.add(id)) {
+            cache.put(id, copy.rows());
+            store.write(copy, verdict -> {
+                beingWritten.remove(id);
+                messenger.send(from, new Copy.CopyReceipt(id, verdict));
+            });
+        }
     }
 }

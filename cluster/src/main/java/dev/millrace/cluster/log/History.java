@@ -10,12 +10,9 @@ import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Tick;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Keeps every tick on this disk, and finds any tick in memory, on this disk or on another node. */
 final class History implements TickHistory {
@@ -33,13 +30,12 @@ final class History implements TickHistory {
     private final TickArchive archive;
     private final WorkQueue io;
 
-    /** Those that let the last fetch time out. They are asked last. */
-    private final Set<String> silent = new HashSet<>();
+    private final Canvass canvass;
+    private final Scrubber scrubber;
 
     private long syncedThrough;
     private boolean saving;
     private int failuresInARow;
-    private long scrubAtMs;
 
     History(Environment environment, Messenger messenger, Ticks ticks) {
         this.environment = environment;
@@ -48,7 +44,8 @@ final class History implements TickHistory {
         this.view = ticks.view();
         this.archive = new TickArchive(environment.disk());
         this.io = environment.newIoQueue();
-        this.scrubAtMs = environment.clock().steadyMs();
+        this.canvass = new Canvass(messenger, view);
+        this.scrubber = new Scrubber(environment.clock(), io, archive::scrub);
         messenger.answer(FetchTicks.class, TickPage.class, (from, request, reply) -> {
             if (io.size() < MAX_WAITING_READS) {
                 readHere(request.fromIndex(), found -> reply.accept(new TickPage(found)));
@@ -67,7 +64,7 @@ final class History implements TickHistory {
     public void read(long fromIndex, Consumer<List<Tick>> then) {
         readHere(fromIndex, found -> {
             if (found.isEmpty()) {
-                askInTurn(fromIndex, peersToAsk().iterator(), then);
+                readElsewhere(fromIndex, then);
             } else {
                 then.accept(found);
             }
@@ -90,15 +87,11 @@ final class History implements TickHistory {
     }
 
     void doChores() {
+        scrubber.step();
         if (io.size() < MAX_WAITING_READS && view.tickIndex() > 0) {
             long firstKeptTick = view.cut().firstKeptTick();
             long time = view.time();
             io.run(() -> archive.deleteBefore(firstKeptTick, time), () -> {});
-            if (environment.clock().steadyMs() >= scrubAtMs) {
-                io.submit(() -> archive.scrub(Pace.SCRUB_BYTES), finished -> {
-                    scrubAtMs = environment.clock().steadyMs() + (finished ? Pace.SCRUB_REST_MS : 0);
-                });
-            }
         }
         save();
     }
@@ -164,37 +157,16 @@ final class History implements TickHistory {
         Collections.rotate(others, environment.random().nextInt(Math.max(1, others.size())));
         peers.addAll(others.subList(0, Math.min(OTHERS_TO_ASK, others.size())));
         peers.remove(messenger.address());
-        peers.sort(Comparator.comparing(this::seemsDown).thenComparing(silent::contains));
         return peers;
     }
 
-    private boolean seemsDown(String address) {
-        Member member = view.member(address);
-        return member == null || !member.up();
-    }
-
-    private void askInTurn(long fromIndex, Iterator<String> peers, Consumer<List<Tick>> then) {
-        if (!peers.hasNext()) {
-            then.accept(List.of());
-            return;
-        }
-        String peer = peers.next();
-        messenger.ask(
-                peer,
-                new FetchTicks(fromIndex),
-                TickPage.class,
-                FETCH_TIMEOUT_MS,
-                page -> {
-                    silent.remove(peer);
-                    if (page.ticks().isEmpty()) {
-                        askInTurn(fromIndex, peers, then);
-                    } else {
-                        then.accept(page.ticks());
-                    }
-                },
-                () -> {
-                    silent.add(peer);
-                    askInTurn(fromIndex, peers, then);
-                });
+    private void readElsewhere(long fromIndex, Consumer<List<Tick>> then) {
+        Predicate<TickPage> isEmpty = page -> page.ticks().isEmpty();
+        canvass.ask(
+                peersToAsk(),
+                new Canvass.Question<>(
+                        new FetchTicks(fromIndex), TickPage.class, FETCH_TIMEOUT_MS, isEmpty.negate(), isEmpty),
+                page -> then.accept(page.ticks()),
+                allDenied -> then.accept(List.of()));
     }
 }

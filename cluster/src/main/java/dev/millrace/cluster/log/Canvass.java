@@ -1,0 +1,80 @@
+package dev.millrace.cluster.log;
+
+import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Member;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Asks nodes in turn for something that any of them may have. */
+final class Canvass {
+    /** What came of asking, when nobody had it. */
+    interface Failure {
+        void accept(boolean allDenied);
+    }
+
+    /**
+     * One thing to ask for.
+     *
+     * @param hasIt whether a reply ends the search
+     * @param denies whether a reply proves that its sender lacks the thing
+     */
+    record Question<R>(Record request, Class<R> replyType, long timeoutMs, Predicate<R> hasIt, Predicate<R> denies) {}
+
+    private final Messenger messenger;
+    private final ClusterView view;
+
+    /** Those that let their last question time out. */
+    private final Set<String> silent = new HashSet<>();
+
+    Canvass(Messenger messenger, ClusterView view) {
+        this.messenger = messenger;
+        this.view = view;
+    }
+
+    /** Keeps the given order, except that this node goes first and any that seem to be down go last. */
+    <R> void ask(List<String> nodes, Question<R> question, Consumer<R> onFound, Failure otherwise) {
+        List<String> inOrder = new ArrayList<>(nodes);
+        inOrder.sort(Comparator.comparing((String node) -> !node.equals(messenger.address()))
+                .thenComparing(this::seemsDown)
+                .thenComparing(silent::contains));
+        askNext(inOrder.iterator(), question, true, onFound, otherwise);
+    }
+
+    private <R> void askNext(
+            Iterator<String> nodes, Question<R> question, boolean allDenied, Consumer<R> onFound, Failure otherwise) {
+        if (!nodes.hasNext()) {
+            otherwise.accept(allDenied);
+            return;
+        }
+        String node = nodes.next();
+        messenger.ask(
+                node,
+                question.request(),
+                question.replyType(),
+                question.timeoutMs(),
+                reply -> {
+                    silent.remove(node);
+                    if (question.hasIt().test(reply)) {
+                        onFound.accept(reply);
+                    } else {
+                        askNext(nodes, question, allDenied && question.denies().test(reply), onFound, otherwise);
+                    }
+                },
+                () -> {
+                    silent.add(node);
+                    askNext(nodes, question, false, onFound, otherwise);
+                });
+    }
+
+    private boolean seemsDown(String node) {
+        Member member = view.member(node);
+        return member == null || !member.up();
+    }
+}

@@ -1,0 +1,100 @@
+package dev.millrace.cluster.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.cluster.runtime.Disk;
+import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.simulator.world.Machine;
+import dev.millrace.simulator.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ArchiveTest {
+    private static final int RECORDS = 50;
+    private static final int RECORDS_IN_SEGMENT = 8;
+
+    private final Machine machine = new World(5).machine("a");
+    private final Disk disk = machine.start().disk();
+    private int damageReports;
+    private Archive archive = open();
+
+    @BeforeEach
+    void fill() {
+        for (int number = 0; number < RECORDS; number++) {
+            archive.append(new Label(List.of(new Label.Span(0, number, number)), number), contentOf(number));
+            archive.commit();
+            if (number % RECORDS_IN_SEGMENT == RECORDS_IN_SEGMENT - 1) {
+                archive.sealIfFirst(label -> true);
+            }
+        }
+    }
+
+    @Test
+    void findsEveryRecordAfterReopening() {
+        archive = open();
+        assertThat(readable()).hasSize(RECORDS);
+        assertThat(damageReports).isZero();
+    }
+
+    @Test
+    void doesWithoutItsSummaries() {
+        machine.disk().corrupt("archive/summaries");
+        archive = open();
+        assertThat(readable()).hasSize(RECORDS);
+        assertThat(damageReports).isZero();
+    }
+
+    @Test
+    void openingReadsNoSealedSegmentAndScrubbingReportsDamageOnce() {
+        machine.disk().corrupt("archive/0000000002");
+        archive = open();
+        assertThat(damageReports).isZero();
+        assertThat(archive.scrub(Integer.MAX_VALUE)).isTrue();
+        assertThat(damageReports).isOne();
+        assertThat(readable()).hasSizeGreaterThanOrEqualTo(RECORDS - 1);
+        assertThat(damageReports).isOne();
+    }
+
+    @Test
+    void noticesAMissingSegment() {
+        disk.delete("archive/0000000002.log");
+        archive = open();
+        assertThat(damageReports).isOne();
+        assertThat(readable()).hasSize(RECORDS - RECORDS_IN_SEGMENT);
+    }
+
+    @Test
+    void deletesOnlyWholeSegmentsThatExpired() {
+        archive.deleteSegments(label -> label.latestTime() < 20);
+        archive = open();
+        assertThat(readable())
+                .containsExactlyElementsOf(IntStream.range(16, RECORDS).boxed().toList());
+        assertThat(damageReports).isZero();
+    }
+
+    private Archive open() {
+        return new Archive(disk, "archive", () -> damageReports++);
+    }
+
+    private List<Integer> readable() {
+        List<Integer> found = new ArrayList<>();
+        IntStream.range(0, RECORDS)
+                .forEach(number -> archive.search(label -> label.overlaps(0, number, number), entry -> {
+                    Bytes content = archive.read(entry);
+                    if (content != null) {
+                        assertThat(content).isEqualTo(contentOf(number));
+                        found.add(number);
+                    }
+                    return true;
+                }));
+        return found;
+    }
+
+    private static Bytes contentOf(int number) {
+        return new ByteWriter().putText("record " + number).view();
+    }
+}
