@@ -6,11 +6,12 @@ import java.time.Duration;
  * The settings of a {@link MillraceClient}.
  *
  * @param threads the most threads for requests. Subscriptions may have as many again
+ * @param connections about how many may be open for requests. A subscription has one of its own besides
  * @param timeout how long a statement or a read is retried
  */
-public record ClientOptions(int threads, Duration timeout) {
+public record ClientOptions(int threads, int connections, Duration timeout) {
     public static final ClientOptions DEFAULTS = new ClientOptions(
-            Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 2)), Duration.ofSeconds(30));
+            Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 2)), 4096, Duration.ofSeconds(30));
 
     public ClientOptions {
         if (threads < 1) {
@@ -19,10 +20,14 @@ public record ClientOptions(int threads, Duration timeout) {
     }
 
     public ClientOptions withThreads(int count) {
-        return new ClientOptions(count, timeout);
+        return new ClientOptions(count, connections, timeout);
+    }
+
+    public ClientOptions withConnections(int count) {
+        return new ClientOptions(threads, count, timeout);
     }
 
     public ClientOptions withTimeout(Duration duration) {
-        return new ClientOptions(threads, duration);
+        return new ClientOptions(threads, connections, duration);
     }
 }

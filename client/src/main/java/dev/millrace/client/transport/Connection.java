@@ -51,26 +51,34 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
                         channel.pipeline().addLast(new HttpClientCodec(4096, 8192, 1 << 16), Connection.this);
                     }
                 })
-                .connect(node.url().getHost(), port < 0 ? 80 : port)
-                .addListener(done -> pool.onConnectEnded());
+                .connect(node.url().getHost(), port < 0 ? 80 : port);
+        afterConnecting(pool::onConnectEnded);
     }
 
     /** The receiver is never called before this returns. */
-    @SuppressWarnings("FutureReturnValueIgnored") // A failed write reaches exceptionCaught.
     void send(Request request, Receiver replyReceiver) {
         receiver = replyReceiver;
-        Channel channel = connected.channel();
         if (connected.isSuccess()) {
-            channel.writeAndFlush(request.toHttp(node), channel.voidPromise());
-            return;
+            write(request);
+        } else {
+            afterConnecting(() -> write(request));
         }
-        connected.addListener(done -> {
-            if (done.isSuccess()) {
-                channel.writeAndFlush(request.toHttp(node), channel.voidPromise());
-            } else {
-                fail(done.cause());
-            }
-        });
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // A failed write reaches exceptionCaught.
+    private void write(Request request) {
+        if (!connected.isSuccess()) {
+            fail(connected.cause());
+        } else if (!closed) {
+            connected
+                    .channel()
+                    .writeAndFlush(request.toHttp(node), connected.channel().voidPromise());
+        }
+    }
+
+    /** If no socket could even be opened, Netty calls back on a thread of its own. */
+    private void afterConnecting(Runnable task) {
+        connected.addListener(done -> dispatcher.execute(task));
     }
 
     static String describe(Node node, Throwable cause) {
@@ -89,7 +97,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         if (!closed) {
             closed = true;
             pool.onClosed(this);
-            connected.channel().close();
+            if (connected.channel().isRegistered()) {
+                connected.channel().close();
+            }
         }
     }
 
@@ -133,8 +143,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         Receiver failed = receiver;
         close();
         if (failed != null) {
-            // Not from inside send, whose caller has yet to note this connection.
-            dispatcher.execute(() -> failed.onFailure(cause));
+            failed.onFailure(cause);
         }
     }
 }

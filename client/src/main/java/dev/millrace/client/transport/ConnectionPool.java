@@ -54,7 +54,7 @@ final class ConnectionPool {
     /** An attempt to connect has ended, well or not. */
     void onConnectEnded() {
         connecting--;
-        dispatcher.execute(this::serveWaiters);
+        serveWaiters();
     }
 
     void onIdle(Connection connection) {

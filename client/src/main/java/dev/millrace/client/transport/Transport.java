@@ -18,20 +18,18 @@ import java.util.concurrent.ThreadLocalRandom;
  * cannot delay acknowledgments. Thread-safe.
  */
 public final class Transport implements AutoCloseable {
-    private static final int CONNECTION_BUDGET = 4096;
-
     private final Map<URI, Node> nodesByUrl = new ConcurrentHashMap<>();
     private final List<Node> nodes;
     private final Threads requestThreads;
     private final Threads feedThreads;
 
-    public Transport(List<URI> urls, int threads) {
+    public Transport(List<URI> urls, int threads, int connections) {
         if (urls.isEmpty()) {
             throw new IllegalArgumentException("the client needs the URL of at least one node");
         }
         nodes = nodesAt(urls);
-        requestThreads = new Threads("millrace-requests", threads);
-        feedThreads = new Threads("millrace-feeds", threads);
+        requestThreads = new Threads("millrace-requests", threads, connections);
+        feedThreads = new Threads("millrace-feeds", threads, connections);
     }
 
     /** A route over these nodes, or over all of them if none is given. Successive routes take turns for a home. */
@@ -87,12 +85,14 @@ public final class Transport implements AutoCloseable {
     private static final class Threads {
         private final String name;
         private final int count;
+        private final int connections;
         private final List<Dispatcher> started = new ArrayList<>();
         private int turn = ThreadLocalRandom.current().nextInt(1 << 16);
         private int nextThread;
         private boolean closed;
 
-        Threads(String name, int count) {
+        Threads(String name, int count, int connections) {
+            this.connections = connections;
             this.name = name;
             this.count = count;
         }
@@ -102,7 +102,7 @@ public final class Transport implements AutoCloseable {
                 throw new IllegalStateException("the client is closed");
             }
             if (nextThread == started.size()) {
-                started.add(new Dispatcher(name, CONNECTION_BUDGET / count));
+                started.add(new Dispatcher(name, connections / count));
             }
             Route route = new Route(started.get(nextThread), nodes, turn++);
             nextThread = (nextThread + 1) % count;

@@ -6,7 +6,6 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.JsonEOFException;
-import com.fasterxml.jackson.core.io.SerializedString;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.EncodedRows;
 import dev.millrace.records.ErrorCode;
@@ -17,7 +16,6 @@ import dev.millrace.records.wire.Bytes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Parses one body of JSON objects into encoded rows. */
 final class NdjsonParser {
@@ -35,13 +33,8 @@ final class NdjsonParser {
     /** For each column, the number of the last row that named it, from 1. */
     private final int[] lastNamedIn;
 
-    /** For each place in a record, the field that was there last. Matching that in place is faster than a look-up. */
-    private final @Nullable Field[] expected;
-
     /** The line on which the record being read began, or 0 between records. */
     private int line;
-
-    private record Field(SerializedString name, int column) {}
 
     private NdjsonParser(Schema schema, JsonParser parser) {
         this.schema = schema;
@@ -51,7 +44,6 @@ final class NdjsonParser {
         finder = new ColumnFinder(schema);
         rows = new RowsWriter(typeList);
         lastNamedIn = new int[types.length];
-        expected = new Field[types.length];
     }
 
     static EncodedRows parse(Schema schema, Bytes body) {
@@ -82,77 +74,63 @@ final class NdjsonParser {
 
     private void readFields() throws IOException {
         int row = rows.rowCount() + 1;
-        for (int place = 0; ; place++) {
-            Field likely = place < expected.length ? expected[place] : null;
-            int column;
-            if (likely != null && parser.nextFieldName(likely.name)) {
-                column = likely.column;
-            } else if ((likely != null ? parser.currentToken() : parser.nextToken()) == JsonToken.FIELD_NAME) {
-                column = lookUp(parser.currentName(), place);
-            } else {
-                return;
-            }
+        int likelyColumn = 0;
+        for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+            int column = finder.find(name, likelyColumn);
             JsonToken value = parser.nextToken();
             if (column == ColumnFinder.NONE) {
+                if (!schema.ignoresUnknownFields()) {
+                    throw TextBody.fault(line, name, finder.noSuchColumn());
+                }
                 parser.skipChildren();
             } else if (lastNamedIn[column] == row) {
-                throw TextBody.fault(line, parser.currentName(), "the record has this column twice");
+                throw TextBody.fault(line, name, "the record has this column twice");
             } else {
                 lastNamedIn[column] = row;
+                likelyColumn = column + 1;
                 put(column, value);
             }
         }
     }
 
-    private int lookUp(String name, int place) {
-        int column = finder.find(name, place);
-        if (column == ColumnFinder.NONE && !schema.ignoresUnknownFields()) {
-            throw TextBody.fault(line, name, finder.noSuchColumn());
-        }
-        // Only the second record sets expectations: a lone one has no use for them, and varied ones would churn them.
-        if (rows.rowCount() == 1 && column != ColumnFinder.NONE && place < expected.length) {
-            expected[place] = new Field(new SerializedString(name), column);
-        }
-        return column;
-    }
-
     private void put(int column, JsonToken value) throws IOException {
         try {
-            if (value != JsonToken.VALUE_NULL && !tryPut(column, value)) {
-                throw new MillraceException(
-                        ErrorCode.BAD_RECORD, "expected " + types[column] + ", and found " + describe(value));
+            if (value != JsonToken.VALUE_NULL) {
+                putPresent(column, value);
             }
         } catch (MillraceException e) {
             throw TextBody.fault(line, parser.currentName(), e.getMessage());
         }
     }
 
-    /** Returns false if the column's type cannot be given as this kind of value. */
-    private boolean tryPut(int column, JsonToken value) throws IOException {
+    private void putPresent(int column, JsonToken value) throws IOException {
         ColumnType type = types[column];
-        boolean isText = value == JsonToken.VALUE_STRING;
-        if (value.isNumeric() && type == ColumnType.DOUBLE) {
-            rows.putDouble(
-                    column,
-                    TextValues.parseDouble(parser.getTextCharacters(), parser.getTextOffset(), parser.getTextLength()));
-        } else if (value.isNumeric()
-                ? type.heldAsLong() && type != ColumnType.BOOLEAN
-                : isText && type == ColumnType.BIGINT) {
-            rows.putLong(
-                    column,
-                    TextValues.parseLong(parser.getTextCharacters(), parser.getTextOffset(), parser.getTextLength()));
-        } else if (isText && type == ColumnType.VARCHAR) {
-            rows.putText(column, parser.getText());
-        } else if (isText && type == ColumnType.TIMESTAMP) {
-            rows.putLong(
-                    column,
-                    Timestamps.parse(parser.getTextCharacters(), parser.getTextOffset(), parser.getTextLength()));
-        } else if (value.isBoolean() && type == ColumnType.BOOLEAN) {
-            rows.putLong(column, value == JsonToken.VALUE_TRUE ? 1 : 0);
-        } else {
-            return false;
+        boolean accepted = switch (type) {
+            case INT, DOUBLE -> value.isNumeric();
+            case BIGINT, TIMESTAMP -> value.isNumeric() || value == JsonToken.VALUE_STRING;
+            case BOOLEAN -> value.isBoolean();
+            case VARCHAR -> value == JsonToken.VALUE_STRING;
+        };
+        if (!accepted) {
+            throw new MillraceException(ErrorCode.BAD_RECORD, "expected " + type + ", and found " + describe(value));
         }
-        return true;
+        if (type == ColumnType.BOOLEAN) {
+            rows.putLong(column, value == JsonToken.VALUE_TRUE ? 1 : 0);
+        } else if (type == ColumnType.VARCHAR) {
+            rows.putText(column, parser.getText());
+        } else {
+            putNumber(column, value, parser.getTextCharacters(), parser.getTextOffset(), parser.getTextLength());
+        }
+    }
+
+    private void putNumber(int column, JsonToken value, char[] text, int offset, int length) {
+        if (types[column] == ColumnType.DOUBLE) {
+            rows.putDouble(column, TextValues.parseDouble(text, offset, length));
+        } else if (types[column] == ColumnType.TIMESTAMP && !value.isNumeric()) {
+            rows.putLong(column, Timestamps.parse(text, offset, length));
+        } else {
+            rows.putLong(column, TextValues.parseLong(text, offset, length));
+        }
     }
 
     private String describe(JsonToken value) throws IOException {
