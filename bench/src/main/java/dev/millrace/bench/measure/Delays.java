@@ -136,7 +136,7 @@ public final class Delays {
     }
 
     private Percentiles secondsFrom(long first) {
-        Histogram span = histogram();
+        Histogram span = new Histogram(2);
         byStormSecond.subMap(first, first + WORST_SECONDS).values().forEach(span::add);
         return Percentiles.of(span);
     }
@@ -149,8 +149,9 @@ public final class Delays {
         return byKind.computeIfAbsent(kind, unused -> histogram());
     }
 
+    /** Within 1%, rounded up, since a long run has thousands of these. */
     private Histogram ofSecond(long second) {
-        return byStormSecond.computeIfAbsent(second, unused -> histogram());
+        return byStormSecond.computeIfAbsent(second, unused -> new Histogram(2));
     }
 
     /** Exact up to two seconds, and grows as needed. */
