@@ -4,11 +4,14 @@ import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Operator;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 
 /** Comparisons, IN and LIKE, as loops that keep the rows where they hold. */
 final class Predicates {
     private static final double TWO_TO_THE_63 = 0x1p63;
+    private static final int FEW_ROWS = 32;
 
     private Predicates() {}
 
@@ -28,7 +31,10 @@ final class Predicates {
     static int selectByLiterals(Expr.Call call, ColumnVector values, int[] rows, int count, int[] passed) {
         Operator operator = call.operator();
         if (operator == Operator.IN) {
-            return selectListed(call.operands(), values, rows, count, passed);
+            // Hashing the candidates pays once there are more rows than candidates.
+            return values.type.heldAsLong() && count > Math.max(call.operands().size(), FEW_ROWS)
+                    ? selectHashed(call.operands(), values.longs, rows, count, passed)
+                    : selectListed(call.operands(), values, rows, count, passed);
         }
         // Every comparison is "inside" or "outside" a closed range, so one loop for each type serves all six.
         boolean openBelow = operator == Operator.LESS_OR_EQUAL || operator == Operator.GREATER;
@@ -115,6 +121,21 @@ final class Predicates {
             int row = rows[i];
             passed[passedCount] = row;
             passedCount += ((values[row] >= low ? 1 : 0) & (values[row] <= high ? 1 : 0)) ^ outside;
+        }
+        return passedCount;
+    }
+
+    private static int selectHashed(List<Expr> operands, long[] values, int[] rows, int count, int[] passed) {
+        // Sparse, so that most misses end at an empty slot.
+        LongSet candidates = new LongOpenHashSet(operands.size(), 1 / 16f);
+        for (int i = 1; i < operands.size(); i++) {
+            candidates.add(((Expr.LongLiteral) operands.get(i)).value());
+        }
+        int passedCount = 0;
+        for (int i = 0; i < count; i++) {
+            int row = rows[i];
+            passed[passedCount] = row;
+            passedCount += candidates.contains(values[row]) ? 1 : 0;
         }
         return passedCount;
     }

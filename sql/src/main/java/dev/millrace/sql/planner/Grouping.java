@@ -7,7 +7,9 @@ import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.syntax.SqlErrors;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.antlr.v4.runtime.Token;
 
 /** A windowed query's keys and aggregates, and the check that SELECT and HAVING use nothing else of a record. */
@@ -17,7 +19,7 @@ final class Grouping {
 
     private final StreamColumns columns;
     private final List<Expr> keys = new ArrayList<>();
-    private final List<Aggregate> aggregates = new ArrayList<>();
+    private final Map<Aggregate, Integer> aggregateIndexes = new LinkedHashMap<>();
 
     Grouping(StreamColumns columns) {
         this.columns = columns;
@@ -28,17 +30,13 @@ final class Grouping {
     }
 
     List<Aggregate> aggregates() {
-        return List.copyOf(aggregates);
+        return List.copyOf(aggregateIndexes.keySet());
     }
 
     /** The column of the wide row that holds the aggregate's value. */
     Expr addAggregate(Aggregate aggregate, Token place) {
-        int index = aggregates.indexOf(aggregate);
-        if (index < 0) {
-            index = aggregates.size();
-            aggregates.add(aggregate);
-            RequestPlanner.checkCount(aggregates.size(), Limits.AGGREGATES, "aggregates in a query", place);
-        }
+        int index = aggregateIndexes.computeIfAbsent(aggregate, unseen -> aggregateIndexes.size());
+        RequestPlanner.checkCount(aggregateIndexes.size(), Limits.AGGREGATES, "aggregates in a query", place);
         return new Expr.Input(columns.firstAggregate() + index, aggregate.type());
     }
 

@@ -1,0 +1,39 @@
+# Evaluating expressions: one vectorised interpreter
+
+## Problem
+
+A node holds up to 200,000 queries. After the predicate index, one query may get two rows of a batch and another all 2,048. Both
+must be cheap, and an idle query must cost nothing.
+
+## Options
+
+Compiling a class for each query was ruled out by an earlier trial: Janino took 1.3 s and 63 MB for 4,000 expressions. A tree of
+operator objects with their own buffers was not built, since a buffer is 18 KB a node.
+
+The evaluator interprets the plan's own records, one operator at a time over a selection of rows. Scratch vectors are lent in
+stack order, so their number follows an expression's depth. NULL is handled once, by narrowing the selection, and the operators'
+loops never see it.
+
+## Measured
+
+One thread on a shared EPYC core, JDK 17, random data, the third pass of a plain timing loop.
+
+| Filter | ns a row, 2,048 rows | ns a call, 2 rows |
+|---|---|---|
+| `kw > 2` | 0.9 | 14 |
+| `kw > 2 AND voltage < 230` | 1.5 | 28 |
+| `kw * 1000 / voltage > 9` | 2.9 | 73 |
+| `kw > 3 OR voltage < 228` | 8.0 | 106 |
+| `feeder_id IN` 100 values | 4.6 | 25 |
+| `CASE WHEN kw > 2 THEN kw ELSE 0 END > 3` | 6.5 | 80 |
+| `s LIKE '%77%'` | 32 | 118 |
+
+IN took three tries, with 100 values. A binary search of the plan's sorted literals needs no state, and cost 39 ns a row. The guess
+that mispredicted branches were to blame led to a search that masks its step, which cost 42 ns. What worked was a sparse hash set
+built for the call, at 4.6 ns. The search remains for calls with few rows, and for doubles and text.
+
+## The same bits on every node
+
+Any node may redo any step, so results cannot depend on the machine. POWER uses `StrictMath`. Doubles become text through Jackson's
+shortest-digits writer, since `Double.toString` changed in Java 19. LOWER and UPPER map single code points. They still use the JDK's
+Unicode tables, so nodes on different Java versions could disagree on letters that Unicode added between them.
