@@ -8,7 +8,7 @@ import java.util.List;
  * each thread that folds.
  *
  * <p>A batch is evaluated with the queries of its own {@code accepted_at}, however late that happens. The caller has
- * added every query that starts at or before that instant, and may be any distance ahead. Two graphs that learnt of
+ * passed on every start and end at or before that instant, and may be any distance ahead. Two graphs that learnt of
  * queries at different times, or have forgotten different ones, give partials that mean the same.
  */
 public interface MegaGraph {

@@ -10,7 +10,8 @@ import java.util.Map;
  *
  * <p>Epochs come in order: {@link #add} and {@link #end} for every change up to the epoch's end, {@link #merge} for
  * each partial, then {@link #advanceTo} its end. Changes may come between the merges too, and any distance early, but a
- * query is added before any partial that was built with a record it sees.
+ * query is added before any partial that was built with a record it sees, and every change before an epoch is known
+ * before its first partial.
  */
 public interface WindowShard {
     /** Queries come in order of id. */

@@ -28,6 +28,13 @@ public final class Limits {
     public static final long MAX_SIZE_MS = 31L * 24 * 3_600_000;
     public static final int SLIDES_IN_SIZE = 10_000;
     public static final int WINDOW_ROWS = 1_000_000;
+
+    /** Groups in one window, before HAVING. */
+    public static final int WINDOW_GROUPS = 4_000_000;
+
+    /** Pairs of a group and a slide in which it has records, in one window. This bounds a query's memory. */
+    public static final int WINDOW_GROUP_SLIDES = 16_000_000;
+
     public static final long MAX_RETENTION_MS = 36_500L * 24 * 3_600_000;
     public static final long DEFAULT_RETENTION_MS = 24L * 3_600_000;
 

@@ -1,0 +1,43 @@
+package dev.millrace.engine.aggregate;
+
+import dev.millrace.records.ColumnVector;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.sql.plan.Aggregate;
+
+/** One word: how many values there were. */
+final class Count implements AggregateState {
+    @Override
+    public int wordCount() {
+        return 1;
+    }
+
+    @Override
+    public void accumulate(ColumnVector values, int[] rows, int[] cells, int count, Cells into, int offset) {
+        long[] words = into.words;
+        for (int i = 0; i < count; i++) {
+            words[cells[i] + offset]++;
+        }
+    }
+
+    @Override
+    public void merge(Cells from, int fromAt, Cells into, int at) {
+        into.words[at] += from.words[fromAt];
+    }
+
+    @Override
+    public void write(Cells cells, int at, ByteWriter out) {
+        out.putUnsigned(cells.words[at]);
+    }
+
+    @Override
+    public void mergeWritten(ByteReader in, Cells into, int at) {
+        into.words[at] += in.getUnsigned();
+    }
+
+    @Override
+    public boolean finish(Aggregate.Kind aggregate, Cells cells, int at, ColumnVector result, int row) {
+        result.longs[row] = cells.words[at];
+        return true;
+    }
+}

@@ -1,0 +1,141 @@
+package dev.millrace.engine.aggregate;
+
+import dev.millrace.records.ColumnVector;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.sql.plan.Aggregate;
+
+/**
+ * A count, and an exact total that is {@code high + low + spill}. {@code low} collects the rounding errors of
+ * {@code high}, which gives 106 bits at whatever scale the data has. Anything that even {@code low} would round away
+ * goes to an attached {@link WideSum}.
+ *
+ * <p>Written as the count shifted above two flags, then {@code high}, then {@code low} and the spill where flagged.
+ */
+final class DoubleSum implements AggregateState {
+    private static final int HIGH = 1;
+    private static final int LOW = 2;
+    private static final int HAS_LOW = 1;
+    private static final int HAS_SPILL = 2;
+    private static final int FLAG_BITS = 2;
+
+    @Override
+    public int wordCount() {
+        return 3;
+    }
+
+    @Override
+    public void accumulate(ColumnVector values, int[] rows, int[] cells, int count, Cells into, int offset) {
+        long[] words = into.words;
+        double[] doubles = values.doubles;
+        for (int i = 0; i < count; i++) {
+            int at = cells[i] + offset;
+            words[at]++;
+            add(into, words, at, doubles[rows[i]]);
+        }
+    }
+
+    @Override
+    public void merge(Cells from, int fromAt, Cells into, int at) {
+        into.words[at] += from.words[fromAt];
+        add(into, into.words, at, get(from.words, fromAt + HIGH));
+        add(into, into.words, at, get(from.words, fromAt + LOW));
+        if (from.attachment(fromAt) instanceof WideSum spill) {
+            spill(into, at, spill);
+        }
+    }
+
+    @Override
+    public void write(Cells cells, int at, ByteWriter out) {
+        long low = cells.words[at + LOW];
+        WideSum spill = (WideSum) cells.attachment(at);
+        out.putUnsigned(cells.words[at] << FLAG_BITS | (low != 0 ? HAS_LOW : 0) | (spill != null ? HAS_SPILL : 0));
+        out.putLong(cells.words[at + HIGH]);
+        if (low != 0) {
+            out.putLong(low);
+        }
+        if (spill != null) {
+            spill.write(out);
+        }
+    }
+
+    @Override
+    public void mergeWritten(ByteReader in, Cells into, int at) {
+        long header = in.getUnsigned();
+        into.words[at] += header >>> FLAG_BITS;
+        add(into, into.words, at, in.getDouble());
+        if ((header & HAS_LOW) != 0) {
+            add(into, into.words, at, in.getDouble());
+        }
+        if ((header & HAS_SPILL) != 0) {
+            spill(into, at, WideSum.read(in));
+        }
+    }
+
+    @Override
+    public boolean finish(Aggregate.Kind aggregate, Cells cells, int at, ColumnVector result, int row) {
+        long count = cells.words[at];
+        double high = get(cells.words, at + HIGH);
+        double low = get(cells.words, at + LOW);
+        // One IEEE addition is the exact sum of its operands, rounded once.
+        double sum = cells.attachment(at) instanceof WideSum spill
+                ? spill.plus(WideSum.of(high)).plus(WideSum.of(low)).rounded()
+                : high + low;
+        if (count == 0 || !Double.isFinite(sum)) {
+            result.setNull(row);
+            return count == 0;
+        }
+        // Adding zero turns -0.0 into 0.0.
+        result.doubles[row] = (aggregate == Aggregate.Kind.AVG ? sum / (double) count : sum) + 0.0;
+        return true;
+    }
+
+    private static void add(Cells cells, long[] words, int at, double value) {
+        double high = get(words, at + HIGH);
+        double low = get(words, at + LOW);
+        double error = roundingError(high, value);
+        if (roundingError(low, error) == 0) {
+            set(words, at, high + value, low + error);
+        } else {
+            addAndRebalance(cells, at, value);
+        }
+    }
+
+    /** Moves what it can of {@code low} into {@code high}, which usually makes room for the bits that did not fit. */
+    private static void addAndRebalance(Cells cells, int at, double value) {
+        double high = get(cells.words, at + HIGH);
+        double low = get(cells.words, at + LOW);
+        double error = roundingError(high, value);
+        double unplaced = roundingError(low, error);
+        double newLow = roundingError(high + value, low + error);
+        double lost = roundingError(newLow, unplaced);
+        if (!Double.isFinite(lost)) {
+            spill(cells, at, WideSum.of(value));
+            return;
+        }
+        set(cells.words, at, (high + value) + (low + error), newLow + unplaced);
+        if (lost != 0) {
+            spill(cells, at, WideSum.of(lost));
+        }
+    }
+
+    /** Exactly what {@code a + b} rounds away (Knuth's TwoSum), or not finite if any step overflows. */
+    private static double roundingError(double a, double b) {
+        double sum = a + b;
+        double partOfB = sum - a;
+        return (a - (sum - partOfB)) + (b - partOfB);
+    }
+
+    private static void spill(Cells cells, int at, WideSum more) {
+        cells.attach(at, cells.attachment(at) instanceof WideSum spill ? spill.plus(more) : more);
+    }
+
+    private static double get(long[] words, int at) {
+        return Double.longBitsToDouble(words[at]);
+    }
+
+    private static void set(long[] words, int at, double high, double low) {
+        words[at + HIGH] = Double.doubleToRawLongBits(high);
+        words[at + LOW] = Double.doubleToRawLongBits(low);
+    }
+}

@@ -1,0 +1,6 @@
+/**
+ * Aggregate states that merge exactly and in any order. A <em>cell</em> is the states of one group side by side in a
+ * long array, so that a row touches one cache line. A new aggregate is one {@link
+ * dev.millrace.engine.aggregate.AggregateState} and one {@link dev.millrace.engine.aggregate.StateKind}.
+ */
+package dev.millrace.engine.aggregate;

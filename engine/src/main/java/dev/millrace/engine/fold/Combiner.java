@@ -1,0 +1,76 @@
+package dev.millrace.engine.fold;
+
+import dev.millrace.engine.Lane;
+import dev.millrace.engine.aggregate.CellLayout;
+import dev.millrace.engine.aggregate.Cells;
+import dev.millrace.engine.group.Group;
+import dev.millrace.engine.group.Groups;
+import dev.millrace.engine.sharing.PartialEntry;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The combine step. It reads only the partials, so it works on a node that does not know their queries. */
+final class Combiner {
+    private final Map<Bytes, CellLayout> layouts = new HashMap<>();
+    private final IntArrayList scratch = new IntArrayList();
+    private final byte[] keyScratch = new byte[Long.BYTES];
+
+    private Combiner() {}
+
+    static Bytes combine(Lane lane, List<Bytes> partials) {
+        ByteWriter out = new ByteWriter();
+        if (lane == Lane.ALERTS) {
+            partials.forEach(out::putRaw);
+            return out.view();
+        }
+        Long2ObjectLinkedOpenHashMap<List<PartialEntry>> byQuery = new Long2ObjectLinkedOpenHashMap<>();
+        for (Bytes partial : partials) {
+            for (ByteReader in = new ByteReader(partial); in.remaining() > 0; ) {
+                PartialEntry entry = PartialEntry.read(in);
+                byQuery.computeIfAbsent(entry.queryId(), id -> new ArrayList<>())
+                        .add(entry);
+            }
+        }
+        Combiner combiner = new Combiner();
+        for (List<PartialEntry> entries : byQuery.values()) {
+            (entries.size() == 1 ? entries.get(0) : combiner.merge(entries)).write(out);
+        }
+        return out.view();
+    }
+
+    private PartialEntry merge(List<PartialEntry> entries) {
+        long faults = 0;
+        Groups groups = null;
+        for (PartialEntry entry : entries) {
+            faults += entry.faults();
+            ByteReader in = new ByteReader(entry.body());
+            if (in.remaining() > 0) {
+                Bytes description = in.getBytes();
+                if (groups == null) {
+                    groups = new Groups(layouts.computeIfAbsent(description, CellLayout::describedBy));
+                }
+                groups.addAll(in, 0, 0);
+            }
+        }
+        return new PartialEntry(entries.get(0).queryId(), faults, groups == null ? Bytes.EMPTY : bodyOf(groups));
+    }
+
+    private Bytes bodyOf(Groups groups) {
+        CellLayout layout = groups.layout();
+        Cells total = new Cells(layout.wordCount());
+        ByteWriter body = new ByteWriter().putBytes(layout.description());
+        for (Group group : groups.inAnyOrder()) {
+            total.clear(0, layout.wordCount());
+            group.mergeSince(0, total, scratch);
+            layout.write(total, 0, body.putBytes(group.key(keyScratch)));
+        }
+        return body.view();
+    }
+}

@@ -1,0 +1,115 @@
+package dev.millrace.engine.fold;
+
+import dev.millrace.engine.RegisteredQuery;
+import dev.millrace.engine.sharing.PartialEntry;
+import dev.millrace.records.ColumnVector;
+import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.sql.plan.Expr;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+
+/**
+ * One template's share of an open partial. A fold gets an <em>entry</em> at its first match, so the cost of a partial
+ * follows the folds that matched. Each entry becomes a {@link PartialEntry}.
+ */
+abstract class FoldTable {
+    private static final int NO_ENTRY = -1;
+
+    /** The partition of an entry whose rows no query sees. Keeping them until the end saves a test for each row. */
+    private static final int NOWHERE = -1;
+
+    private final Template template;
+    private int[] entryOfSlot = IntArrays.EMPTY_ARRAY;
+    private int entryCount;
+    private int[] slots = IntArrays.EMPTY_ARRAY;
+    private int[] partitions = IntArrays.EMPTY_ARRAY;
+    private long[] queryIds = LongArrays.EMPTY_ARRAY;
+    private long[] faults = LongArrays.EMPTY_ARRAY;
+
+    FoldTable(Template template) {
+        this.template = template;
+    }
+
+    /** Takes in each {@code rows[i]} for the entry {@code entries[i]}. */
+    abstract void accumulate(RowBlock block, int[] rows, int[] entries, int count, FoldWorkspace work);
+
+    /** Called once before the bodies are asked for. */
+    abstract void seal();
+
+    /** Empty if the entry took no rows. It need only last until the next call. */
+    abstract Bytes bodyOf(int entry, FoldWorkspace work);
+
+    abstract void clear();
+
+    /** Overwrites the slots with their entries. */
+    final void add(RowBlock block, int[] rows, int[] foldSlots, int count, FoldWorkspace work) {
+        int[] entries = entriesOfSlots();
+        for (int i = 0; i < count; i++) {
+            int entry = entries[foldSlots[i]];
+            foldSlots[i] = entry != NO_ENTRY ? entry : openEntry(foldSlots[i], block.acceptedAt);
+        }
+        accumulate(block, rows, foldSlots, count, work);
+        work.evaluator.release();
+    }
+
+    final void addFaults(int slot, long acceptedAt, long count) {
+        int entry = entriesOfSlots()[slot] != NO_ENTRY ? entryOfSlot[slot] : openEntry(slot, acceptedAt);
+        faults[entry] += count;
+    }
+
+    /** The fold's later matches go to a new entry. */
+    final void closeEntry(int slot) {
+        entriesOfSlots()[slot] = NO_ENTRY;
+    }
+
+    /** Writes each entry to its partition's partial, and is then as new. */
+    final void drainTo(ByteWriter[] partials, FoldWorkspace work) {
+        seal();
+        for (int entry = 0; entry < entryCount; entry++) {
+            entryOfSlot[slots[entry]] = NO_ENTRY;
+            if (partitions[entry] != NOWHERE) {
+                new PartialEntry(queryIds[entry], faults[entry], bodyOf(entry, work))
+                        .write(partials[partitions[entry]]);
+            }
+        }
+        clear();
+        entryCount = 0;
+    }
+
+    final int entryCount() {
+        return entryCount;
+    }
+
+    /** Evaluates an expression for the rows, and charges its faults to their entries. */
+    final ColumnVector evaluate(Expr expr, RowBlock block, int[] rows, int[] entries, int count, FoldWorkspace work) {
+        return work.evaluator.evaluate(expr, block.batch, rows, count, (at, found) -> faults[entries[at]] += found);
+    }
+
+    private int[] entriesOfSlots() {
+        int known = entryOfSlot.length;
+        if (known < template.folds.limit()) {
+            entryOfSlot = IntArrays.grow(entryOfSlot, template.folds.limit());
+            Arrays.fill(entryOfSlot, known, entryOfSlot.length, NO_ENTRY);
+        }
+        return entryOfSlot;
+    }
+
+    private int openEntry(int slot, long acceptedAt) {
+        int entry = entryCount++;
+        if (entry == slots.length) {
+            slots = IntArrays.grow(slots, entryCount);
+            partitions = Arrays.copyOf(partitions, slots.length);
+            queryIds = Arrays.copyOf(queryIds, slots.length);
+            faults = Arrays.copyOf(faults, slots.length);
+        }
+        RegisteredQuery query = template.folds.get(slot).newestLiveAt(acceptedAt);
+        slots[entry] = slot;
+        partitions[entry] = query == null ? NOWHERE : query.partition();
+        queryIds[entry] = query == null ? 0 : query.id();
+        faults[entry] = 0;
+        entryOfSlot[slot] = entry;
+        return entry;
+    }
+}

@@ -1,0 +1,20 @@
+package dev.millrace.engine.fold;
+
+import dev.millrace.engine.match.MatchWorkspace;
+import dev.millrace.engine.match.Pairs;
+import dev.millrace.engine.match.RowEvaluator;
+import dev.millrace.records.wire.ByteWriter;
+
+/** The scratch space of one graph, which its templates share. */
+final class FoldWorkspace {
+    final RowEvaluator evaluator = new RowEvaluator();
+    final MatchWorkspace matching = new MatchWorkspace(evaluator);
+
+    /** Rows that are not NULL, with their cells. */
+    final Pairs known = new Pairs();
+
+    final int[] cells = new int[Pairs.CAPACITY];
+    final long[] longs = new long[Pairs.CAPACITY];
+    final ByteWriter body = new ByteWriter();
+    final ByteWriter item = new ByteWriter();
+}

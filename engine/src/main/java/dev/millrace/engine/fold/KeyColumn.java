@@ -1,0 +1,136 @@
+package dev.millrace.engine.fold;
+
+import dev.millrace.engine.aggregate.OrderedLongs;
+import dev.millrace.engine.group.GroupKeys;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.ColumnVector;
+import dev.millrace.records.wire.ByteWriter;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Numbers the distinct pairs of a parent group and one key's value, in order of first sight. Text is numbered first, and
+ * NULL is a value under the parent's complement, so every pair is an int and a long. The table is our own because no
+ * library map takes such a key without an object for each.
+ */
+final class KeyColumn {
+    private static final int LEAST_CAPACITY = 8;
+    private static final int ALWAYS_KEPT = 4096;
+    private static final long SPREAD = 0x9E3779B97F4A7C15L;
+    private static final long PARENT_SPREAD = 0xC2B2AE3D27D4EB4FL;
+
+    /** Open addressing, at most half full: one more than a group's number, or 0. */
+    private int[] table = new int[LEAST_CAPACITY];
+
+    /** For each group, its value and then its parent. */
+    private long[] pairs = new long[LEAST_CAPACITY];
+
+    private int size;
+    private final Object2IntOpenHashMap<String> textCodes = new Object2IntOpenHashMap<>(0, 0.5f);
+    private final List<String> texts = new ArrayList<>();
+
+    /** Whether an array that is kept from one epoch to the next has become far too large. */
+    static boolean isMostlyUnused(int used, int capacity) {
+        return capacity > ALWAYS_KEPT && used < capacity / 16;
+    }
+
+    int size() {
+        return size;
+    }
+
+    /** Sets each {@code groups[i]} for {@code parents[i]} and the value of {@code rows[i]}. They may be one array. */
+    void split(ColumnVector values, int[] rows, int[] parents, int count, int[] groups, long[] scratch) {
+        if (2L * (size + count) > table.length) {
+            rebuild(size + count);
+        }
+        long[] codes = values.type == ColumnType.VARCHAR
+                ? numberTexts(values, rows, count, scratch)
+                : OrderedLongs.of(values, rows, count, scratch);
+        if (values.mayHaveNulls) {
+            for (int i = 0; i < count; i++) {
+                groups[i] = values.nulls[rows[i]] ? groupOf(~parents[i], 0) : groupOf(parents[i], codes[rows[i]]);
+            }
+        } else {
+            for (int i = 0; i < count; i++) {
+                groups[i] = groupOf(parents[i], codes[rows[i]]);
+            }
+        }
+    }
+
+    int parentOf(int group) {
+        int parent = (int) pairs[2 * group + 1];
+        return parent < 0 ? ~parent : parent;
+    }
+
+    void writeValue(int group, ByteWriter out) {
+        if (pairs[2 * group + 1] < 0) {
+            GroupKeys.putNull(out);
+        } else if (texts.isEmpty()) {
+            GroupKeys.putNumber(pairs[2 * group], out);
+        } else {
+            GroupKeys.putText(texts.get((int) pairs[2 * group]), out);
+        }
+    }
+
+    void clear() {
+        int used = size;
+        size = 0;
+        if (isMostlyUnused(2 * used, table.length)) {
+            rebuild(used);
+        } else {
+            Arrays.fill(table, 0);
+        }
+        textCodes.clear();
+        textCodes.trim(texts.size());
+        texts.clear();
+    }
+
+    private int groupOf(int parent, long value) {
+        int mask = table.length - 1;
+        for (int at = home(parent, value); ; at = (at + 1) & mask) {
+            int group = table[at] - 1;
+            if (group < 0) {
+                pairs[2 * size] = value;
+                pairs[2 * size + 1] = parent;
+                table[at] = size + 1;
+                return size++;
+            } else if (pairs[2 * group] == value && pairs[2 * group + 1] == parent) {
+                return group;
+            }
+        }
+    }
+
+    /** Fibonacci hashing, which spreads runs of consecutive ids with hardly a collision. */
+    private int home(int parent, long value) {
+        return (int) ((value * SPREAD + parent * PARENT_SPREAD) >>> Long.numberOfLeadingZeros(table.length - 1L));
+    }
+
+    private void rebuild(int groups) {
+        table = new int[Math.max(LEAST_CAPACITY, 4 * Integer.highestOneBit(groups))];
+        pairs = Arrays.copyOf(pairs, table.length);
+        for (int group = 0; group < size; group++) {
+            int at = home((int) pairs[2 * group + 1], pairs[2 * group]);
+            while (table[at] != 0) {
+                at = (at + 1) & (table.length - 1);
+            }
+            table[at] = group + 1;
+        }
+    }
+
+    private long[] numberTexts(ColumnVector values, int[] rows, int count, long[] codes) {
+        for (int i = 0; i < count; i++) {
+            int row = rows[i];
+            if (!values.isNull(row)) {
+                int code = textCodes.getOrDefault(values.texts[row], texts.size());
+                if (code == texts.size()) {
+                    textCodes.put(values.texts[row], code);
+                    texts.add(values.texts[row]);
+                }
+                codes[row] = code;
+            }
+        }
+        return codes;
+    }
+}

@@ -1,0 +1,83 @@
+package dev.millrace.engine.fold;
+
+import dev.millrace.engine.Lane;
+import dev.millrace.engine.match.MatchSink;
+import dev.millrace.engine.match.PredicateIndex;
+import dev.millrace.engine.match.Slots;
+import dev.millrace.engine.sharing.Exprs;
+import dev.millrace.engine.sharing.FoldIdentity;
+import dev.millrace.engine.sharing.FoldShape;
+import dev.millrace.records.Limits;
+import dev.millrace.sql.plan.Expr;
+import java.util.HashMap;
+import java.util.Map;
+
+/** The folds of one stream and lane. */
+final class LaneGraph {
+    private final Lane lane;
+    private final PredicateIndex index = new PredicateIndex();
+    private final Slots<Template> templates = new Slots<>();
+    private final Map<FoldShape, Template> templatesByShape = new HashMap<>();
+
+    /** For each column of the record row, how many expressions read it. */
+    private final int[] columnUses = new int[Limits.COLUMNS + 1];
+
+    LaneGraph(Lane lane) {
+        this.lane = lane;
+    }
+
+    SharedFold add(FoldIdentity identity, Expr filter, FoldShape shape) {
+        Template template = templatesByShape.get(shape);
+        if (template == null) {
+            template = new Template(templates.next(), lane, shape);
+            templates.add(template);
+            templatesByShape.put(shape, template);
+            shape.expressions().forEach(expr -> countUses(expr, 1));
+        }
+        countUses(filter, 1);
+        int slot = template.folds.next();
+        SharedFold fold = new SharedFold(identity, template, slot, index.add(filter, template.id, slot));
+        template.folds.add(fold);
+        return fold;
+    }
+
+    void remove(SharedFold fold) {
+        Template template = fold.template;
+        index.remove(fold.terms);
+        countUses(fold.identity.example().plan().filter(), -1);
+        template.folds.remove(fold.slot);
+        if (template.folds.isEmpty()) {
+            templates.remove(template.id);
+            templatesByShape.remove(template.shape);
+            template.shape.expressions().forEach(expr -> countUses(expr, -1));
+        }
+    }
+
+    boolean isEmpty() {
+        return templates.isEmpty();
+    }
+
+    void markColumnsRead(boolean[] wanted) {
+        for (int column = 0; column < wanted.length; column++) {
+            wanted[column] |= columnUses[column] > 0;
+        }
+    }
+
+    void fold(RowBlock block, OpenFold into, FoldWorkspace work) {
+        index.match(block.batch, block.rows, block.count, work.matching, new MatchSink() {
+            @Override
+            public void matched(int template, int[] rows, int[] slots, int count) {
+                into.tableOf(templates.get(template)).add(block, rows, slots, count, work);
+            }
+
+            @Override
+            public void faulted(int template, int slot, long faults) {
+                into.tableOf(templates.get(template)).addFaults(slot, block.acceptedAt, faults);
+            }
+        });
+    }
+
+    private void countUses(Expr expr, int change) {
+        Exprs.forEachInput(expr, column -> columnUses[column] += change);
+    }
+}

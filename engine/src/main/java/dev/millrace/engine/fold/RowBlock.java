@@ -1,0 +1,88 @@
+package dev.millrace.engine.fold;
+
+import dev.millrace.engine.LoggedRows;
+import dev.millrace.records.ColumnBatch;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.Schema;
+import dev.millrace.records.encoding.RowsReader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Walks through a batch of the log as blocks of record rows. */
+final class RowBlock {
+    final ColumnBatch batch;
+
+    /** The positions of the rows that count, rising. */
+    final int[] rows = new int[ColumnBatch.MAX_ROWS];
+
+    int count;
+    long acceptedAt;
+
+    private final RowsReader reader;
+
+    /** For each position, how many rows before it count. */
+    private final int[] ranks = new int[ColumnBatch.MAX_ROWS];
+
+    private long firstOffset;
+    private boolean selectsAll;
+
+    RowBlock(Schema schema) {
+        List<ColumnType> types = new ArrayList<>(schema.types());
+        reader = new RowsReader(types);
+        types.add(ColumnType.TIMESTAMP);
+        batch = new ColumnBatch(types);
+    }
+
+    long offsetOf(int row) {
+        return firstOffset + ranks[row];
+    }
+
+    /** Becomes each block in turn, with the wanted columns of the record row, and runs the action on it. */
+    void forEachOf(LoggedRows logged, boolean[] wanted, Runnable action) {
+        acceptedAt = logged.acceptedAt();
+        firstOffset = logged.firstOffset();
+        reader.reset(logged.rows());
+        int timeColumn = wanted.length - 1;
+        int[] skipped = logged.skipped();
+        int nextSkip = 0;
+        for (int first = 0; reader.next(batch, wanted); first += batch.rowCount()) {
+            if (wanted[timeColumn]) {
+                Arrays.fill(batch.column(timeColumn).longs, 0, batch.rowCount(), acceptedAt);
+            }
+            if (nextSkip < skipped.length && skipped[nextSkip] < first + batch.rowCount()) {
+                nextSkip = selectAround(skipped, nextSkip, first);
+            } else {
+                selectAll();
+            }
+            action.run();
+            firstOffset += count;
+        }
+    }
+
+    private void selectAll() {
+        if (!selectsAll) {
+            Arrays.setAll(rows, row -> row);
+            Arrays.setAll(ranks, row -> row);
+            selectsAll = true;
+        }
+        count = batch.rowCount();
+    }
+
+    /** Returns the position in {@code skipped} of the first pair that may matter to the next block. */
+    private int selectAround(int[] skipped, int firstSkip, int firstRow) {
+        selectsAll = false;
+        count = 0;
+        int skip = firstSkip;
+        for (int row = 0; row < batch.rowCount(); row++) {
+            while (skip < skipped.length && skipped[skip + 1] <= firstRow + row) {
+                skip += 2;
+            }
+            if (skip == skipped.length || firstRow + row < skipped[skip]) {
+                ranks[row] = count;
+                rows[count++] = row;
+            }
+        }
+        return skip;
+    }
+}

@@ -1,0 +1,73 @@
+package dev.millrace.engine.fold;
+
+import dev.millrace.engine.RegisteredQuery;
+import dev.millrace.engine.match.Term;
+import dev.millrace.engine.sharing.FoldIdentity;
+import dev.millrace.engine.sharing.PartialEntry;
+import dev.millrace.records.Invariants;
+import org.jspecify.annotations.Nullable;
+
+/** A filter and a shape, with the queries that read them, newest first. */
+final class SharedFold {
+    /** One query's place among its fold's. */
+    static final class Member {
+        final RegisteredQuery query;
+        final SharedFold fold;
+        long endsAt = Long.MAX_VALUE;
+        private @Nullable Member newer;
+        private @Nullable Member older;
+
+        private Member(RegisteredQuery query, SharedFold fold) {
+            this.query = query;
+            this.fold = fold;
+        }
+    }
+
+    final FoldIdentity identity;
+    final Template template;
+    final int slot;
+    final @Nullable Term terms;
+    private @Nullable Member newest;
+
+    SharedFold(FoldIdentity identity, Template template, int slot, @Nullable Term terms) {
+        this.identity = identity;
+        this.template = template;
+        this.slot = slot;
+        this.terms = terms;
+    }
+
+    Member join(RegisteredQuery query) {
+        Member member = new Member(query, this);
+        if (newest != null) {
+            Invariants.check(newest.query.startsAt() <= query.startsAt(), "a later query starts no earlier");
+            member.older = newest;
+            newest.newer = member;
+        }
+        newest = member;
+        return member;
+    }
+
+    /** Returns whether any query is left. */
+    boolean leave(Member member) {
+        if (member.older != null) {
+            member.older.newer = member.newer;
+        }
+        if (member.newer != null) {
+            member.newer.older = member.older;
+        } else {
+            newest = member.older;
+        }
+        return newest != null;
+    }
+
+    /** The query that names the fold in a {@link PartialEntry} of rows accepted then, or null if none sees them. */
+    @Nullable
+    RegisteredQuery newestLiveAt(long time) {
+        for (Member member = newest; member != null; member = member.older) {
+            if (member.query.startsAt() <= time && time < member.endsAt) {
+                return member.query;
+            }
+        }
+        return null;
+    }
+}

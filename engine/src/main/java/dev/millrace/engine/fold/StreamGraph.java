@@ -1,0 +1,60 @@
+package dev.millrace.engine.fold;
+
+import dev.millrace.engine.Lane;
+import dev.millrace.engine.LoggedRows;
+import dev.millrace.engine.sharing.FoldIdentity;
+import dev.millrace.engine.sharing.FoldShape;
+import dev.millrace.records.Schema;
+import dev.millrace.sql.plan.Expr;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The folds of one stream, in all lanes. */
+final class StreamGraph {
+    private final Map<Lane, LaneGraph> lanes = new EnumMap<>(Lane.class);
+
+    /** Made for the first batch, since most nodes never see most streams. */
+    private @Nullable RowBlock block;
+
+    SharedFold add(FoldIdentity identity, Expr filter, FoldShape shape) {
+        return lanes.computeIfAbsent(identity.example().lane(), LaneGraph::new).add(identity, filter, shape);
+    }
+
+    /** Returns whether any fold is left. */
+    boolean remove(SharedFold fold) {
+        Lane lane = fold.identity.example().lane();
+        LaneGraph graph = Objects.requireNonNull(lanes.get(lane));
+        graph.remove(fold);
+        if (graph.isEmpty()) {
+            lanes.remove(lane);
+        }
+        return !lanes.isEmpty();
+    }
+
+    void fold(LoggedRows batch, List<OpenFold> into, FoldWorkspace work) {
+        boolean[] wanted = new boolean[batch.schema().columns().size() + 1];
+        List<Runnable> steps = new ArrayList<>();
+        for (OpenFold fold : into) {
+            LaneGraph graph = lanes.get(fold.lane());
+            if (graph != null) {
+                RowBlock rows = blockFor(batch.schema());
+                graph.markColumnsRead(wanted);
+                steps.add(() -> graph.fold(rows, fold, work));
+            }
+        }
+        if (!steps.isEmpty()) {
+            blockFor(batch.schema()).forEachOf(batch, wanted, () -> steps.forEach(Runnable::run));
+        }
+    }
+
+    private RowBlock blockFor(Schema schema) {
+        if (block == null) {
+            block = new RowBlock(schema);
+        }
+        return block;
+    }
+}

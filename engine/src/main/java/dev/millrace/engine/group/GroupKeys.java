@@ -1,0 +1,83 @@
+package dev.millrace.engine.group;
+
+import dev.millrace.engine.aggregate.OrderedLongs;
+import dev.millrace.records.ColumnVector;
+import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/**
+ * A group's keys as bytes that sort, unsigned, as the result's rows must. No value is a prefix of another.
+ *
+ * <pre>
+ * NULL            0
+ * text            1, each UTF-8 byte plus one, 0
+ * number below 0  127 - n, the low n bytes of its ordered long, most significant first
+ * other number    128 + n, the same
+ * </pre>
+ */
+public final class GroupKeys {
+    private static final int NULL = 0;
+    private static final int TEXT = 1;
+    private static final int END_OF_TEXT = 0;
+    private static final int ZERO = 128;
+
+    private GroupKeys() {}
+
+    public static void putNull(ByteWriter out) {
+        out.putByte(NULL);
+    }
+
+    public static void putNumber(long ordered, ByteWriter out) {
+        int length = Long.BYTES - Long.numberOfLeadingZeros(ordered < 0 ? ~ordered : ordered) / Byte.SIZE;
+        int end = out.size() + 1 + length;
+        out.putByte(ordered < 0 ? ZERO - 1 - length : ZERO + length);
+        out.putLong(Long.reverseBytes(ordered << ((Long.BYTES - length) * Byte.SIZE)));
+        out.truncate(end);
+    }
+
+    public static void putText(String text, ByteWriter out) {
+        byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+        shift(bytes, 1);
+        out.putByte(TEXT).putRaw(bytes, 0, bytes.length).putByte(END_OF_TEXT);
+    }
+
+    /** Sets a row to the value that starts at {@code from}, and returns where the next one starts. */
+    public static int read(byte[] key, int from, ColumnVector into, int row) {
+        int tag = key[from] & 0xFF;
+        int at = from + 1;
+        if (tag == NULL) {
+            into.setNull(row);
+        } else if (tag == TEXT) {
+            while (key[at] != END_OF_TEXT) {
+                at++;
+            }
+            byte[] bytes = Arrays.copyOfRange(key, from + 1, at++);
+            shift(bytes, -1);
+            into.texts[row] = new String(bytes, StandardCharsets.UTF_8);
+        } else {
+            long ordered = tag < ZERO ? -1 : 0;
+            for (int left = tag < ZERO ? ZERO - 1 - tag : tag - ZERO; left > 0; left--) {
+                ordered = ordered << Byte.SIZE | (key[at++] & 0xFF);
+            }
+            OrderedLongs.set(into, row, ordered);
+        }
+        return at;
+    }
+
+    /** The first eight bytes, padded with zeros. It sorts as the key does, and is all of a short key. */
+    static long prefixOf(Bytes key) {
+        long prefix = 0;
+        for (int i = 0; i < Math.min(key.length(), Long.BYTES); i++) {
+            prefix |= (key.array()[key.offset() + i] & 0xFFL) << ((Long.BYTES - 1 - i) * Byte.SIZE);
+        }
+        return prefix;
+    }
+
+    private static void shift(byte[] bytes, int by) {
+        for (int i = 0; i < bytes.length; i++) {
+            bytes[i] = (byte) (bytes[i] + by);
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package dev.millrace.engine.match;
+
+import dev.millrace.records.ColumnBatch;
+import java.util.Objects;
+
+/** Takes one matcher's pairs of a row and a term for one block, tests their residuals, and hands them to the sink. */
+final class Dispatcher {
+    private final Matcher matcher;
+    private final ColumnBatch batch;
+    private final Terms terms;
+    private final MatchWorkspace work;
+    private final MatchSink sink;
+
+    Dispatcher(Matcher matcher, ColumnBatch batch, Terms terms, MatchWorkspace work, MatchSink sink) {
+        this.matcher = matcher;
+        this.batch = batch;
+        this.terms = terms;
+        this.work = work;
+        this.sink = sink;
+    }
+
+    /** Where to add pairs, in order of row. */
+    Pairs withRoomFor(int count) {
+        if (work.pending.count > Pairs.CAPACITY - count) {
+            dispatch(work.pending);
+        }
+        return work.pending;
+    }
+
+    /** Empties the pairs. */
+    void dispatch(Pairs pairs) {
+        if (matcher.hasResiduals()) {
+            applyResiduals(pairs);
+        }
+        int template = matcher.key().template();
+        if (template == Matcher.MIXED) {
+            deliverByTemplate(pairs);
+        } else if (pairs.count > 0) {
+            int[] slots = terms.slots;
+            for (int i = 0; i < pairs.count; i++) {
+                pairs.ids[i] = slots[pairs.ids[i]];
+            }
+            sink.matched(template, pairs.rows, pairs.ids, pairs.count);
+        }
+        pairs.count = 0;
+    }
+
+    void faulted(int term, long faults) {
+        sink.faulted(terms.templates[term], terms.slots[term], faults);
+    }
+
+    private void deliverByTemplate(Pairs pairs) {
+        Runs runs = work.runs;
+        Pairs delivered = work.delivered;
+        int runCount = runs.gather(pairs, terms.templates);
+        for (int run = 0; run < runCount; run++) {
+            int count = 0;
+            for (int i = runs.start(run); i < runs.end(run); i++) {
+                delivered.rows[count] = pairs.rows[runs.positions[i]];
+                delivered.ids[count++] = terms.slots[pairs.ids[runs.positions[i]]];
+            }
+            sink.matched(runs.key(run), delivered.rows, delivered.ids, count);
+        }
+    }
+
+    private void applyResiduals(Pairs pairs) {
+        Runs runs = work.runs;
+        int runCount = runs.gather(pairs, terms.residuals);
+        for (int run = 0; run < runCount; run++) {
+            if (runs.key(run) != 0) {
+                markFailures(pairs, runs.start(run), runs.end(run));
+            }
+        }
+        pairs.selectFound(pairs.rows, pairs.count);
+    }
+
+    /** Complements the term of each pair in one run that fails the run's residual. */
+    private void markFailures(Pairs pairs, int from, int to) {
+        int[] positions = work.runs.positions;
+        int[] ids = pairs.ids;
+        Residual residual = Objects.requireNonNull(terms.all.get(ids[positions[from]]).residual)
+                .residual();
+        ColumnBatch operands = work.operandsOf(residual);
+        residual.gather(batch, pairs, positions, from, to, terms, operands);
+        int[] passed = work.ints;
+        int passedCount = work.evaluator.filter(
+                residual.shape.condition(),
+                operands,
+                work.everyRow,
+                to - from,
+                passed,
+                (row, faults) -> faulted(ids[positions[from + row]], faults));
+        for (int i = from; i < to; i++) {
+            ids[positions[i]] ^= -1;
+        }
+        for (int i = 0; i < passedCount; i++) {
+            ids[positions[from + passed[i]]] ^= -1;
+        }
+    }
+}

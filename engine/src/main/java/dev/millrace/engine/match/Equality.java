@@ -1,0 +1,90 @@
+package dev.millrace.engine.match;
+
+import dev.millrace.engine.aggregate.OrderedLongs;
+import dev.millrace.records.ColumnType;
+import dev.millrace.sql.plan.Expr;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A condition that a lookup can answer.
+ *
+ * @param constants distinct ordered longs or strings
+ * @param exact false if a row that is found must still be tested
+ */
+record Equality(Probe probe, List<Object> constants, boolean exact) {
+    /** Longer ends of a pattern are cut, since each length costs a pass over the rows. */
+    private static final int LONGEST_PART = 24;
+
+    /** Null unless it is {@code =}, IN, an OR of those on one expression, or LIKE with a fixed end. */
+    static @Nullable Equality of(Expr condition) {
+        if (!(condition instanceof Expr.Call call)) {
+            return null;
+        }
+        List<Expr> operands = call.operands();
+        return switch (call.operator()) {
+            case EQUAL, IN -> listed(operands.get(0), operands.subList(1, operands.size()));
+            case OR -> anyOf(operands);
+            case LIKE ->
+                operands.size() == 2 && operands.get(1) instanceof Expr.TextLiteral pattern
+                        ? like(operands.get(0), pattern.value())
+                        : null;
+            default -> null;
+        };
+    }
+
+    /** The literal as an ordered long or a string, or null if it is no literal that is held as the value is. */
+    static @Nullable Object constant(Expr value, Expr literal) {
+        if (literal instanceof Expr.LongLiteral number && value.type().heldAsLong()) {
+            return number.value();
+        } else if (literal instanceof Expr.DoubleLiteral number && value.type() == ColumnType.DOUBLE) {
+            return OrderedLongs.of(number.value() + 0.0);
+        }
+        return literal instanceof Expr.TextLiteral text ? text.value() : null;
+    }
+
+    private static @Nullable Equality listed(Expr value, List<Expr> literals) {
+        List<Object> constants = new ArrayList<>(literals.size());
+        for (Expr literal : literals) {
+            Object constant = constant(value, literal);
+            if (constant == null) {
+                return null;
+            }
+            constants.add(constant);
+        }
+        return new Equality(Probe.whole(value), constants, true);
+    }
+
+    private static @Nullable Equality anyOf(List<Expr> choices) {
+        Set<Object> constants = new LinkedHashSet<>();
+        Probe probe = null;
+        for (Expr choice : choices) {
+            Equality equality = of(choice);
+            if (equality == null || !equality.exact || (probe != null && !probe.equals(equality.probe))) {
+                return null;
+            }
+            probe = equality.probe;
+            constants.addAll(equality.constants);
+        }
+        return probe == null ? null : new Equality(probe, List.copyOf(constants), true);
+    }
+
+    private static @Nullable Equality like(Expr value, String pattern) {
+        int lastWildcard = Math.max(pattern.lastIndexOf('%'), pattern.lastIndexOf('_'));
+        if (lastWildcard < 0) {
+            return new Equality(Probe.whole(value), List.of(pattern), true);
+        }
+        int prefixLength = 0;
+        while (pattern.charAt(prefixLength) != '%' && pattern.charAt(prefixLength) != '_') {
+            prefixLength++;
+        }
+        int suffixLength = pattern.length() - lastWildcard - 1;
+        int length = Math.min(Math.max(prefixLength, suffixLength), LONGEST_PART);
+        Probe probe = new Probe(value, prefixLength >= suffixLength ? Probe.Part.PREFIX : Probe.Part.SUFFIX, length);
+        boolean exact = pattern.length() == length + 1 && pattern.charAt(lastWildcard) == '%';
+        return length == 0 ? null : new Equality(probe, List.of(probe.partOf(pattern)), exact);
+    }
+}

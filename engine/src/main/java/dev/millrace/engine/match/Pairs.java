@@ -1,0 +1,37 @@
+package dev.millrace.engine.match;
+
+import dev.millrace.records.ColumnBatch;
+import dev.millrace.records.ColumnVector;
+
+/** Up to a block's worth of rows, each with a number whose meaning depends on the stage. */
+public final class Pairs {
+    public static final int CAPACITY = ColumnBatch.MAX_ROWS;
+
+    public final int[] rows = new int[CAPACITY];
+    public final int[] ids = new int[CAPACITY];
+    public int count;
+
+    /** Becomes those of the given pairs whose row is not NULL. They may be its own. */
+    public void selectKnown(ColumnVector values, int[] fromRows, int[] fromIds, int fromCount) {
+        int kept = 0;
+        for (int i = 0; i < fromCount; i++) {
+            int row = fromRows[i];
+            rows[kept] = row;
+            ids[kept] = fromIds[i];
+            kept += values.isNull(row) ? 0 : 1;
+        }
+        count = kept;
+    }
+
+    /** Becomes those of the given rows whose id, already in place, is not negative. They may be its own. */
+    void selectFound(int[] fromRows, int fromCount) {
+        int kept = 0;
+        for (int i = 0; i < fromCount; i++) {
+            int id = ids[i];
+            rows[kept] = fromRows[i];
+            ids[kept] = id;
+            kept += ~id >>> 31;
+        }
+        count = kept;
+    }
+}

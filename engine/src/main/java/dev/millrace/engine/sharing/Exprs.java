@@ -1,0 +1,41 @@
+package dev.millrace.engine.sharing;
+
+import dev.millrace.sql.plan.Expr;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.function.IntConsumer;
+
+/** Walks over expressions. */
+public final class Exprs {
+    private Exprs() {}
+
+    public static void forEachInput(Expr expr, IntConsumer action) {
+        if (expr instanceof Expr.Input input) {
+            action.accept(input.index());
+        } else if (expr instanceof Expr.Call call) {
+            call.operands().forEach(operand -> forEachInput(operand, action));
+        }
+    }
+
+    /** A hash that is the same in every JVM, which a record's own is not. Partitions, and so stored state, rest on it. */
+    static long mix(long hash, Expr expr) {
+        if (expr instanceof Expr.Call call) {
+            long mixed = mix(hash, call.operator().name().hashCode());
+            for (Expr operand : call.operands()) {
+                mixed = mix(mixed, operand);
+            }
+            return mixed;
+        } else if (expr instanceof Expr.Input input) {
+            return mix(hash, ~input.index());
+        } else if (expr instanceof Expr.LongLiteral literal) {
+            return mix(hash, literal.value());
+        } else if (expr instanceof Expr.DoubleLiteral literal) {
+            return mix(hash, Double.doubleToLongBits(literal.value()));
+        }
+        return mix(
+                hash, expr instanceof Expr.TextLiteral literal ? literal.value().hashCode() : 0);
+    }
+
+    static long mix(long hash, long value) {
+        return HashCommon.murmurHash3(31 * hash + value + 1);
+    }
+}

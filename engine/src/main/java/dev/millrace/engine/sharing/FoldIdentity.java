@@ -1,0 +1,48 @@
+package dev.millrace.engine.sharing;
+
+import dev.millrace.engine.RegisteredQuery;
+import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.QueryPlan;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Equal for queries that share a fold. It keeps only a hash and one query's encoded plan, which it decodes to settle a
+ * match, so it is both small and exact.
+ */
+public final class FoldIdentity {
+    private final RegisteredQuery example;
+    private final int hash;
+
+    public FoldIdentity(RegisteredQuery query, Expr filter, FoldShape shape) {
+        example = query;
+        hash = Long.hashCode(Exprs.mix(shape.hashWith(filter), query.streamId()));
+    }
+
+    /** The query that the fold was first made for. It may have ended since. */
+    public RegisteredQuery example() {
+        return example;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof FoldIdentity that && hash == that.hash && share(example, that.example);
+    }
+
+    @Override
+    public int hashCode() {
+        return hash;
+    }
+
+    private static boolean share(RegisteredQuery one, RegisteredQuery other) {
+        if (one.streamId() != other.streamId() || one.lane() != other.lane() || one.partition() != other.partition()) {
+            return false;
+        }
+        if (Arrays.equals(one.encodedPlan(), other.encodedPlan())) {
+            return true;
+        }
+        QueryPlan plan = one.plan();
+        QueryPlan otherPlan = other.plan();
+        return plan.filter().equals(otherPlan.filter()) && FoldShape.of(plan).equals(FoldShape.of(otherPlan));
+    }
+}

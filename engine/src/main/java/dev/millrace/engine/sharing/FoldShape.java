@@ -1,0 +1,54 @@
+package dev.millrace.engine.sharing;
+
+import dev.millrace.engine.aggregate.CellLayout;
+import dev.millrace.engine.aggregate.StateKind;
+import dev.millrace.sql.plan.Aggregate;
+import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.QueryPlan;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * What a fold makes of the rows that pass its filter.
+ *
+ * @param columns an alert's outputs, or a windowed query's keys
+ * @param states distinct, and none for an alert
+ */
+public record FoldShape(List<Expr> columns, List<State> states) {
+    public record State(StateKind kind, Expr argument) {
+        public static State of(Aggregate aggregate) {
+            return new State(StateKind.of(aggregate), aggregate.argument());
+        }
+    }
+
+    public static FoldShape of(QueryPlan plan) {
+        if (!(plan instanceof QueryPlan.Windowed windowed)) {
+            return new FoldShape(plan.outputs(), List.of());
+        }
+        Set<State> states = new LinkedHashSet<>();
+        windowed.aggregates().forEach(aggregate -> states.add(State.of(aggregate)));
+        return new FoldShape(windowed.keys(), List.copyOf(states));
+    }
+
+    public CellLayout newLayout() {
+        return new CellLayout(states.stream().map(State::kind).toList());
+    }
+
+    /** Every expression that it evaluates over a record row. */
+    public List<Expr> expressions() {
+        List<Expr> all = new ArrayList<>(columns);
+        states.forEach(state -> all.add(state.argument()));
+        return all;
+    }
+
+    /** The same in every JVM, for this shape under this filter. */
+    public long hashWith(Expr filter) {
+        long hash = Exprs.mix(0, filter);
+        for (Expr expr : expressions()) {
+            hash = Exprs.mix(hash, expr);
+        }
+        return hash;
+    }
+}

@@ -1,0 +1,31 @@
+package dev.millrace.engine.sharing;
+
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
+
+/**
+ * What one fold made of some rows. A partial is a run of entries, in any order and with repeats, so two partials laid
+ * end to end are a partial too.
+ *
+ * <pre>
+ * entry          query id, faults, body's length, body
+ * alert body     for each row: offset, length, values as in a result
+ * windowed body  length and description of the cell layout; for each group: key's length, key, cell
+ * </pre>
+ *
+ * @param queryId the newest of the fold's queries that was live when the rows were accepted. That names the fold on
+ *     every node, whatever its history. It also says who may see the rows when queries start inside an epoch: exactly
+ *     those that started no later than this one.
+ * @param faults how often the fold's arithmetic gave NULL
+ * @param body empty if there were only faults
+ */
+public record PartialEntry(long queryId, long faults, Bytes body) {
+    public static PartialEntry read(ByteReader in) {
+        return new PartialEntry(in.getUnsigned(), in.getUnsigned(), in.getBytes());
+    }
+
+    public void write(ByteWriter out) {
+        out.putUnsigned(queryId).putUnsigned(faults).putBytes(body);
+    }
+}

@@ -1,0 +1,57 @@
+package dev.millrace.engine.window;
+
+import dev.millrace.engine.sharing.FoldIdentity;
+import dev.millrace.records.Invariants;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The rows that an alert has had in the current millisecond. */
+final class AlertState extends FoldState {
+    private record Row(long offset, Bytes values) {}
+
+    private final int rowLimit;
+    private List<Row> rows = new ArrayList<>();
+
+    AlertState(FoldIdentity identity, WindowLimits limits) {
+        super(identity);
+        rowLimit = limits.rows();
+    }
+
+    @Override
+    boolean merge(Bytes body, long time) {
+        // One row past the limit is enough to stop the query when its window closes.
+        for (ByteReader in = new ByteReader(body); in.remaining() > 0 && rows.size() <= rowLimit; ) {
+            rows.add(new Row(in.getUnsigned(), in.getBytes()));
+        }
+        return false;
+    }
+
+    @Override
+    void enforceLimits(Results results) {}
+
+    @Override
+    boolean closeWindow(StandingQuery query, Results results) {
+        rows.sort((one, other) -> Long.compare(one.offset, other.offset));
+        for (Row row : rows) {
+            results.rows().putRaw(row.values);
+        }
+        results.endWindow(query, rows.size());
+        return false;
+    }
+
+    @Override
+    void clear() {
+        rows = new ArrayList<>();
+    }
+
+    @Override
+    void write(ByteWriter out) {
+        Invariants.check(rows.isEmpty(), "an alert holds no rows between epochs");
+    }
+
+    @Override
+    void read(ByteReader in) {}
+}

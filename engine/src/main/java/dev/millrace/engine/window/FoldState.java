@@ -1,0 +1,48 @@
+package dev.millrace.engine.window;
+
+import dev.millrace.engine.sharing.FoldIdentity;
+import dev.millrace.engine.sharing.PartialEntry;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What a shard keeps of one fold's rows, for all the queries that share it. */
+abstract class FoldState {
+    final FoldIdentity identity;
+
+    /** In order of id. */
+    final List<StandingQuery> queries = new ArrayList<>(1);
+
+    /** How many of the queries are on the schedule. With none, the fold keeps no rows. */
+    int scheduledCount;
+
+    FoldState(FoldIdentity identity) {
+        this.identity = identity;
+    }
+
+    /**
+     * Takes in the body of a {@link PartialEntry} whose rows count from this time.
+     *
+     * @return whether a query may now be past a limit
+     */
+    abstract boolean merge(Bytes body, long time);
+
+    /** Stops each query whose oldest open window is already past a limit, rather than hold it until its end. */
+    abstract void enforceLimits(Results results);
+
+    /**
+     * Gives the query's oldest open window, which ends now.
+     *
+     * @return whether the query should stay on the schedule
+     */
+    abstract boolean closeWindow(StandingQuery query, Results results);
+
+    abstract void clear();
+
+    /** Called between epochs. */
+    abstract void write(ByteWriter out);
+
+    abstract void read(ByteReader in);
+}

@@ -1,0 +1,146 @@
+package dev.millrace.engine.window;
+
+import dev.millrace.engine.aggregate.CellLayout;
+import dev.millrace.engine.group.Group;
+import dev.millrace.engine.group.Groups;
+import dev.millrace.engine.sharing.FoldIdentity;
+import dev.millrace.records.Invariants;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** The groups of a windowed fold, each with a pane wherever one of the fold's queries starts a window. */
+final class PaneState extends FoldState {
+    private final CellLayout layout;
+    private final WindowWriter writer;
+    private final WindowLimits limits;
+    private @Nullable Groups groups;
+
+    /** The pane that rows of this time go to starts here. It is worked out once for all of an epoch's partials. */
+    private long mergedTime = Long.MIN_VALUE;
+
+    private long mergedPaneStart;
+    private long tidiedAt = Long.MIN_VALUE;
+
+    /** No query can pass a limit before this many more panes are made, since each adds at most one to any count. */
+    private long headroom;
+
+    PaneState(FoldIdentity identity, CellLayout layout, WindowWriter writer, WindowLimits limits) {
+        super(identity);
+        this.layout = layout;
+        this.writer = writer;
+        this.limits = limits;
+        headroom = fullHeadroom();
+    }
+
+    @Override
+    boolean merge(Bytes body, long time) {
+        if (time != mergedTime) {
+            mergedTime = time;
+            mergedPaneStart = paneStart(time);
+        }
+        ByteReader in = new ByteReader(body);
+        Invariants.check(in.getCount() == layout.description().length(), "a partial has its fold's layout");
+        in.getRaw(layout.description().length());
+        headroom -= groups().addAll(in, time, mergedPaneStart);
+        return headroom < 0;
+    }
+
+    @Override
+    void enforceLimits(Results results) {
+        headroom = fullHeadroom();
+        for (StandingQuery query : queries) {
+            if (query.isScheduled() && query.nextEnd <= query.endsAt) {
+                enforceLimits(query, results);
+            }
+        }
+    }
+
+    /** A window with no rows makes the query idle. Until then its groups are kept, since they are likely to recur. */
+    @Override
+    boolean closeWindow(StandingQuery query, Results results) {
+        if (tidiedAt != query.nextEnd) {
+            tidiedAt = query.nextEnd;
+            tidy();
+        }
+        return writer.write(query, groups(), results);
+    }
+
+    @Override
+    void clear() {
+        groups = null;
+        headroom = fullHeadroom();
+    }
+
+    /** For each group: its key's length, its key and its history. */
+    @Override
+    void write(ByteWriter out) {
+        byte[] scratch = new byte[Long.BYTES];
+        for (Group group : groups().inAnyOrder()) {
+            group.write(out.putBytes(group.key(scratch)));
+        }
+    }
+
+    @Override
+    void read(ByteReader in) {
+        while (in.remaining() > 0) {
+            headroom -= groups().get(in.getBytes()).read(in);
+        }
+    }
+
+    private Groups groups() {
+        if (groups == null) {
+            groups = new Groups(layout);
+        }
+        return groups;
+    }
+
+    private long paneStart(long time) {
+        long latest = Long.MIN_VALUE;
+        for (StandingQuery query : queries) {
+            latest = Math.max(latest, query.paneStart(time));
+        }
+        return latest;
+    }
+
+    private void tidy() {
+        long needed = Long.MAX_VALUE;
+        for (StandingQuery query : queries) {
+            if (query.isScheduled()) {
+                needed = Math.min(needed, query.seesFrom());
+            }
+        }
+        LongUnaryOperator paneStart = this::paneStart;
+        boolean anyEmpty = false;
+        for (Group group : groups().inAnyOrder()) {
+            group.tidy(needed, paneStart, writer.scratch);
+            anyEmpty |= group.isEmpty();
+        }
+        if (anyEmpty) {
+            groups().removeEmpty();
+        }
+    }
+
+    private void enforceLimits(StandingQuery query, Results results) {
+        long groupCount = 0;
+        long groupSlides = 0;
+        for (Group group : groups().inAnyOrder()) {
+            int slides = group.slidesWithRows(query.seesFrom(), query.nextEnd - query.sizeMs, query.slideMs);
+            groupCount += Integer.signum(slides);
+            groupSlides += slides;
+        }
+        if (groupCount > limits.groups()) {
+            results.stop(query, query.nextEnd, limits.tooManyGroups());
+        } else if (groupSlides > limits.groupSlides()) {
+            results.stop(query, query.nextEnd, limits.tooManyGroupSlides());
+        } else {
+            headroom = Math.min(headroom, Math.min(limits.groups() - groupCount, limits.groupSlides() - groupSlides));
+        }
+    }
+
+    private long fullHeadroom() {
+        return Math.min(limits.groups(), limits.groupSlides());
+    }
+}

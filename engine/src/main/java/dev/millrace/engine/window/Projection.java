@@ -1,0 +1,7 @@
+package dev.millrace.engine.window;
+
+import dev.millrace.sql.plan.Expr;
+import org.jspecify.annotations.Nullable;
+
+/** How a windowed query makes result rows of its groups. */
+record Projection(GroupRows groupRows, @Nullable Expr having, Expr[] outputs) {}

@@ -1,0 +1,92 @@
+package dev.millrace.engine.window;
+
+import dev.millrace.engine.QueryStop;
+import dev.millrace.engine.ResultBlock;
+import dev.millrace.records.wire.ByteWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** What a shard has to report: the windows that it has not handed out yet, and its live queries' faults and stops. */
+final class Results {
+    final WindowLimits limits;
+    private final Long2LongOpenHashMap faults = new Long2LongOpenHashMap();
+    private final NavigableMap<Long, QueryStop> stops = new TreeMap<>();
+    private final LongArrayList queryIds = new LongArrayList();
+    private final LongArrayList windowEnds = new LongArrayList();
+    private final IntArrayList rowCounts = new IntArrayList();
+    private final IntArrayList rowsEnds = new IntArrayList();
+    private ByteWriter rows = new ByteWriter();
+
+    Results(WindowLimits limits) {
+        this.limits = limits;
+    }
+
+    /** Where a window's rows are written before {@link #endWindow}. */
+    ByteWriter rows() {
+        return rows;
+    }
+
+    /** Ends the query's oldest open window. With too many rows it is withheld, and the query stops. */
+    void endWindow(StandingQuery query, int rowCount) {
+        if (rowCount > limits.rows()) {
+            rows.truncate(rowsEnds.isEmpty() ? 0 : rowsEnds.topInt());
+            stop(query, query.nextEnd, limits.tooManyRows());
+        } else if (rowCount > 0) {
+            queryIds.add(query.id);
+            windowEnds.add(query.nextEnd);
+            rowCounts.add(rowCount);
+            rowsEnds.add(rows.size());
+        }
+    }
+
+    boolean hasWindows() {
+        return !queryIds.isEmpty();
+    }
+
+    ResultBlock takeWindows() {
+        if (!hasWindows()) {
+            return ResultBlock.EMPTY;
+        }
+        ResultBlock block = new ResultBlock(
+                queryIds.toLongArray(),
+                windowEnds.toLongArray(),
+                rowCounts.toIntArray(),
+                rowsEnds.toIntArray(),
+                rows.view());
+        queryIds.clear();
+        windowEnds.clear();
+        rowCounts.clear();
+        rowsEnds.clear();
+        rows = new ByteWriter();
+        return block;
+    }
+
+    void addFaults(StandingQuery query, long count) {
+        if (count > 0) {
+            faults.addTo(query.id, count);
+        }
+    }
+
+    void stop(StandingQuery query, long at, String message) {
+        query.stopped = true;
+        stops.put(query.id, new QueryStop(query.id, at, message));
+    }
+
+    void forget(StandingQuery query) {
+        faults.remove(query.id);
+        stops.remove(query.id);
+    }
+
+    Map<Long, Long> faults() {
+        return new TreeMap<>(faults);
+    }
+
+    List<QueryStop> stops() {
+        return List.copyOf(stops.values());
+    }
+}

@@ -1,0 +1,234 @@
+package dev.millrace.engine.window;
+
+import dev.millrace.engine.Lane;
+import dev.millrace.engine.QueryStop;
+import dev.millrace.engine.RegisteredQuery;
+import dev.millrace.engine.ResultBlock;
+import dev.millrace.engine.WindowShard;
+import dev.millrace.engine.sharing.FoldIdentity;
+import dev.millrace.engine.sharing.FoldShape;
+import dev.millrace.engine.sharing.PartialEntry;
+import dev.millrace.records.Invariants;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.sql.plan.QueryPlan;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** The {@link WindowShard}. */
+public final class Shard implements WindowShard {
+    private final Lane lane;
+    private final Results results;
+    private final WindowWriter writer = new WindowWriter();
+    private final Schedule schedule = new Schedule();
+    private final Long2ObjectOpenHashMap<StandingQuery> queries = new Long2ObjectOpenHashMap<>();
+    private final Map<FoldIdentity, FoldState> folds = new LinkedHashMap<>();
+    private final PriorityQueue<StandingQuery> ending =
+            new PriorityQueue<>(Comparator.comparingLong(query -> query.endsAt));
+
+    /** The folds whose limits must be checked at the end of this epoch. */
+    private final Set<FoldState> crowded = new LinkedHashSet<>();
+
+    /** Every window that ends at or before this has been closed. */
+    private long closedThrough = Long.MIN_VALUE;
+
+    private int lastCheckpointBytes;
+
+    public Shard(Lane lane, WindowLimits limits) {
+        this.lane = lane;
+        results = new Results(limits);
+    }
+
+    @Override
+    public void add(RegisteredQuery registered) {
+        QueryPlan plan = registered.plan();
+        FoldShape shape = FoldShape.of(plan);
+        Projection projection =
+                plan instanceof QueryPlan.Windowed windowed ? writer.projectionOf(windowed, shape) : null;
+        FoldState fold = folds.computeIfAbsent(
+                new FoldIdentity(registered, plan.filter(), shape),
+                identity -> projection == null
+                        ? new AlertState(identity, results.limits)
+                        : new PaneState(identity, projection.groupRows().layout, writer, results.limits));
+        StandingQuery query = new StandingQuery(registered, plan, fold, projection);
+        Invariants.check(queries.put(query.id, query) == null, "a query is added once");
+        fold.queries.add(query);
+    }
+
+    @Override
+    public void end(long queryId, long endsAt) {
+        StandingQuery query = queries.get(queryId);
+        if (query != null && query.endsAt == Long.MAX_VALUE) {
+            query.endsAt = endsAt;
+            ending.add(query);
+        }
+    }
+
+    @Override
+    public void merge(long epochEnd, Bytes partial) {
+        Invariants.check(epochEnd > closedThrough, "a partial comes before its windows close");
+        long epochStart = lane.epochStart(epochEnd - 1);
+        // Windows that ended in the empty epochs since the last advance must not see these rows.
+        closeThrough(epochStart);
+        for (ByteReader in = new ByteReader(partial); in.remaining() > 0; ) {
+            PartialEntry entry = PartialEntry.read(in);
+            StandingQuery newest = queries.get(entry.queryId());
+            Invariants.check(newest != null, "a partial names a query that its shard knows");
+            merge(entry, newest.fold, Math.max(epochStart, newest.startsAt));
+        }
+    }
+
+    @Override
+    public ResultBlock advanceTo(long time) {
+        for (FoldState fold : crowded) {
+            fold.enforceLimits(results);
+            fold.queries.stream().filter(query -> query.stopped).forEach(this::unschedule);
+        }
+        crowded.clear();
+        closeThrough(time);
+        return results.takeWindows();
+    }
+
+    @Override
+    public long nextWindowEnd() {
+        if (results.hasWindows() || !crowded.isEmpty()) {
+            return closedThrough;
+        }
+        return Math.min(schedule.firstEnd(), ending.isEmpty() ? Long.MAX_VALUE : ending.element().endsAt);
+    }
+
+    @Override
+    public List<QueryStop> stops() {
+        return results.stops();
+    }
+
+    @Override
+    public Map<Long, Long> arithmeticFaults() {
+        return results.faults();
+    }
+
+    /** Each fold that has rows is written as the count and ids of its queries, then the length and bytes of its state. */
+    @Override
+    public Bytes checkpoint() {
+        Invariants.check(!results.hasWindows(), "a checkpoint follows an advance");
+        ByteWriter out = new ByteWriter(lastCheckpointBytes + lastCheckpointBytes / 8);
+        ByteWriter state = new ByteWriter();
+        for (FoldState fold : folds.values()) {
+            if (fold.scheduledCount > 0) {
+                out.putUnsigned(fold.queries.size());
+                fold.queries.forEach(query -> out.putUnsigned(query.id));
+                state.truncate(0);
+                fold.write(state);
+                out.putBytes(state.view());
+            }
+        }
+        lastCheckpointBytes = out.size();
+        Map<Long, Long> faults = results.faults();
+        return ShardCheckpoint.CODEC.encode(new ShardCheckpoint(
+                closedThrough, results.stops(), unbox(faults.keySet()), unbox(faults.values()), out.view()));
+    }
+
+    @Override
+    public void restore(Bytes bytes) {
+        ShardCheckpoint checkpoint = ShardCheckpoint.CODEC.decode(bytes);
+        for (QueryStop stop : checkpoint.stops()) {
+            ifKnown(stop.queryId(), query -> results.stop(query, stop.at(), stop.message()));
+        }
+        for (int i = 0; i < checkpoint.faults().length; i++) {
+            long faults = checkpoint.faults()[i];
+            ifKnown(checkpoint.faultedQueryIds()[i], query -> results.addFaults(query, faults));
+        }
+        for (ByteReader in = new ByteReader(checkpoint.folds()); in.remaining() > 0; ) {
+            restoreFold(in, checkpoint.time());
+        }
+        closeThrough(checkpoint.time());
+    }
+
+    private void restoreFold(ByteReader in, long time) {
+        FoldState fold = null;
+        for (int left = in.getCount(); left > 0; left--) {
+            StandingQuery query = queries.get(in.getUnsigned());
+            fold = query != null ? query.fold : fold;
+        }
+        Bytes state = in.getBytes();
+        if (fold != null && wake(fold, time)) {
+            fold.read(new ByteReader(state));
+        }
+    }
+
+    private void ifKnown(long queryId, Consumer<StandingQuery> action) {
+        Optional.ofNullable(queries.get(queryId)).ifPresent(action);
+    }
+
+    private static long[] unbox(Collection<Long> values) {
+        return values.stream().mapToLong(Long::longValue).toArray();
+    }
+
+    private void merge(PartialEntry entry, FoldState fold, long time) {
+        if (entry.faults() > 0) {
+            for (StandingQuery query : fold.queries) {
+                results.addFaults(query, query.startsAt <= time ? entry.faults() : 0);
+            }
+        }
+        if (entry.body().length() > 0 && wake(fold, time) && fold.merge(entry.body(), time)) {
+            crowded.add(fold);
+        }
+    }
+
+    /** Schedules the fold's idle queries that see rows of this time. Returns whether any query wants rows. */
+    private boolean wake(FoldState fold, long time) {
+        for (int i = 0; fold.scheduledCount < fold.queries.size() && i < fold.queries.size(); i++) {
+            StandingQuery query = fold.queries.get(i);
+            if (!query.isScheduled() && !query.stopped && query.startsAt <= time) {
+                schedule.add(query, query.firstEndAfter(time));
+                fold.scheduledCount++;
+            }
+        }
+        return fold.scheduledCount > 0;
+    }
+
+    private void closeThrough(long time) {
+        while (schedule.firstEnd() <= time && schedule.firstEnd() != StandingQuery.IDLE) {
+            for (StandingQuery query : schedule.takeFirst()) {
+                if (query.nextEnd <= query.endsAt && query.fold.closeWindow(query, results) && !query.stopped) {
+                    schedule.add(query, query.nextEnd + query.slideMs);
+                } else {
+                    unschedule(query);
+                }
+            }
+        }
+        while (!ending.isEmpty() && ending.element().endsAt <= time) {
+            free(ending.remove());
+        }
+        closedThrough = Math.max(closedThrough, time);
+    }
+
+    private void unschedule(StandingQuery query) {
+        if (query.isScheduled()) {
+            schedule.remove(query);
+            if (--query.fold.scheduledCount == 0) {
+                query.fold.clear();
+            }
+        }
+    }
+
+    private void free(StandingQuery query) {
+        unschedule(query);
+        queries.remove(query.id);
+        results.forget(query);
+        query.fold.queries.remove(query);
+        if (query.fold.queries.isEmpty()) {
+            folds.remove(query.fold.identity);
+        }
+    }
+}

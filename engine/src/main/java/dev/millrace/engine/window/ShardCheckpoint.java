@@ -1,0 +1,15 @@
+package dev.millrace.engine.window;
+
+import dev.millrace.engine.QueryStop;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.records.wire.Codec;
+import java.util.List;
+
+/**
+ * A shard's state between two epochs.
+ *
+ * @param faults the count for each of {@code faultedQueryIds}
+ */
+record ShardCheckpoint(long time, List<QueryStop> stops, long[] faultedQueryIds, long[] faults, Bytes folds) {
+    static final Codec<ShardCheckpoint> CODEC = Codec.of(ShardCheckpoint.class);
+}

@@ -1,0 +1,56 @@
+package dev.millrace.engine.window;
+
+import dev.millrace.engine.RegisteredQuery;
+import dev.millrace.sql.plan.QueryPlan;
+import org.jspecify.annotations.Nullable;
+
+/** A query as a shard follows it. An alert is a tumbling window of one millisecond. */
+final class StandingQuery {
+    static final long IDLE = Long.MAX_VALUE;
+
+    final long id;
+    final long startsAt;
+    final long slideMs;
+    final long sizeMs;
+    final FoldState fold;
+
+    /** Null for an alert, whose rows arrive finished. */
+    final @Nullable Projection projection;
+
+    long endsAt = Long.MAX_VALUE;
+    boolean stopped;
+
+    /** The end of its oldest open window, and its place among the queries due then. The {@link Schedule} sets both. */
+    long nextEnd = IDLE;
+
+    int place;
+
+    StandingQuery(RegisteredQuery query, QueryPlan plan, FoldState fold, @Nullable Projection projection) {
+        id = query.id();
+        startsAt = query.startsAt();
+        slideMs = plan instanceof QueryPlan.Windowed windowed ? windowed.slideMs() : 1;
+        sizeMs = plan instanceof QueryPlan.Windowed windowed ? windowed.sizeMs() : 1;
+        this.fold = fold;
+        this.projection = projection;
+    }
+
+    boolean isScheduled() {
+        return nextEnd != IDLE;
+    }
+
+    long firstEndAfter(long time) {
+        return time - Math.floorMod(time, slideMs) + slideMs;
+    }
+
+    /** The earliest instant that its oldest open window sees. */
+    long seesFrom() {
+        return Math.max(startsAt, nextEnd - sizeMs);
+    }
+
+    /** The latest instant at or before this one from which one of its open windows sees, if there is any. */
+    long paneStart(long time) {
+        return !isScheduled() || time < seesFrom()
+                ? Long.MIN_VALUE
+                : Math.max(startsAt, time - Math.floorMod(time + sizeMs, slideMs));
+    }
+}

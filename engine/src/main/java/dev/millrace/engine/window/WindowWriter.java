@@ -1,0 +1,112 @@
+package dev.millrace.engine.window;
+
+import dev.millrace.engine.expression.Evaluator;
+import dev.millrace.engine.group.Group;
+import dev.millrace.engine.group.Groups;
+import dev.millrace.engine.sharing.FoldShape;
+import dev.millrace.records.ColumnVector;
+import dev.millrace.records.ResultValues;
+import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Literals;
+import dev.millrace.sql.plan.QueryPlan;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+
+/** Turns a window's groups into result rows, a block at a time. One serves a whole shard. */
+final class WindowWriter {
+    final IntArrayList scratch = new IntArrayList();
+    private final Evaluator evaluator = new Evaluator();
+    private final Map<GroupRows.Shape, GroupRows> groupRowsByShape = new HashMap<>();
+    private final int[] everyRow = IntStream.range(0, GroupRows.CAPACITY).toArray();
+    private final int[] passed = new int[GroupRows.CAPACITY];
+
+    /** The block in hand: where each row's group stands in the list, and how many aggregates overflowed. */
+    private final int[] positions = new int[GroupRows.CAPACITY];
+
+    private int rowCount;
+    private long overflows;
+
+    Projection projectionOf(QueryPlan.Windowed plan, FoldShape shape) {
+        return new Projection(
+                groupRowsByShape.computeIfAbsent(GroupRows.Shape.of(plan, shape), GroupRows::new),
+                plan.having().equals(Literals.TRUE) ? null : plan.having(),
+                plan.outputs().toArray(Expr[]::new));
+    }
+
+    /** Gives the query's oldest open window. Returns whether it had any group, before HAVING. */
+    boolean write(StandingQuery query, Groups groups, Results results) {
+        Projection projection = Objects.requireNonNull(query.projection);
+        Expr having = projection.having();
+        boolean anyGroup;
+        if (having == null) {
+            anyGroup = writeRows(query, projection, groups.inKeyOrder(), results) > 0;
+            results.addFaults(query, overflows);
+        } else {
+            List<Group> passing = new ArrayList<>();
+            anyGroup = select(query, projection.groupRows(), having, groups.inAnyOrder(), passing);
+            results.addFaults(query, overflows);
+            Collections.sort(passing);
+            writeRows(query, projection, passing, results);
+        }
+        results.addFaults(query, evaluator.takeFaults());
+        overflows = 0;
+        return anyGroup;
+    }
+
+    private boolean select(StandingQuery query, GroupRows rows, Expr having, List<Group> groups, List<Group> passing) {
+        boolean anyGroup = false;
+        for (int next = 0; next < groups.size(); ) {
+            next = fill(rows, query, groups, next);
+            anyGroup |= rowCount > 0;
+            int passedCount = evaluator.filter(having, rows.batch, everyRow, rowCount, passed);
+            for (int i = 0; i < passedCount; i++) {
+                passing.add(groups.get(positions[passed[i]]));
+            }
+        }
+        return anyGroup;
+    }
+
+    private int writeRows(StandingQuery query, Projection projection, List<Group> groups, Results results) {
+        Expr[] outputs = projection.outputs();
+        ColumnVector[] columns = new ColumnVector[outputs.length];
+        ByteWriter out = results.rows();
+        int written = 0;
+        for (int next = 0; next < groups.size(); written += rowCount) {
+            next = fill(projection.groupRows(), query, groups, next);
+            for (int i = 0; i < outputs.length; i++) {
+                columns[i] = evaluator.evaluate(outputs[i], projection.groupRows().batch, everyRow, rowCount);
+            }
+            for (int row = 0; row < rowCount; row++) {
+                for (ColumnVector column : columns) {
+                    ResultValues.write(column, row, out);
+                }
+            }
+            evaluator.release();
+        }
+        results.endWindow(query, written);
+        return written;
+    }
+
+    /** Fills a block with the next groups that have rows in the window. Returns where to go on from. */
+    private int fill(GroupRows rows, StandingQuery query, List<Group> groups, int from) {
+        rows.batch.clear();
+        rowCount = 0;
+        long seesFrom = query.seesFrom();
+        int next = from;
+        for (; next < groups.size() && rowCount < GroupRows.CAPACITY; next++) {
+            Group group = groups.get(next);
+            if (group.hasRowsSince(seesFrom)) {
+                overflows += rows.set(rowCount, group, query, scratch);
+                positions[rowCount++] = next;
+            }
+        }
+        return next;
+    }
+}

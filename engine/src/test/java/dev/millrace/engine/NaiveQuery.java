@@ -1,0 +1,192 @@
+package dev.millrace.engine;
+
+import dev.millrace.engine.expression.Evaluator;
+import dev.millrace.engine.window.WindowLimits;
+import dev.millrace.records.ColumnBatch;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.ResultValues;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.sql.plan.Aggregate;
+import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.QueryPlan;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * One query run the obvious way: a row at a time, each window from scratch, sums as BigDecimal. It shares only the
+ * expression evaluator with the engine.
+ */
+final class NaiveQuery {
+    private record Match(long time, List<Object> keys, List<Object> arguments) {}
+
+    private static final Evaluator EVALUATOR = new Evaluator();
+    private static final int[] FIRST_ROW = {0};
+
+    final RegisteredQuery registered;
+    final String text;
+    long endsAt = Long.MAX_VALUE;
+    long stoppedAt = Long.MAX_VALUE;
+
+    private final QueryPlan plan;
+    private final WindowLimits limits;
+    private final List<Match> matches = new ArrayList<>();
+
+    NaiveQuery(RegisteredQuery registered, String text, WindowLimits limits) {
+        this.registered = registered;
+        this.text = text;
+        this.limits = limits;
+        plan = registered.plan();
+    }
+
+    static ColumnBatch rowOf(List<ColumnType> types, List<Object> values) {
+        ColumnBatch batch = new ColumnBatch(types, 1);
+        for (int i = 0; i < values.size(); i++) {
+            if (values.get(i) instanceof Long value) {
+                batch.column(i).longs[0] = value;
+            } else if (values.get(i) instanceof Boolean value) {
+                batch.column(i).longs[0] = value ? 1 : 0;
+            } else if (values.get(i) instanceof Double value) {
+                batch.column(i).doubles[0] = value;
+            } else if (values.get(i) instanceof String value) {
+                batch.column(i).texts[0] = value;
+            } else {
+                batch.column(i).setNull(0);
+            }
+        }
+        return batch;
+    }
+
+    /** Records come in offset order. */
+    void accept(long time, ColumnBatch row) {
+        if (time < registered.startsAt() || !Objects.equals(evaluate(plan.filter(), row), true)) {
+            return;
+        }
+        if (plan instanceof QueryPlan.Windowed windowed) {
+            List<Expr> arguments =
+                    windowed.aggregates().stream().map(Aggregate::argument).toList();
+            matches.add(new Match(time, evaluate(windowed.keys(), row), evaluate(arguments, row)));
+        } else {
+            matches.add(new Match(time, List.of(), evaluate(plan.outputs(), row)));
+        }
+    }
+
+    List<Window> windowsThrough(long time) {
+        long slide = plan instanceof QueryPlan.Windowed windowed ? windowed.slideMs() : 1;
+        long size = plan instanceof QueryPlan.Windowed windowed ? windowed.sizeMs() : 1;
+        Set<Long> ends = new TreeSet<>();
+        for (long seen : matches.stream().map(Match::time).distinct().toList()) {
+            for (long end = (seen / slide + 1) * slide; end - size <= seen; end += slide) {
+                ends.add(end);
+            }
+        }
+        List<Window> windows = new ArrayList<>();
+        for (long end : ends) {
+            if (end > Math.min(time, endsAt)) {
+                break;
+            }
+            List<Match> inside = matches.stream()
+                    .filter(match -> end - size <= match.time && match.time < end)
+                    .toList();
+            List<List<Object>> rows = plan instanceof QueryPlan.Windowed windowed
+                    ? groupRows(windowed, end, inside)
+                    : inside.stream().map(Match::arguments).toList();
+            if (rows.size() > limits.rows() || holdsTooMuch(inside, end - size, slide)) {
+                stoppedAt = end;
+                break;
+            } else if (!rows.isEmpty()) {
+                windows.add(new Window(end, rows));
+            }
+        }
+        return windows;
+    }
+
+    private boolean holdsTooMuch(List<Match> inside, long start, long slide) {
+        Stream<List<Object>> groupSlides =
+                inside.stream().map(match -> List.of(match.keys, (match.time - start) / slide));
+        return inside.size() > Math.min(limits.groups(), limits.groupSlides())
+                && (inside.stream().map(Match::keys).distinct().count() > limits.groups()
+                        || groupSlides.distinct().count() > limits.groupSlides());
+    }
+
+    private static List<List<Object>> groupRows(QueryPlan.Windowed plan, long end, List<Match> inside) {
+        Map<List<Object>, List<Match>> groups = new TreeMap<>(NaiveQuery::compareKeys);
+        inside.forEach(match ->
+                groups.computeIfAbsent(match.keys, keys -> new ArrayList<>()).add(match));
+        List<ColumnType> types = new ArrayList<>(List.of(ColumnType.TIMESTAMP, ColumnType.TIMESTAMP));
+        plan.keys().forEach(key -> types.add(key.type()));
+        plan.aggregates().forEach(aggregate -> types.add(aggregate.type()));
+        List<List<Object>> rows = new ArrayList<>();
+        groups.forEach((keys, members) -> {
+            List<Object> values = new ArrayList<>(List.of(end - plan.sizeMs(), end));
+            values.addAll(keys);
+            for (int i = 0; i < plan.aggregates().size(); i++) {
+                int index = i;
+                List<Object> arguments = members.stream()
+                        .map(match -> match.arguments.get(index))
+                        .filter(Objects::nonNull)
+                        .toList();
+                values.add(aggregate(plan.aggregates().get(i), arguments));
+            }
+            ColumnBatch groupRow = rowOf(types, values);
+            if (Objects.equals(evaluate(plan.having(), groupRow), true)) {
+                rows.add(evaluate(plan.outputs(), groupRow));
+            }
+        });
+        return rows;
+    }
+
+    private static Object aggregate(Aggregate aggregate, List<Object> values) {
+        return switch (aggregate.kind()) {
+            case COUNT -> Long.valueOf(values.size());
+            case MIN -> values.stream().min(NaiveQuery::compare).orElse(null);
+            case MAX -> values.stream().max(NaiveQuery::compare).orElse(null);
+            case SUM, AVG -> values.isEmpty() ? null : total(aggregate, values);
+        };
+    }
+
+    private static Object total(Aggregate aggregate, List<Object> values) {
+        BigDecimal exact = values.stream()
+                .map(value -> value instanceof Double real ? new BigDecimal(real) : BigDecimal.valueOf((Long) value))
+                .reduce(BigDecimal.ZERO, BigDecimal::add);
+        if (aggregate.type() != ColumnType.DOUBLE) {
+            return exact.toBigInteger().bitLength() < Long.SIZE ? Long.valueOf(exact.longValue()) : null;
+        }
+        double sum = Double.parseDouble(exact.toString());
+        double value = aggregate.kind() == Aggregate.Kind.AVG ? sum / values.size() : sum;
+        return Double.isFinite(value) ? Double.valueOf(value + 0.0) : null;
+    }
+
+    private static int compareKeys(List<Object> one, List<Object> other) {
+        return Arrays.compare(one.toArray(), other.toArray(), Comparator.nullsFirst(NaiveQuery::compare));
+    }
+
+    @SuppressWarnings("unchecked") // The values of one column have one type.
+    private static int compare(Object one, Object other) {
+        return one instanceof String text
+                ? Arrays.compare(
+                        text.codePoints().toArray(),
+                        ((String) other).codePoints().toArray())
+                : ((Comparable<Object>) one).compareTo(other);
+    }
+
+    private static List<Object> evaluate(List<Expr> exprs, ColumnBatch row) {
+        return exprs.stream().map(expr -> evaluate(expr, row)).toList();
+    }
+
+    private static Object evaluate(Expr expr, ColumnBatch row) {
+        ByteWriter out = new ByteWriter(16);
+        ResultValues.write(EVALUATOR.evaluate(expr, row, FIRST_ROW, 1), 0, out);
+        EVALUATOR.release();
+        return ResultValues.read(new ByteReader(out.view()));
+    }
+}

@@ -1,0 +1,51 @@
+package dev.millrace.engine;
+
+import dev.millrace.records.Schema;
+import dev.millrace.records.encoding.RowsWriter;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.records.wire.Codec;
+import dev.millrace.sql.SqlCompiler;
+import dev.millrace.sql.Statement;
+import dev.millrace.sql.plan.QueryPlan;
+import java.util.List;
+
+/** A stream for tests, with the means to make its queries and batches. */
+record TestStream(int id, Schema schema) {
+    static TestStream of(int id, String columns) {
+        Statement statement = SqlCompiler.compile("CREATE STREAM s (" + columns + ")", name -> null)
+                .get(0);
+        return new TestStream(id, ((Statement.CreateStream) statement).schema());
+    }
+
+    /** The SELECT reads from {@code s}. */
+    RegisteredQuery query(long queryId, long startsAt, int partitions, String select) {
+        Statement statement = SqlCompiler.compile("CREATE QUERY q AS " + select, name -> schema)
+                .get(0);
+        QueryPlan plan = ((Statement.CreateQuery) statement).plan();
+        byte[] encoded = Codec.of(QueryPlan.class).encode(plan).toArray();
+        return new RegisteredQuery(queryId, id, Lane.of(plan), Engine.partitionOf(plan, partitions), startsAt, encoded);
+    }
+
+    static String hop(long slideMs, long sizeMs) {
+        return " FROM HOP(s, accepted_at, INTERVAL '%d' MILLISECOND, INTERVAL '%d' MILLISECOND) "
+                .formatted(slideMs, sizeMs);
+    }
+
+    /** Values are Long, Double, String or null. */
+    Bytes encode(List<Object[]> rows) {
+        RowsWriter writer = new RowsWriter(schema.types());
+        for (Object[] row : rows) {
+            for (int column = 0; column < row.length; column++) {
+                if (row[column] instanceof Long value) {
+                    writer.putLong(column, value);
+                } else if (row[column] instanceof Double value) {
+                    writer.putDouble(column, value);
+                } else if (row[column] instanceof String value) {
+                    writer.putText(column, value);
+                }
+            }
+            writer.endRow();
+        }
+        return Bytes.of(writer.finish().bytes().toArray());
+    }
+}
