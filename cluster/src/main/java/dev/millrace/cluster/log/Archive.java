@@ -33,7 +33,10 @@ import org.jspecify.annotations.Nullable;
 final class Archive {
     private static final int FORMAT_VERSION = 1;
     private static final int SEGMENT_BYTES = 64 << 20;
-    private static final int SEGMENT_RECORDS = 8192;
+
+    /** Bounds the memory that an index takes. */
+    private static final int SEGMENT_SPANS = 8192;
+
     private static final int LOADED_INDEXES = 3;
     private static final long NO_INDEX = -1;
     private static final Codec<Label> LABELS = Codec.of(Label.class);
@@ -52,6 +55,7 @@ final class Archive {
 
     // The writer's own.
     private final List<Entry> unsynced = new ArrayList<>();
+    private int activeSpans;
 
     // Changed by the writer, with this object locked.
     private List<Summary> sealed = List.of();
@@ -71,10 +75,13 @@ final class Archive {
         if (!scan(log.activeSegment(), active) || !sealedAreThere) {
             onDamage.run();
         }
+        activeSpans =
+                active.stream().mapToInt(entry -> entry.label().spans().size()).sum();
     }
 
     /** The record is neither durable nor visible until {@link #commit}. */
     void append(Label label, Bytes content) {
+        activeSpans += label.spans().size();
         unsynced.add(new Entry(label, log.append(LABELS.encode(label), content)));
     }
 
@@ -84,7 +91,7 @@ final class Archive {
             active.addAll(unsynced);
         }
         unsynced.clear();
-        if (log.activeBytes() >= SEGMENT_BYTES || active.size() >= SEGMENT_RECORDS) {
+        if (log.activeBytes() >= SEGMENT_BYTES || activeSpans >= SEGMENT_SPANS) {
             seal();
         }
     }
@@ -230,6 +237,7 @@ final class Archive {
         Bytes index = Codec.of(Index.class).encode(new Index(active));
         Summary summary = summarize(log.activeSegment(), active, log.append(LABELS.encode(Label.NOTHING), index));
         log.roll();
+        activeSpans = 0;
         synchronized (this) {
             sealed = Stream.concat(sealed.stream(), Stream.of(summary)).toList();
             active.clear();

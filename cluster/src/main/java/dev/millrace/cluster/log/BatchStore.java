@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 /** The loop's side of the {@link Shelves}. Copies that arrive during one sync all share the next. */
 final class BatchStore {
     private static final int MAX_WAITING_READS = 256;
+    private static final long MAX_RESERVE_BYTES = 1 << 30;
+    private static final long SMALL_DISK_RESERVE_BYTES = 64 << 20;
 
     /** What a waiting copy costs besides its rows. */
     private static final int COPY_OVERHEAD_BYTES = 256;
@@ -42,8 +44,9 @@ final class BatchStore {
         writer = environment.newIoQueue();
         reader = environment.newIoQueue();
         unsyncedLimitBytes = Math.min(memoryBytes / 8, 256 << 20);
-        reserveBytes = Math.min(memoryBytes / 2, 1 << 30);
         freeBytes = disk.freeBytes();
+        reserveBytes = Math.min(
+                Math.min(memoryBytes / 2, MAX_RESERVE_BYTES), Math.max(SMALL_DISK_RESERVE_BYTES, freeBytes / 8));
         scrubber = new Scrubber(environment.clock(), reader, shelves::scrub);
     }
 

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's part in the replicated log. Every method is called on the loop. */
 public final class Log {
+    private final String address;
     private final Loop loop;
     private final ClusterView view;
     private final BatchStore store;
@@ -31,6 +32,7 @@ public final class Log {
 
     /** {@code memoryBytes} is the node's whole heap. The log's caches and queues each take an eighth at most. */
     public Log(Environment environment, Messenger messenger, Ticks ticks, long memoryBytes, Admission admission) {
+        address = environment.address();
         loop = environment.loop();
         view = ticks.view();
         store = new BatchStore(environment, memoryBytes);
@@ -109,7 +111,7 @@ public final class Log {
         List<String> problems = new ArrayList<>(auditor.problems());
         problems.addAll(history.problems());
         if (store.isFull()) {
-            problems.add("the disk is nearly full, so this node takes no records");
+            problems.add(address + " takes no records: its disk is nearly full");
         }
         return problems;
     }
