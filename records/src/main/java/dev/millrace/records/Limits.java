@@ -38,5 +38,10 @@ public final class Limits {
     public static final long MAX_RETENTION_MS = 36_500L * 24 * 3_600_000;
     public static final long DEFAULT_RETENTION_MS = 24L * 3_600_000;
 
+    /** Past either of these two, a new subscription gets {@link ErrorCode#OVERLOADED}, and can go to another node. */
+    public static final int SUBSCRIPTIONS_PER_NODE = 10_000;
+
+    public static final int FOLLOWED_QUERIES_PER_NODE = 1_000_000;
+
     private Limits() {}
 }

@@ -1,31 +1,76 @@
 package dev.millrace.cluster.delivery;
 
+import dev.millrace.cluster.results.ResultStore;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.ShardId;
+import dev.millrace.engine.Lane;
 import dev.millrace.records.MillraceException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** A node's part in getting results to subscribers. Every method is called on the loop. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class Delivery {
-    public Delivery(Environment environment, Messenger messenger, Ticks ticks, long memoryBytes) {}
+    /** A subscription ends when its node has been cut off from something that it needs for this long. */
+    static final long CUT_OFF_MS = 2_000;
+
+    private static final int SHARDS = Lane.values().length * ClusterView.PARTITIONS;
+    private static final long MOST_BYTES_PER_SHARD = 8 << 20;
+
+    private final Environment environment;
+    private final Messenger messenger;
+    private final Ticks ticks;
+    private final Publisher publisher;
+    private final Subscriptions subscriptions;
+    private final long bytesPerShard;
+    /** They outlast the stores, so that a shard which leaves and returns is deleted before it is loaded. */
+    private final Map<ShardId, WorkQueue> diskQueues = new HashMap<>();
+
+    /** Half of the memory is for recent results, and half for stored ones on their way to subscribers. */
+    public Delivery(Environment environment, Messenger messenger, Ticks ticks, long memoryBytes) {
+        this.environment = environment;
+        this.messenger = messenger;
+        this.ticks = ticks;
+        Feeds feeds = new Feeds(environment, messenger, ticks.view());
+        publisher = new Publisher(environment, messenger, span -> feeds.onSpan(messenger.address(), span));
+        subscriptions = new Subscriptions(environment, messenger, ticks, feeds, memoryBytes / 2);
+        bytesPerShard = Math.min(MOST_BYTES_PER_SHARD, memoryBytes / 2 / SHARDS);
+        ticks.addListener(subscriptions);
+    }
 
     /** Call it when this node is, or becomes, a replica of the shard. It keeps what the disk has. */
     public ShardResults open(ShardId shard) {
-        throw new UnsupportedOperationException("not written yet");
+        ResultStore store =
+                new ResultStore(shard, environment, messenger, ticks.view(), diskQueue(shard), bytesPerShard);
+        HostedShard hosted = new HostedShard(shard, store, publisher);
+        publisher.add(shard, hosted);
+        return hosted;
     }
 
     /** Deletes the results of shards that moved away while this node was down. */
     public void discardOthers(Set<ShardId> hosted) {
-        throw new UnsupportedOperationException("not written yet");
+        for (Lane lane : Lane.values()) {
+            for (int partition = 0; partition < ClusterView.PARTITIONS; partition++) {
+                ShardId shard = new ShardId(lane, partition);
+                if (!hosted.contains(shard) && !publisher.hosts(shard)) {
+                    ResultStore.delete(shard, environment.disk(), diskQueue(shard));
+                }
+            }
+        }
     }
 
     /** The reply fails only with a {@link MillraceException}. */
     public void subscribe(List<Cursor> cursors, Subscriber subscriber, CompletableFuture<Subscription> reply) {
-        throw new UnsupportedOperationException("not written yet");
+        ticks.afterFreshTick(() -> subscriptions.subscribe(cursors, subscriber, reply), reply::completeExceptionally);
+    }
+
+    private WorkQueue diskQueue(ShardId shard) {
+        return diskQueues.computeIfAbsent(shard, id -> environment.newIoQueue());
     }
 }

@@ -1,0 +1,190 @@
+package dev.millrace.cluster.delivery;
+
+import dev.millrace.cluster.delivery.FeedMessages.FollowShard;
+import dev.millrace.cluster.delivery.FeedMessages.ResultSpan;
+import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.Loop;
+import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.ShardId;
+import dev.millrace.engine.QueryStop;
+import dev.millrace.engine.ResultBlock;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongSupplier;
+
+/**
+ * The live results of one shard, shared by all of this node's subscriptions.
+ *
+ * <p>A remote replica sends only the queries that were asked for, so each set of queries has a version. A leg may go
+ * live once a span has come with its version or a later one, and from then on older spans are refused.
+ */
+final class Feed {
+    private static final long NOWHERE = -1;
+
+    private final ShardId shard;
+    private final Loop loop;
+    private final Messenger messenger;
+    private final LongSupplier newVersion;
+    private final Sources sources;
+    private final Set<Leg> legs = new LinkedHashSet<>();
+    private final QueryIndex<Track> tracks = new QueryIndex<>();
+    private List<Leg> waiting = new ArrayList<>();
+
+    private long position = NOWHERE;
+    private long version;
+    private long oldestAcceptedVersion;
+    private long confirmedVersion;
+    private boolean askScheduled;
+
+    /** Versions must be positive and rise, and no earlier feed or start of this node may have used them. */
+    Feed(ShardId shard, Environment environment, Messenger messenger, ClusterView view, LongSupplier newVersion) {
+        this.shard = shard;
+        loop = environment.loop();
+        this.messenger = messenger;
+        this.newVersion = newVersion;
+        sources = new Sources(shard, view, environment);
+        version = newVersion.getAsLong();
+        oldestAcceptedVersion = version;
+    }
+
+    ShardId shard() {
+        return shard;
+    }
+
+    Sources sources() {
+        return sources;
+    }
+
+    /** Live legs have had every window through this time. */
+    long position() {
+        return position;
+    }
+
+    boolean isUnused() {
+        return legs.isEmpty();
+    }
+
+    /** Returns the version that includes the leg's queries. */
+    long add(Leg leg, Collection<Track> legTracks) {
+        legs.add(leg);
+        for (Track track : legTracks) {
+            if (tracks.add(track.queryId(), track)) {
+                onQueriesChanged();
+            }
+        }
+        return version;
+    }
+
+    void remove(Track track) {
+        if (tracks.remove(track.queryId(), track)) {
+            onQueriesChanged();
+        }
+    }
+
+    void remove(Leg leg) {
+        legs.remove(leg);
+    }
+
+    /** Whether spans now include the queries of this version. If not, the leg is woken when that may have changed. */
+    boolean awaitVersion(Leg leg, long wanted) {
+        if (confirmedVersion < wanted) {
+            waiting.add(leg);
+        }
+        return confirmedVersion >= wanted;
+    }
+
+    void onSpan(String replica, ResultSpan span) {
+        boolean current = span.version() >= oldestAcceptedVersion && span.version() <= version;
+        boolean continues = span.from() <= position || span.jumped();
+        sources.onSpan(replica, span, !current || continues);
+        if (!current) {
+            return;
+        }
+        if (!continues) {
+            ask();
+            return;
+        }
+        List<Leg> passed = span.from() > position ? detachLegsBefore(span.from()) : List.of();
+        oldestAcceptedVersion = span.version();
+        confirmedVersion = span.version();
+        if (span.to() > position) {
+            for (ResultBlock block : span.blocks()) {
+                dispatch(block, Math.max(position, span.from()), span.to());
+            }
+            position = span.to();
+        }
+        for (QueryStop stop : span.stops()) {
+            tracks.of(stop.queryId()).forEach(track -> track.onStop(stop));
+        }
+        passed.forEach(Leg::advance);
+        wakeWaiting();
+    }
+
+    /** Looks after the sources, and ends the subscriptions that they cannot serve. */
+    void review() {
+        sources.review();
+        ask();
+        String dataLost = sources.dataLost();
+        if (dataLost != null) {
+            MillraceException error = new MillraceException(ErrorCode.DATA_LOST, dataLost);
+            legs.stream().filter(Leg::isLive).toList().forEach(leg -> leg.fail(error));
+        } else if (sources.silenceMs() >= Delivery.CUT_OFF_MS) {
+            MillraceException error = StoredReader.unreachable(shard);
+            List.copyOf(legs).forEach(leg -> leg.fail(error));
+        }
+    }
+
+    private void dispatch(ResultBlock block, long after, long through) {
+        for (int window = 0; window < block.windowCount(); window++) {
+            long end = block.windowEnds()[window];
+            if (end > after && end <= through) {
+                for (Track track : tracks.of(block.queryIds()[window])) {
+                    track.onLiveWindow(block, window);
+                }
+            }
+        }
+    }
+
+    private List<Leg> detachLegsBefore(long time) {
+        List<Leg> passed = legs.stream()
+                .filter(leg -> leg.isLive() && leg.through() < time)
+                .toList();
+        passed.forEach(Leg::detach);
+        return passed;
+    }
+
+    private void wakeWaiting() {
+        if (!waiting.isEmpty()) {
+            List<Leg> woken = waiting;
+            waiting = new ArrayList<>();
+            woken.forEach(Leg::advance);
+        }
+    }
+
+    private void onQueriesChanged() {
+        version = newVersion.getAsLong();
+        if (!askScheduled) {
+            askScheduled = true;
+            loop.execute(() -> {
+                askScheduled = false;
+                ask();
+            });
+        }
+    }
+
+    private void ask() {
+        if (isUnused()) {
+            return;
+        }
+        for (String replica : sources.takeDue(version)) {
+            long[] queryIds = replica.equals(messenger.address()) ? new long[0] : tracks.queryIds();
+            messenger.send(replica, new FollowShard(shard, version, position, queryIds));
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package dev.millrace.cluster.delivery;
+
+import dev.millrace.cluster.view.ShardId;
+import dev.millrace.engine.QueryStop;
+import dev.millrace.engine.ResultBlock;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What passes between a node with subscribers and a replica. Any of it may be lost, repeated or late. */
+final class FeedMessages {
+    /** A replica sends something at least this often, and progress alone no more often. */
+    static final long HEARTBEAT_MS = 100;
+
+    static final long RENEWAL_MS = 2_000;
+
+    private FeedMessages() {}
+
+    /**
+     * Asks for the shard's results after a time, in place of what this node asked before.
+     *
+     * @param version names this set of queries, and is never used for another
+     * @param queryIds left empty for a replica on the same node, which passes on everything
+     */
+    record FollowShard(ShardId shard, long version, long after, long[] queryIds) {}
+
+    /** The shards that the sender still follows on this replica. Without it, the replica soon stops sending. */
+    record KeepFollowing(List<ShardId> shards) {}
+
+    /**
+     * Every result with {@code from < window_end <= to} of the queries in that version, and perhaps others.
+     *
+     * @param jumped the replica cannot give what came before, so asking again will not help
+     * @param head how far the replica has come, which may be less than {@code to} if the follower is ahead of it
+     * @param dataLost why the replica cannot go on, if it cannot
+     */
+    record ResultSpan(
+            ShardId shard,
+            long version,
+            long from,
+            long to,
+            boolean jumped,
+            List<ResultBlock> blocks,
+            List<QueryStop> stops,
+            long head,
+            @Nullable String dataLost) {}
+
+    record ResultSpans(List<ResultSpan> spans) {}
+}

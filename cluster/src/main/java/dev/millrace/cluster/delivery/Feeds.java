@@ -1,0 +1,89 @@
+package dev.millrace.cluster.delivery;
+
+import dev.millrace.cluster.delivery.FeedMessages.KeepFollowing;
+import dev.millrace.cluster.delivery.FeedMessages.ResultSpan;
+import dev.millrace.cluster.delivery.FeedMessages.ResultSpans;
+import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.ShardId;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** This node's feeds, each of which lasts while a subscription needs it, and their leases on the replicas. */
+final class Feeds {
+    private static final long REVIEW_MS = 50;
+
+    private final Environment environment;
+    private final Messenger messenger;
+    private final ClusterView view;
+    private final Map<ShardId, Feed> feeds = new LinkedHashMap<>();
+    private final Pulse review;
+    private Map<String, List<ShardId>> leases = Map.of();
+    private long renewedAtMs;
+    private long lastVersion;
+
+    Feeds(Environment environment, Messenger messenger, ClusterView view) {
+        this.environment = environment;
+        this.messenger = messenger;
+        this.view = view;
+        review = new Pulse(environment.loop(), REVIEW_MS, this::review);
+        // A span meant for this node's previous start must not match a new version.
+        lastVersion = environment.random().nextLong(1L << 62);
+        messenger.on(ResultSpans.class, (replica, message) -> message.spans().forEach(span -> onSpan(replica, span)));
+    }
+
+    Feed of(ShardId shard) {
+        review.start();
+        return feeds.computeIfAbsent(shard, id -> new Feed(id, environment, messenger, view, () -> ++lastVersion));
+    }
+
+    /** The shard's replicas, the likeliest to answer first. */
+    List<String> rankedReplicas(ShardId shard) {
+        Feed feed = feeds.get(shard);
+        return (feed == null ? new Sources(shard, view, environment) : feed.sources()).ranked();
+    }
+
+    void onSpan(String replica, ResultSpan span) {
+        Feed feed = feeds.get(span.shard());
+        if (feed != null) {
+            feed.onSpan(replica, span);
+        }
+    }
+
+    private boolean review() {
+        feeds.values().removeIf(Feed::isUnused);
+        List.copyOf(feeds.values()).forEach(Feed::review);
+        renewLeases();
+        return !feeds.isEmpty();
+    }
+
+    /** Now and then, and at once where a shard is no longer wanted. */
+    private void renewLeases() {
+        Map<String, List<ShardId>> wanted = new TreeMap<>();
+        leases.keySet().forEach(replica -> wanted.put(replica, new ArrayList<>()));
+        for (Feed feed : feeds.values()) {
+            for (String replica : feed.sources().followed()) {
+                wanted.computeIfAbsent(replica, address -> new ArrayList<>()).add(feed.shard());
+            }
+        }
+        long nowMs = environment.clock().steadyMs();
+        if (leases.isEmpty()) {
+            renewedAtMs = nowMs;
+        }
+        boolean due = nowMs - renewedAtMs >= FeedMessages.RENEWAL_MS;
+        if (due) {
+            renewedAtMs = nowMs;
+        }
+        wanted.forEach((replica, shards) -> {
+            if (due || !shards.containsAll(leases.getOrDefault(replica, List.of()))) {
+                messenger.send(replica, new KeepFollowing(shards));
+            }
+        });
+        wanted.values().removeIf(List::isEmpty);
+        leases = wanted;
+    }
+}

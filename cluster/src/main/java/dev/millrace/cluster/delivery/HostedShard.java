@@ -1,0 +1,133 @@
+package dev.millrace.cluster.delivery;
+
+import dev.millrace.cluster.delivery.FeedMessages.FollowShard;
+import dev.millrace.cluster.delivery.FeedMessages.ResultSpan;
+import dev.millrace.cluster.results.ReadReply;
+import dev.millrace.cluster.results.ReadResults;
+import dev.millrace.cluster.results.ResultStore;
+import dev.millrace.cluster.view.ShardId;
+import dev.millrace.engine.QueryStop;
+import dev.millrace.engine.ResultBlock;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A shard of which this node is a replica. It stores each append, and hands it to the nodes that follow the shard. */
+final class HostedShard implements ShardResults {
+    private final ShardId shard;
+    private final ResultStore store;
+    private final Publisher publisher;
+    private final Map<String, Watch> watches = new LinkedHashMap<>();
+    private final QueryIndex<Watch> watchesByQuery = new QueryIndex<>();
+    private @Nullable String dataLost;
+
+    HostedShard(ShardId shard, ResultStore store, Publisher publisher) {
+        this.shard = shard;
+        this.store = store;
+        this.publisher = publisher;
+    }
+
+    @Override
+    public void append(long from, long to, ResultBlock computed, List<QueryStop> stops) {
+        dataLost = null;
+        ResultBlock results = store.append(from, to, computed);
+        store.addStops(stops);
+        for (Watch watch : watches.values()) {
+            watch.cover(from, to);
+        }
+        for (int window = 0; window < results.windowCount() && !watchesByQuery.isEmpty(); window++) {
+            for (Watch watch : watchesByQuery.of(results.queryIds()[window])) {
+                boolean wasEmpty = !watch.hasResults();
+                if (watch.add(results, window) && wasEmpty) {
+                    publisher.sendSoon(watch.follower);
+                }
+            }
+        }
+
+        Watch local = watches.get(publisher.address());
+        if (local != null) {
+            local.addWhole(results);
+            publisher.handOver(take(local));
+        }
+    }
+
+    @Override
+    public void save(Runnable then) {
+        store.save(then);
+    }
+
+    @Override
+    public long savedThrough() {
+        return store.savedThrough();
+    }
+
+    @Override
+    public void reportDataLost(String message) {
+        dataLost = message;
+    }
+
+    @Override
+    public void discard() {
+        store.discard();
+        publisher.remove(shard, this);
+    }
+
+    void read(ReadResults request, Consumer<ReadReply> reply) {
+        store.read(request, dataLost != null, reply);
+    }
+
+    /** Starts from where the follower is if the results since are in memory, and else from the newest. */
+    void follow(String follower, FollowShard request, long nowMs) {
+        unfollow(follower);
+        Watch watch = new Watch(follower, request, nowMs);
+        watches.put(follower, watch);
+        for (long queryId : request.queryIds()) {
+            watchesByQuery.add(queryId, watch);
+        }
+        List<ResultBlock> missed = store.recentAfter(request.after());
+        if (missed == null) {
+            watch.cover(store.head(), store.head());
+            return;
+        }
+        watch.cover(request.after(), store.head());
+        for (ResultBlock block : missed) {
+            if (isLocal(watch)) {
+                watch.addWhole(block);
+                continue;
+            }
+            for (int window = 0; window < block.windowCount(); window++) {
+                if (watch.wants(block.queryIds()[window])) {
+                    watch.add(block, window);
+                }
+            }
+        }
+    }
+
+    void unfollow(String follower) {
+        Watch watch = watches.remove(follower);
+        if (watch != null) {
+            for (long queryId : watch.request.queryIds()) {
+                watchesByQuery.remove(queryId, watch);
+            }
+        }
+    }
+
+    @Nullable
+    Watch watchOf(String follower) {
+        return watches.get(follower);
+    }
+
+    List<Watch> watches() {
+        return List.copyOf(watches.values());
+    }
+
+    ResultSpan take(Watch watch) {
+        return watch.take(store.stopsOf(queryId -> isLocal(watch) || watch.wants(queryId)), store.head(), dataLost);
+    }
+
+    private boolean isLocal(Watch watch) {
+        return watch.follower.equals(publisher.address());
+    }
+}

@@ -1,0 +1,134 @@
+package dev.millrace.cluster.delivery;
+
+import dev.millrace.cluster.delivery.FeedMessages.FollowShard;
+import dev.millrace.cluster.delivery.FeedMessages.KeepFollowing;
+import dev.millrace.cluster.delivery.FeedMessages.ResultSpan;
+import dev.millrace.cluster.delivery.FeedMessages.ResultSpans;
+import dev.millrace.cluster.results.ReadReply;
+import dev.millrace.cluster.results.ReadResults;
+import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.Loop;
+import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.view.ShardId;
+import dev.millrace.records.Invariants;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** The replica's end of the feeds. One message carries the spans of all the shards that a node follows here. */
+final class Publisher {
+    private static final long LEASE_MS = 3 * FeedMessages.RENEWAL_MS;
+
+    private final Loop loop;
+    private final Clock clock;
+    private final Messenger messenger;
+    private final Consumer<ResultSpan> localFeeds;
+    private final Map<ShardId, HostedShard> shards = new LinkedHashMap<>();
+    private final Set<String> dueFollowers = new LinkedHashSet<>();
+    private final Pulse heartbeat;
+
+    Publisher(Environment environment, Messenger messenger, Consumer<ResultSpan> localFeeds) {
+        loop = environment.loop();
+        clock = environment.clock();
+        this.messenger = messenger;
+        this.localFeeds = localFeeds;
+        heartbeat = new Pulse(loop, FeedMessages.HEARTBEAT_MS, this::beat);
+        messenger.on(FollowShard.class, this::onFollow);
+        messenger.on(KeepFollowing.class, this::onKeepFollowing);
+        messenger.answer(ReadResults.class, ReadReply.class, (from, request, reply) -> {
+            HostedShard shard = shards.get(request.shard());
+            if (shard == null) {
+                reply.accept(new ReadReply.NotNow());
+            } else {
+                shard.read(request, reply);
+            }
+        });
+    }
+
+    String address() {
+        return messenger.address();
+    }
+
+    boolean hosts(ShardId shard) {
+        return shards.containsKey(shard);
+    }
+
+    void add(ShardId shard, HostedShard hosted) {
+        Invariants.check(shards.put(shard, hosted) == null, "a shard's results are open only once");
+    }
+
+    void remove(ShardId shard, HostedShard hosted) {
+        shards.remove(shard, hosted);
+    }
+
+    /** To this node's own feed, without waiting for a turn of the loop. */
+    void handOver(ResultSpan span) {
+        localFeeds.accept(span);
+    }
+
+    /** Sends on the next turn, so that shards which close together share a message. */
+    void sendSoon(String follower) {
+        if (dueFollowers.isEmpty()) {
+            loop.execute(this::sendDue);
+        }
+        dueFollowers.add(follower);
+    }
+
+    private void sendDue() {
+        List<String> followers = List.copyOf(dueFollowers);
+        dueFollowers.clear();
+        for (String follower : followers) {
+            List<ResultSpan> spans = new ArrayList<>();
+            for (HostedShard shard : shards.values()) {
+                Watch watch = shard.watchOf(follower);
+                if (watch != null) {
+                    spans.add(shard.take(watch));
+                }
+            }
+            if (follower.equals(address())) {
+                spans.forEach(localFeeds);
+            } else if (!spans.isEmpty()) {
+                messenger.send(follower, new ResultSpans(spans));
+            }
+        }
+    }
+
+    private void onFollow(String follower, FollowShard request) {
+        HostedShard shard = shards.get(request.shard());
+        if (shard != null) {
+            shard.follow(follower, request, clock.steadyMs());
+            sendSoon(follower);
+            heartbeat.start();
+        }
+    }
+
+    private void onKeepFollowing(String follower, KeepFollowing kept) {
+        shards.forEach((id, shard) -> {
+            Watch watch = shard.watchOf(follower);
+            if (watch != null && kept.shards().contains(id)) {
+                watch.renewedAtMs = clock.steadyMs();
+            } else {
+                shard.unfollow(follower);
+            }
+        });
+    }
+
+    private boolean beat() {
+        long nowMs = clock.steadyMs();
+        for (HostedShard shard : shards.values()) {
+            for (Watch watch : shard.watches()) {
+                if (nowMs - watch.renewedAtMs > LEASE_MS) {
+                    shard.unfollow(watch.follower);
+                } else {
+                    sendSoon(watch.follower);
+                }
+            }
+        }
+        return !dueFollowers.isEmpty();
+    }
+}

@@ -1,0 +1,31 @@
+package dev.millrace.cluster.delivery;
+
+import dev.millrace.cluster.runtime.Loop;
+import java.util.function.BooleanSupplier;
+
+/** Repeats a task for as long as it returns true, so that an idle node has no timer. */
+final class Pulse {
+    private final Loop loop;
+    private final long gapMs;
+    private final BooleanSupplier task;
+    private boolean running;
+
+    Pulse(Loop loop, long gapMs, BooleanSupplier task) {
+        this.loop = loop;
+        this.gapMs = gapMs;
+        this.task = task;
+    }
+
+    /** Does nothing if it is running already. */
+    void start() {
+        if (!running) {
+            running = true;
+            loop.schedule(gapMs, () -> {
+                running = false;
+                if (task.getAsBoolean()) {
+                    start();
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,56 @@
+package dev.millrace.cluster.delivery;
+
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * A cursor, resolved against the catalog.
+ *
+ * @param lives those that the cursor has not passed, or else the newest; oldest first
+ */
+record Start(List<QueryInfo> lives, long after, boolean fromNow) {
+    /** Throws {@link MillraceException} if a cursor is wrong. */
+    static List<Start> resolve(List<Cursor> cursors, ClusterView view) {
+        if (cursors.isEmpty()) {
+            throw new MillraceException(ErrorCode.BAD_REQUEST, "\"queries\" must name at least one query");
+        }
+        Set<String> keys = new HashSet<>();
+        List<Start> starts = new ArrayList<>();
+        for (Cursor cursor : cursors) {
+            Start start = resolve(cursor, view);
+            if (!keys.add(start.lives().get(0).name().key())) {
+                throw new MillraceException(ErrorCode.BAD_REQUEST, "query " + cursor.name() + " is named twice");
+            }
+            starts.add(start);
+        }
+        return starts;
+    }
+
+    private static Start resolve(Cursor cursor, ClusterView view) {
+        List<QueryInfo> lives = view.catalog().findLives(cursor.name());
+        if (lives.isEmpty()) {
+            throw new MillraceException(ErrorCode.UNKNOWN_QUERY, "there is no query named " + cursor.name());
+        }
+        long after = Objects.requireNonNullElse(cursor.after(), view.time());
+        if (after < 0) {
+            throw new MillraceException(ErrorCode.BAD_REQUEST, "\"after\" of query " + cursor.name() + " is negative");
+        }
+        int first = 0;
+        while (first < lives.size() - 1 && lives.get(first).endsAt() < after) {
+            first++;
+        }
+        return new Start(lives.subList(first, lives.size()), after, cursor.after() == null);
+    }
+
+    /** Where the subscription begins in one of the lives. */
+    long afterIn(QueryInfo life) {
+        return Math.max(after, life.startsAt());
+    }
+}

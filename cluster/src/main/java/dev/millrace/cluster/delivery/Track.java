@@ -1,0 +1,135 @@
+package dev.millrace.cluster.delivery;
+
+import dev.millrace.cluster.view.Catalog;
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.engine.QueryStop;
+import dev.millrace.engine.ResultBlock;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** One name in one subscription, through the lives that it has yet to finish. */
+final class Track {
+    private final OpenSubscription subscription;
+    private final String key;
+    /** By id. The first is being delivered. It is empty between a DROP and the next CREATE. */
+    private final TreeMap<Long, QueryInfo> lives = new TreeMap<>();
+
+    private QueryInfo life;
+    private long newestId;
+    /** No window that ends at or before this is wanted. It is not kept up while the leg is live. */
+    private long after;
+
+    private @Nullable Leg leg;
+    private @Nullable QueryStop stop;
+    private boolean stopped;
+
+    /** There must be at least one life. */
+    Track(OpenSubscription subscription, List<QueryInfo> firstLives, long after) {
+        this.subscription = subscription;
+        firstLives.forEach(each -> lives.put(each.id(), each));
+        life = firstLives.get(0);
+        newestId = lives.lastKey();
+        key = life.name().key();
+        this.after = Math.max(after, life.startsAt());
+    }
+
+    String key() {
+        return key;
+    }
+
+    QueryInfo life() {
+        return life;
+    }
+
+    long queryId() {
+        return life.id();
+    }
+
+    long after() {
+        return after;
+    }
+
+    void skipThrough(long time) {
+        after = Math.max(after, time);
+    }
+
+    /** Whether it has windows to come and no leg to bring them. */
+    boolean needsLeg() {
+        return leg == null && !stopped && lives.containsKey(life.id());
+    }
+
+    void joinLeg(Leg newLeg) {
+        leg = newLeg;
+    }
+
+    void onLiveWindow(ResultBlock block, int window) {
+        if (leg != null && leg.isLive() && block.windowEnds()[window] > after) {
+            send(block, window);
+        }
+    }
+
+    void send(ResultBlock block, int window) {
+        subscription.send(new ResultLine.Window(
+                life, block.windowEnds()[window], block.rowCounts()[window], block.rowsOf(window)));
+    }
+
+    void onStop(QueryStop newStop) {
+        if (stop == null) {
+            stop = newStop;
+            subscription.watchForEnd(this);
+        }
+    }
+
+    /** Takes in the drops and new lives that the catalog shows. */
+    void refresh(Catalog catalog) {
+        for (QueryInfo known : catalog.lives(life.name())) {
+            if (known.id() > newestId || lives.containsKey(known.id())) {
+                lives.put(known.id(), known);
+                newestId = Math.max(newestId, known.id());
+            }
+        }
+        life = lives.getOrDefault(life.id(), life);
+        for (QueryInfo pending : lives.values()) {
+            if (!pending.isDropped() && catalog.query(pending.id()) == null) {
+                // The view jumped over both its DROP and its expiry.
+                subscription.fail(StoredReader.pastRetention(pending, after));
+                return;
+            }
+        }
+        if (life.isDropped()) {
+            subscription.watchForEnd(this);
+        }
+    }
+
+    /** Sends the Stopped and Ended lines that are due, and moves to the next life. Returns whether more are pending. */
+    boolean settle() {
+        long through = leg == null ? after : Math.max(after, leg.through());
+        if (stop != null && !stopped && stop.at() <= life.endsAt() && through >= stop.at() - 1) {
+            stopped = true;
+            leaveLeg();
+            subscription.send(new ResultLine.Stopped(life, stop.message()));
+        }
+        if (life.isDropped() && (stopped || through >= life.endsAt()) && lives.remove(life.id()) != null) {
+            leaveLeg();
+            subscription.send(new ResultLine.Ended(life));
+        }
+        if (lives.isEmpty()) {
+            return false;
+        }
+        if (!lives.containsKey(life.id())) {
+            life = lives.firstEntry().getValue();
+            skipThrough(life.startsAt());
+            stop = null;
+            stopped = false;
+        }
+        return life.isDropped() || (stop != null && !stopped);
+    }
+
+    void leaveLeg() {
+        if (leg != null) {
+            leg.remove(this);
+            leg = null;
+        }
+    }
+}

@@ -1,0 +1,27 @@
+/**
+ * Takes results from the replicas that compute them to subscribers on any node.
+ *
+ * <pre>
+ * HostedShard --spans--> Feed --windows--> Leg --lines--> Outbox --> Subscriber
+ *      `------------------pages-------------^
+ * </pre>
+ *
+ * <p>A node has one {@link dev.millrace.cluster.delivery.Feed} for each shard that its subscribers need. A replica
+ * pushes it <em>spans</em>: all the wanted results between two times. Replicas compute the same results, so the feed
+ * takes any span that continues from its position, whoever sent it. That is all there is to failing over.
+ *
+ * <p>A {@link dev.millrace.cluster.delivery.Leg} is a subscription's queries on one shard. It is either live on the
+ * feed, or behind it and reading stored pages at its subscriber's pace. Progress is the time of the slowest leg, and is
+ * never ahead of this node's view.
+ *
+ * <h2>A name's lives</h2>
+ *
+ * <p>A subscription follows a <em>name</em>. It begins with the first life that {@code after} has not passed, or else
+ * the newest, and gives that life's windows, then its {@code Ended} line, then the next life's windows. That includes
+ * lives created while it is open. A cursor equal to {@code ends_at} has not passed the life, since the client may have
+ * had the last window and not the {@code Ended} line.
+ *
+ * <p>So no progress line passes a window of any life: the node knows every life that starts before its view's time,
+ * and each waits behind a life that is still holding progress back. A client that resumes from any line misses nothing.
+ */
+package dev.millrace.cluster.delivery;

@@ -1,0 +1,211 @@
+package dev.millrace.cluster.results;
+
+import dev.millrace.cluster.results.Manifest.Segment;
+import dev.millrace.cluster.results.SegmentFile.DamagedException;
+import dev.millrace.cluster.runtime.Disk;
+import dev.millrace.cluster.storage.SealedFile;
+import dev.millrace.cluster.view.ShardId;
+import dev.millrace.engine.QueryStop;
+import dev.millrace.engine.ResultBlock;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.records.wire.Codec;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One shard's results on disk. Every call blocks, and all come from one queue. Changes last from {@link #commit}. */
+final class Archive {
+    private static final Logger LOG = LoggerFactory.getLogger(Archive.class);
+    private static final int FORMAT = 1;
+    private static final String MANIFEST = "manifest";
+    /** Bounds a segment's index, which each save writes again. */
+    private static final int CHUNKS_PER_SEGMENT = 256;
+    /** A segment spans at most this fraction of its retention, and so outlives its first result by no more. */
+    private static final int SEGMENTS_PER_RETENTION = 8;
+
+    private final Disk disk;
+    private final String folder;
+    private final SealedFile manifestFile;
+    private final List<Segment> segments = new ArrayList<>();
+    private Spans held = Spans.NONE;
+    private long nextSegmentId;
+    private LastWindows deleted = LastWindows.NONE;
+    private List<QueryStop> stops = List.of();
+    private boolean hasStrayFiles;
+
+    Archive(Disk disk, ShardId shard) {
+        this.disk = disk;
+        folder = "results/" + shard;
+        manifestFile = new SealedFile(disk, folder + "/" + MANIFEST, FORMAT);
+    }
+
+    void load() {
+        Bytes stored = manifestFile.readIfIntact();
+        Manifest manifest =
+                stored == null ? Manifest.EMPTY : Codec.of(Manifest.class).decode(stored);
+        held = manifest.held();
+        segments.addAll(manifest.segments());
+        nextSegmentId = manifest.nextSegmentId();
+        deleted = manifest.deleted();
+        stops = manifest.stops();
+        for (Segment segment : manifest.segments()) {
+            try (SegmentFile file = open(segment.id())) {
+                if (!file.reaches(segment.chunks())) {
+                    dropDamaged(segment.id());
+                }
+            }
+        }
+        deleteStrayFiles();
+    }
+
+    Manifest manifest() {
+        return new Manifest(held, List.copyOf(segments), nextSegmentId, deleted, stops);
+    }
+
+    /** Takes from the blocks, which have all results in the span, whatever it does not hold yet. */
+    void store(Spans.Span span, List<ResultBlock> blocks, Long2LongMap retentionsMs) {
+        for (Spans.Span gap : held.gapsIn(span.from(), span.to())) {
+            Map<Long, ChunkWriter> byClass = new TreeMap<>();
+            for (ResultBlock block : blocks) {
+                for (int window = 0; window < block.windowCount(); window++) {
+                    long windowEnd = block.windowEnds()[window];
+                    if (windowEnd > gap.from() && windowEnd <= gap.to()) {
+                        long retentionMs = retentionsMs.get(block.queryIds()[window]);
+                        byClass.computeIfAbsent(Long.highestOneBit(retentionMs), classMs -> new ChunkWriter(gap))
+                                .add(block, window, retentionMs);
+                    }
+                }
+            }
+            byClass.forEach((classMs, writer) -> append(classMs, gap, writer));
+            held = held.plus(gap.from(), gap.to());
+        }
+    }
+
+    /** Notes results that another replica had already deleted, and so could not pass on. */
+    void noteDeleted(LastWindows windows) {
+        deleted = deleted.merge(windows);
+    }
+
+    void forgetQueries(LongSet queryIds) {
+        if (!queryIds.isEmpty()) {
+            deleted = deleted.without(queryIds::contains);
+        }
+    }
+
+    /** Deletes the segments that are wholly past retention and before the cut. */
+    void expire(long now, long cutTime) {
+        for (Segment segment : List.copyOf(segments)) {
+            if (segment.expiresAt() < now && segment.to() < cutTime) {
+                try (SegmentFile file = open(segment.id())) {
+                    for (Chunk chunk :
+                            file.read(Chunk.Index.class, segment.chunks()).chunks()) {
+                        noteDeleted(file.read(LastWindows.class, chunk.lastWindows()));
+                    }
+                    segments.remove(segment);
+                    hasStrayFiles = true;
+                } catch (DamagedException e) {
+                    dropDamaged(e.segmentId());
+                }
+            }
+        }
+    }
+
+    void commit(List<QueryStop> allStops) {
+        stops = allStops;
+        manifestFile.write(Codec.of(Manifest.class).encode(manifest()));
+        if (hasStrayFiles) {
+            deleteStrayFiles();
+        }
+    }
+
+    ReadReply read(ReadResults request) {
+        while (true) {
+            Spans.Span gap = held.firstGapAfter(request.start());
+            if (gap.from() == request.start()) {
+                return new ReadReply.Missing(gap.to());
+            }
+            try (ArchiveScan scan = new ArchiveScan(request, gap.from(), segments, this::open)) {
+                return scan.run(deleted);
+            } catch (DamagedException e) {
+                dropDamaged(e.segmentId());
+            }
+        }
+    }
+
+    /** The manifest goes first, so that a crash leaves nothing that claims to be whole. */
+    void deleteAll() {
+        if (!disk.list(folder).isEmpty()) {
+            manifestFile.delete();
+            disk.list(folder).forEach(name -> disk.delete(folder + "/" + name));
+        }
+    }
+
+    private void append(long classMs, Spans.Span span, ChunkWriter writer) {
+        Segment old = segments.stream()
+                .filter(segment -> segment.retentionClassMs() == classMs && hasRoomFor(segment, span))
+                .max(Comparator.comparingLong(Segment::to))
+                .orElse(null);
+        long id = old == null ? nextSegmentId++ : old.id();
+        try (SegmentFile file = open(id)) {
+            List<Chunk> chunks = new ArrayList<>();
+            if (old != null) {
+                chunks.addAll(file.read(Chunk.Index.class, old.chunks()).chunks());
+            }
+            chunks.add(writer.writeTo(file));
+            SegmentFile.Extent index = file.append(Chunk.Index.class, new Chunk.Index(chunks));
+            file.sync();
+            long expiresAt = Math.max(writer.expiresAt(), old == null ? 0 : old.expiresAt());
+            segments.remove(old);
+            segments.add(new Segment(id, classMs, chunks.get(0).from(), span.to(), expiresAt, chunks.size(), index));
+        } catch (DamagedException e) {
+            dropDamaged(e.segmentId());
+            append(classMs, span, writer);
+        }
+    }
+
+    private static boolean hasRoomFor(Segment segment, Spans.Span span) {
+        return segment.to() <= span.from()
+                && segment.chunkCount() < CHUNKS_PER_SEGMENT
+                && span.to() - segment.from() <= segment.retentionClassMs() / SEGMENTS_PER_RETENTION;
+    }
+
+    /** Turns the segment's span into a gap, to be filled like any other. */
+    private void dropDamaged(long segmentId) {
+        Segment segment = segments.stream()
+                .filter(any -> any.id() == segmentId)
+                .findFirst()
+                .orElseThrow();
+        LOG.warn(
+                "{}/{} is damaged, so the results from {} to {} must come from another replica",
+                folder,
+                SegmentFile.nameOf(segmentId),
+                segment.from(),
+                segment.to());
+        segments.remove(segment);
+        held = held.minus(segment.from(), segment.to());
+        hasStrayFiles = true;
+    }
+
+    private void deleteStrayFiles() {
+        Set<String> wanted = new HashSet<>(Set.of(MANIFEST));
+        segments.forEach(segment -> wanted.add(SegmentFile.nameOf(segment.id())));
+        for (String name : disk.list(folder)) {
+            if (!wanted.contains(name)) {
+                disk.delete(folder + "/" + name);
+            }
+        }
+        hasStrayFiles = false;
+    }
+
+    private SegmentFile open(long segmentId) {
+        return new SegmentFile(disk, folder, segmentId);
+    }
+}

@@ -1,0 +1,23 @@
+package dev.millrace.cluster.results;
+
+import dev.millrace.cluster.view.ShardId;
+import java.util.Arrays;
+
+/**
+ * Asks a replica for the next results of some queries.
+ *
+ * @param queryIds in rising order, and at least one
+ * @param afters for each query, the window end after which to begin; never before the query's start
+ * @param maxBytes the page ends soon after it reaches this size
+ */
+public record ReadResults(ShardId shard, long[] queryIds, long[] afters, int maxBytes) {
+    /** The earliest of the cursors. */
+    long start() {
+        return Arrays.stream(afters).min().orElseThrow();
+    }
+
+    /** Negative if the query was not asked for. */
+    int indexOf(long queryId) {
+        return Arrays.binarySearch(queryIds, queryId);
+    }
+}

@@ -1,0 +1,290 @@
+package dev.millrace.cluster.results;
+
+import dev.millrace.cluster.runtime.Disk;
+import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.runtime.WorkQueue;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.ShardId;
+import dev.millrace.engine.QueryStop;
+import dev.millrace.engine.ResultBlock;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One replica's results for one shard, in memory and on disk. */
+public final class ResultStore {
+    /** Saved results stay in memory this long, so that a reader who changes replica needs no disk. */
+    private static final long LINGER_MS = 3_000;
+
+    private static final int QUEUED_READS = 256;
+
+    private final ClusterView view;
+    private final WorkQueue io;
+    private final Archive archive;
+    private final long limitBytes;
+    private final GapFiller filler;
+    private final RecentResults recent = new RecentResults();
+    /** Kept until the query is forgotten, since a later subscriber must learn why its windows end. */
+    private final Map<Long, QueryStop> stops = new TreeMap<>();
+
+    /** The disk, as of the last task that finished. */
+    private Manifest onDisk = Manifest.EMPTY;
+    /** Spans that no replica has. They do not hold back {@link #savedThrough}, since waiting would not help. */
+    private Spans lost = Spans.NONE;
+
+    private long unsavedFrom;
+    private long unsavedBytes;
+    private long writtenThrough;
+    private boolean loaded;
+    private boolean discarded;
+
+    /**
+     * Starts to load what the disk has, and can be used at once.
+     *
+     * @param io the one queue for this shard's folder, which earlier stores of the shard used too
+     * @param limitBytes how much it may keep in memory before it saves unasked
+     */
+    public ResultStore(
+            ShardId shard,
+            Environment environment,
+            Messenger messenger,
+            ClusterView view,
+            WorkQueue io,
+            long limitBytes) {
+        this.view = view;
+        this.io = io;
+        this.limitBytes = limitBytes;
+        archive = new Archive(environment.disk(), shard);
+        filler = new GapFiller(shard, this, environment.loop(), messenger, view, limitBytes);
+        useDisk(archive::load, () -> {
+            loaded = true;
+            addStops(onDisk.stops());
+        });
+    }
+
+    /** Deletes the results of a shard that has no store. */
+    public static void delete(ShardId shard, Disk disk, WorkQueue io) {
+        io.post(new Archive(disk, shard)::deleteAll);
+    }
+
+    /**
+     * Adds all results with {@code from < window_end <= to}. The span may leave a gap, or repeat what is here.
+     *
+     * @return the results, less any that an earlier call gave
+     */
+    public ResultBlock append(long from, long to, ResultBlock results) {
+        if (to <= recent.to()) {
+            return ResultBlock.EMPTY;
+        }
+        if (from > recent.to()) {
+            save(() -> {});
+            recent.restartAt(from);
+            unsavedFrom = from;
+            // Once that save is done, whatever the disk lacks before this time is a gap.
+            io.run(() -> {}, () -> onWritten(from));
+        }
+        ResultBlock fresh = from < recent.to()
+                ? new BlockBuilder().addAfter(results, recent.to()).build()
+                : results;
+        recent.extend(to, fresh);
+        if (fresh.windowCount() > 0) {
+            unsavedBytes += BlockBuilder.bytesOf(fresh);
+        }
+        if (unsavedBytes >= limitBytes) {
+            save(() -> {});
+        }
+        recent.evict(writtenThrough, to - LINGER_MS, limitBytes);
+        return fresh;
+    }
+
+    public void addStops(List<QueryStop> newStops) {
+        newStops.forEach(stop -> stops.putIfAbsent(stop.queryId(), stop));
+    }
+
+    public List<QueryStop> stopsOf(LongPredicate queries) {
+        return stops.isEmpty()
+                ? List.of()
+                : stops.values().stream()
+                        .filter(stop -> queries.test(stop.queryId()))
+                        .toList();
+    }
+
+    /** Syncs what has been appended, and deletes what has expired. */
+    public void save(Runnable then) {
+        Spans.Span span = new Spans.Span(unsavedFrom, recent.to());
+        unsavedFrom = span.to();
+        unsavedBytes = 0;
+        write(span, recent.blocksAfter(span.from()), LastWindows.NONE, () -> {
+            onWritten(span.to());
+            then.run();
+        });
+    }
+
+    /** The disk has every kept result through this time, apart from any that every replica has lost. */
+    public long savedThrough() {
+        return settled().firstGapAfter(0).from();
+    }
+
+    /** The time of the newest results here. There may be gaps before it. */
+    public long head() {
+        return Math.max(recent.to(), onDisk.held().end());
+    }
+
+    /** The blocks with all results from this time through {@link #head}, or null if they are not all in memory. */
+    public @Nullable List<ResultBlock> recentAfter(long after) {
+        return after >= recent.from() && recent.to() == head() ? recent.blocksAfter(after) : null;
+    }
+
+    /** {@code stuck} says that this replica will compute nothing more, so that what it lacks is missing for good. */
+    public void read(ReadResults request, boolean stuck, Consumer<ReadReply> then) {
+        long start = request.start();
+        if (start >= recent.from() && start < recent.to() && loaded) {
+            then.accept(withStops(request, recent.read(request)));
+        } else if (io.size() >= QUEUED_READS) {
+            then.accept(new ReadReply.NotNow());
+        } else {
+            boolean stillToCompute = start >= recent.to() && !stuck;
+            long inMemoryFrom = start < recent.to() ? recent.from() : Long.MAX_VALUE;
+            io.submit(() -> Map.entry(archive.read(request), archive.manifest()), outcome -> {
+                onDiskChanged(outcome.getValue());
+                if (outcome.getKey() instanceof ReadReply.Missing missing) {
+                    long until = Math.min(missing.until(), inMemoryFrom);
+                    then.accept(
+                            stillToCompute || until <= start ? new ReadReply.NotNow() : new ReadReply.Missing(until));
+                } else if (outcome.getKey() instanceof ReadReply.Page page) {
+                    markForgotten(request, page.lastDeleted());
+                    then.accept(withStops(request, page));
+                }
+            });
+        }
+    }
+
+    /** Deletes everything. Later saves do nothing. */
+    public void discard() {
+        discarded = true;
+        recent.restartAt(recent.to());
+        io.post(archive::deleteAll);
+    }
+
+    /** The earliest span that this replica has passed and does not hold, if there is one. */
+    Spans.@Nullable Span firstGap() {
+        Spans.Span gap = settled().firstGapAfter(0);
+        long to = Math.min(gap.to(), writtenThrough);
+        return discarded || gap.from() >= to ? null : new Spans.Span(gap.from(), to);
+    }
+
+    void giveUpOn(Spans.Span span) {
+        lost = lost.plus(span.from(), span.to());
+    }
+
+    /** The blocks have every result in the span but those that {@code deleted} accounts for, and may have others. */
+    void write(Spans.Span span, List<ResultBlock> blocks, LastWindows deleted, Runnable then) {
+        if (discarded) {
+            io.run(() -> {}, then);
+            return;
+        }
+        Long2LongMap retentionsMs = retentionsOf(blocks);
+        LongSet forgotten = forgottenQueries();
+        stops.keySet().removeAll(forgotten);
+        boolean knowsAllStops = loaded;
+        List<QueryStop> knownStops = List.copyOf(stops.values());
+        long now = view.time();
+        long cutTime = view.cut().time();
+        useDisk(
+                () -> {
+                    archive.store(span, blocks, retentionsMs);
+                    archive.noteDeleted(deleted);
+                    archive.expire(now, cutTime);
+                    archive.forgetQueries(forgotten);
+                    List<QueryStop> unseen =
+                            knowsAllStops ? List.of() : archive.manifest().stops();
+                    archive.commit(
+                            Stream.concat(knownStops.stream(), unseen.stream()).toList());
+                },
+                then);
+    }
+
+    private void useDisk(Runnable task, Runnable then) {
+        io.submit(
+                () -> {
+                    task.run();
+                    return archive.manifest();
+                },
+                manifest -> {
+                    onDiskChanged(manifest);
+                    then.run();
+                });
+    }
+
+    private void onDiskChanged(Manifest manifest) {
+        onDisk = manifest;
+        filler.wake();
+    }
+
+    private void onWritten(long through) {
+        writtenThrough = through;
+        filler.wake();
+    }
+
+    private Spans settled() {
+        Spans settled = onDisk.held();
+        for (Spans.Span span : lost.spans()) {
+            settled = settled.plus(span.from(), span.to());
+        }
+        return settled;
+    }
+
+    private Long2LongMap retentionsOf(List<ResultBlock> blocks) {
+        Long2LongMap retentionsMs = new Long2LongOpenHashMap();
+        for (ResultBlock block : blocks) {
+            for (long queryId : block.queryIds()) {
+                if (!retentionsMs.containsKey(queryId)) {
+                    QueryInfo query = view.catalog().query(queryId);
+                    // The catalog forgets a query only when all its results have expired.
+                    retentionsMs.put(queryId, query == null ? 0 : query.retentionMs());
+                }
+            }
+        }
+        return retentionsMs;
+    }
+
+    /** Those that the store remembers something about, and the catalog no longer has. */
+    private LongSet forgottenQueries() {
+        LongSet forgotten = new LongOpenHashSet();
+        if (view.time() >= head()) {
+            LongStream.concat(
+                            Arrays.stream(onDisk.deleted().queryIds()),
+                            stops.keySet().stream().mapToLong(Long::longValue))
+                    .filter(queryId -> view.catalog().query(queryId) == null)
+                    .forEach(forgotten::add);
+        }
+        return forgotten;
+    }
+
+    /** Nothing is known any more of what a forgotten query gave, so all of it counts as deleted. */
+    private void markForgotten(ReadResults request, long[] lastDeleted) {
+        for (int query = 0; query < lastDeleted.length; query++) {
+            // A cursor is never before its query's start, so a view that has passed it has seen the query.
+            if (view.time() > request.afters()[query] && view.catalog().query(request.queryIds()[query]) == null) {
+                lastDeleted[query] = view.time();
+            }
+        }
+    }
+
+    private ReadReply.Page withStops(ReadResults request, ReadReply.Page page) {
+        List<QueryStop> wanted = stopsOf(queryId -> request.indexOf(queryId) >= 0);
+        return new ReadReply.Page(page.results(), page.throughs(), page.lastDeleted(), wanted);
+    }
+}
