@@ -1,0 +1,57 @@
+# Each node audits its own disk
+
+## Problem
+
+A disk can be wiped between its sync and the tick that names it, or come back from an old image. No record of who acknowledged
+what can be trusted after that. And a day of batches must not make a restart slow, or fill the heap.
+
+## Options
+
+These were reasoned about, and only the chosen one was built.
+
+- **The first live holder pushes missing copies.** It must learn what the others lack, and agree with them on who is first. An
+  old disk does not know that it is old, so it would not ask.
+- **Each node pulls.** The ticks and the view say what it should hold, so it needs nobody's help to find what it lacks. One walk
+  covers an empty disk, an old one, a missed copy, damage, and standing in for a member that left. Chosen.
+
+The cost is that every node keeps every tick, and walks them all again when a member's standing changes or it finds damage.
+
+## Keeping restarts short
+
+The audit saves a mark on the disk that it audited, so an old image brings back its old mark. A damaged last record looks just
+like a torn write, and is dropped at opening. So the mark also notes how long the batch files were, and is void if they are
+shorter. Records are found through one summary for each segment, and a segment's index is read only when it is needed.
+
+With three nodes in one JVM on three cores, no live load, and 1.7 GB in the log (one run each):
+
+| A node starts with | Caught up after |
+|---|---|
+| its own disk | 40 ms |
+| an empty disk | 3.6 s, or 470 MB/s |
+
+Under live load, repair rests for as long as each round took. That rate was not measured. One cost still grows with age: a start
+reads the index of the ticks, which has about one entry a second.
+
+## Deleting a batch that has no tick
+
+A holder stores a batch before it has a tick, and it may never get one. But a submission can be delayed for any length of time,
+so no wait proves that. Noting each batch's tick on disk would cost a second write and still leave that case open. Instead each
+batch carries a deadline 15 s of tick time ahead, after which the sequencer refuses it. Holders count retention from the deadline,
+so both kinds of batch go by one rule, and stay at most 15 s longer for it.
+
+## Silence is not loss
+
+A batch counts as gone only when every node that could have it says that it does not. A member that was declared lost and is
+silent still blocks that verdict, because it may return, and a wrong verdict would stop queries for good.
+
+## Evidence
+
+`LogFaultTest` runs three to five nodes through kills, pauses, power cuts in mid-write and a lossy network, and wipes or damages
+one disk each round. It passed 200 seeds at the first try, so four bugs were planted to see whether the log's tests can fail:
+
+| Planted bug | Tests that failed, of 45 |
+|---|---|
+| One sync is enough | 8 |
+| No sync | 16 |
+| The mark is trusted without its checks | 1 |
+| Retention ignores the cut | 1 |
