@@ -88,22 +88,7 @@ final class Intake {
             return;
         }
         Ticket ticket = new Ticket(reply, body.length());
-        StreamInfo stream = ticks.view().catalog().findStream(name);
-        if (stream != null && ticks.self() != null) {
-            parse(stream, format, body, number, ticket);
-            return;
-        }
-        ticks.afterFreshTick(
-                () -> {
-                    StreamInfo fresh = ticks.view().catalog().findStream(name);
-                    if (fresh == null) {
-                        ticket.fail(
-                                new MillraceException(ErrorCode.UNKNOWN_STREAM, "there is no stream named " + name));
-                    } else {
-                        parse(fresh, format, body, number, ticket);
-                    }
-                },
-                ticket::fail);
+        ticks.findStream(name, stream -> parse(stream, format, body, number, ticket), ticket::fail);
     }
 
     private @Nullable MillraceException refusal() {

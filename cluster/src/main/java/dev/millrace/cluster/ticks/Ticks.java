@@ -3,8 +3,10 @@ package dev.millrace.cluster.ticks;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Outcome;
+import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.Tick;
+import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,26 @@ public interface Ticks {
 
     /** Waits until the view holds a tick that was committed after this call, or gives up with an error to pass on. */
     void afterFreshTick(Runnable then, Consumer<MillraceException> otherwise);
+
+    /** Looks up a name from a URL. It is called unknown only on the word of a fresh tick. */
+    default void findStream(String name, Consumer<StreamInfo> then, Consumer<MillraceException> otherwise) {
+        StreamInfo known = view().catalog().findStream(name);
+        if (known != null && self() != null) {
+            then.accept(known);
+            return;
+        }
+        afterFreshTick(
+                () -> {
+                    StreamInfo fresh = view().catalog().findStream(name);
+                    if (fresh == null) {
+                        otherwise.accept(
+                                new MillraceException(ErrorCode.UNKNOWN_STREAM, "there is no stream named " + name));
+                    } else {
+                        then.accept(fresh);
+                    }
+                },
+                otherwise);
+    }
 
     interface Listener {
         /** The view has just applied the tick. */

@@ -8,7 +8,7 @@ public sealed interface Change {
 
     record QueryCreated(QueryInfo query) implements Change {}
 
-    record QueryDropped(long queryId, long endsAt) implements Change {}
+    record QueryDropped(long queryId, ShardId shard, long endsAt) implements Change {}
 
     /** Adds the member, or replaces the one with its id. */
     record MemberChanged(Member member) implements Change {}

@@ -31,6 +31,7 @@ public final class ClusterView {
     private Change.Cut cut = new Change.Cut(0, 1);
     private boolean overloaded;
     private long layoutVersion;
+    private final Roles roles = new Roles(this);
 
     /** 0 before the first tick. */
     public long tickIndex() {
@@ -65,6 +66,14 @@ public final class ClusterView {
     /** The ids of the members that compute a partition's windows. A newly added one is last, and may be catching up. */
     public List<Integer> replicas(int partition) {
         return replicas.get(partition);
+    }
+
+    public List<Member> replicaMembers(int partition) {
+        return replicas(partition).stream().map(members::get).toList();
+    }
+
+    public Roles roles() {
+        return roles;
     }
 
     public List<String> voters() {

@@ -2,14 +2,20 @@ package dev.millrace.cluster.view;
 
 import dev.millrace.engine.Lane;
 import dev.millrace.records.Name;
+import dev.millrace.records.Schema;
+import dev.millrace.records.wire.Codec;
 import dev.millrace.sql.Statement;
 import java.util.List;
 
 /** A checked statement, with the work that needs its plan already done, so that the sequencer only checks names. */
 public sealed interface Definition {
+    static int checksumOf(Schema schema) {
+        return Codec.of(Schema.class).encode(schema).checksum();
+    }
+
     record OfStream(Statement.CreateStream statement) implements Definition {}
 
-    /** The plan is valid only for a stream with the given fingerprint of its schema. */
+    /** The plan is valid only for a stream with the given checksum of its schema. */
     record OfQuery(
             Name name,
             int line,

@@ -1,0 +1,202 @@
+package dev.millrace.cluster;
+
+import dev.millrace.cluster.consensus.Consensus;
+import dev.millrace.cluster.consensus.FixedLeader;
+import dev.millrace.cluster.definitions.SqlRequests;
+import dev.millrace.cluster.delivery.Cursor;
+import dev.millrace.cluster.delivery.Delivery;
+import dev.millrace.cluster.delivery.Subscriber;
+import dev.millrace.cluster.delivery.Subscription;
+import dev.millrace.cluster.fold.Combiner;
+import dev.millrace.cluster.fold.FoldStage;
+import dev.millrace.cluster.fold.RerunService;
+import dev.millrace.cluster.fold.ShardMail;
+import dev.millrace.cluster.log.Log;
+import dev.millrace.cluster.log.LogPage;
+import dev.millrace.cluster.routing.Dispatcher;
+import dev.millrace.cluster.routing.PartialRouter;
+import dev.millrace.cluster.routing.Router;
+import dev.millrace.cluster.routing.Routers;
+import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.sequencer.Sequencer;
+import dev.millrace.cluster.shards.ShardHost;
+import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.cluster.status.StatusService;
+import dev.millrace.cluster.ticks.NodeReport;
+import dev.millrace.cluster.ticks.TickLink;
+import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.Outcome;
+import dev.millrace.cluster.view.StatementResult;
+import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.cluster.view.Submission;
+import dev.millrace.records.Ack;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.Bytes;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One node: builds its parts, connects them, and brings clients' calls onto the loop. Make it on the loop. */
+public final class Node implements NodeApi {
+    private static final long FRESH_WITHIN_MS = 1000;
+
+    private final Environment environment;
+    private final String rack;
+    private final Messenger messenger;
+    private final TickLink ticks;
+    private final Consensus consensus;
+    private final Log log;
+    private final FoldStage folds;
+    private final Dispatcher dispatcher;
+    private final PartialRouter partials;
+    private final Combiner combiner;
+    private final RerunService reruns;
+    private final Delivery delivery;
+    private final ShardHost shards;
+    private final SqlRequests sql;
+    private final StatusService status;
+
+    /** Written on the loop, and read from any thread. */
+    private volatile long backlogMs;
+
+    public Node(Environment environment, NodeOptions options) {
+        this.environment = environment;
+        rack = Objects.requireNonNullElse(options.rack(), environment.address());
+        long memory = options.memoryBytes();
+        Router router = Routers.named(options.router());
+        messenger = new Messenger(environment);
+        Sequencer sequencer = new Sequencer(environment);
+        ticks = new TickLink(environment, messenger, sequencer, options.join(), memory);
+        log = new Log(environment, messenger, ticks, memory, this::retryAfterMs);
+        ShardMail mail = new ShardMail(messenger, ticks.view());
+        partials = new PartialRouter(messenger, environment.clock(), ticks, mail);
+        folds = new FoldStage(environment, ticks, memory, partials::send);
+        combiner = new Combiner(environment.loop(), messenger, ticks, folds, mail);
+        dispatcher = new Dispatcher(environment, messenger, ticks, log.batches(), folds, mail, router);
+        reruns = new RerunService(
+                environment.loop(), messenger, ticks, log.batches(), folds, dispatcher::isRouting, memory);
+        delivery = new Delivery(environment, messenger, ticks, memory);
+        shards = new ShardHost(environment, messenger, ticks, log, delivery, memory);
+        sql = new SqlRequests(environment, ticks);
+        status = new StatusService(messenger, ticks, sequencer);
+        ticks.addListener(dispatcher);
+        ticks.addListener(shards);
+        consensus = sequencer.start(ticks, state -> new FixedLeader(environment, messenger, options.join(), state));
+        ticks.start(this::report);
+    }
+
+    @Override
+    public CompletableFuture<List<StatementResult>> sql(String statements, @Nullable ProducerNumber number) {
+        return onLoop(reply -> sql.run(statements, number, reply));
+    }
+
+    @Override
+    public CompletableFuture<StreamInfo> stream(String name) {
+        return onLoop(reply -> ticks.findStream(name, reply::complete, reply::completeExceptionally));
+    }
+
+    @Override
+    public CompletableFuture<Ack> ingest(
+            String stream, RecordFormat format, Bytes body, @Nullable ProducerNumber number) {
+        return onLoop(reply -> log.ingest(stream, format, body, number, reply));
+    }
+
+    @Override
+    public CompletableFuture<LogPage> read(StreamInfo stream, long fromOffset) {
+        return onLoop(reply -> log.read(stream, fromOffset, reply));
+    }
+
+    @Override
+    public CompletableFuture<Subscription> subscribe(List<Cursor> cursors, Subscriber subscriber) {
+        return onLoop(reply -> delivery.subscribe(cursors, subscriber, reply));
+    }
+
+    @Override
+    public CompletableFuture<ClusterStatus> status() {
+        return onLoop(status::status);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> isReady() {
+        return onLoop(reply -> reply.complete(isCaughtUp()));
+    }
+
+    @Override
+    public CompletableFuture<Void> setStanding(String address, Member.Standing standing) {
+        return onLoop(reply -> {
+            if (standing == Member.Standing.LOST) {
+                // Raft is told directly, because there may be no leader until it knows.
+                consensus.declareLost(address);
+            }
+            ticks.submit(new Submission.SetStanding(address, standing), outcome -> {
+                if (outcome instanceof Outcome.Done) {
+                    reply.complete(null);
+                } else {
+                    reply.completeExceptionally(
+                            outcome instanceof Outcome.Refused refused
+                                    ? refused.toException()
+                                    : new MillraceException(
+                                            ErrorCode.UNAVAILABLE, "the leader did not answer in time"));
+                }
+            });
+        });
+    }
+
+    @Override
+    public long backlogMs() {
+        return backlogMs;
+    }
+
+    private long retryAfterMs() {
+        backlogMs = Math.round(folds.backlogMs());
+        return dispatcher.retryAfterMs();
+    }
+
+    private boolean isCaughtUp() {
+        return ticks.self() != null
+                && ticks.silenceMs() < FRESH_WITHIN_MS
+                && (consensus.isVoting() || !ticks.view().voters().contains(environment.address()))
+                && log.isCaughtUp()
+                && shards.isCaughtUp();
+    }
+
+    private NodeReport report(long startId, boolean joining) {
+        List<ClusterStatus.StepCounts> steps = List.of(
+                dispatcher.counts(),
+                new ClusterStatus.StepCounts("rerun", 0, 0, reruns.rowsRun()),
+                partials.counts(combiner));
+        NodeReport.Health health = new NodeReport.Health(
+                isCaughtUp(),
+                log.auditedThrough(),
+                log.copiesShort(),
+                Math.round(folds.backlogMs()),
+                log.recordsEntered(),
+                log.requestsRefused(),
+                messenger.framesSent(),
+                steps,
+                shards.progress(),
+                Stream.concat(log.problems().stream(), shards.problems().stream())
+                        .toList());
+        return new NodeReport(
+                environment.address(),
+                rack,
+                startId,
+                joining,
+                environment.clock().wallMs(),
+                log.history().syncedThrough(),
+                health);
+    }
+
+    private <T> CompletableFuture<T> onLoop(Consumer<CompletableFuture<T>> action) {
+        CompletableFuture<T> reply = new CompletableFuture<>();
+        environment.loop().execute(() -> action.accept(reply));
+        return reply;
+    }
+}

@@ -1,0 +1,46 @@
+package dev.millrace.cluster;
+
+import dev.millrace.cluster.delivery.Cursor;
+import dev.millrace.cluster.delivery.Subscriber;
+import dev.millrace.cluster.delivery.Subscription;
+import dev.millrace.cluster.log.LogPage;
+import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.StatementResult;
+import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.records.Ack;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.Bytes;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node does for clients, whatever protocol they speak. Safe from any thread. A future completes on the node's
+ * loop, so what follows it must be brief, and it fails only with a {@link MillraceException}.
+ */
+public interface NodeApi {
+    CompletableFuture<List<StatementResult>> sql(String statements, @Nullable ProducerNumber number);
+
+    CompletableFuture<StreamInfo> stream(String name);
+
+    CompletableFuture<Ack> ingest(String stream, RecordFormat format, Bytes body, @Nullable ProducerNumber number);
+
+    /** The next page of the log. It is empty only at the end. */
+    CompletableFuture<LogPage> read(StreamInfo stream, long fromOffset);
+
+    CompletableFuture<Subscription> subscribe(List<Cursor> cursors, Subscriber subscriber);
+
+    CompletableFuture<ClusterStatus> status();
+
+    /** Whether this node has caught up and holds all its copies. */
+    CompletableFuture<Boolean> isReady();
+
+    /** Drains a node, declares it lost, or takes it back into use. */
+    CompletableFuture<Void> setStanding(String address, Member.Standing standing);
+
+    /** How long new work would wait here. */
+    long backlogMs();
+}

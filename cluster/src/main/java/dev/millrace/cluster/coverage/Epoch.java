@@ -1,0 +1,117 @@
+package dev.millrace.cluster.coverage;
+
+import dev.millrace.records.Invariants;
+import dev.millrace.records.wire.Bytes;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** One shard's account of one epoch: the batches that the ticks name, and the partials that cover them. */
+public final class Epoch {
+    /** Spares beyond this many for each batch add nothing but memory. */
+    private static final int SPARES_PER_BATCH = 4;
+
+    private record Piece(long[] covered, Bytes bytes, long newestTickIndex) {}
+
+    private final List<BatchRef> expected = new ArrayList<>();
+    private final LongSet covered = new LongOpenHashSet();
+    private final List<Piece> unmerged = new ArrayList<>();
+    private final List<Piece> spares = new ArrayList<>();
+    private long heldBytes;
+
+    public void expect(BatchRef batch) {
+        expected.add(batch);
+    }
+
+    /** Takes the partial whole, or not at all if it overlaps what has been taken. */
+    public void offer(LanePartial partial, int partition) {
+        Piece piece = new Piece(partial.covered(), partial.pieces().get(partition), partial.newestTickIndex());
+        if (overlaps(piece, covered)) {
+            return;
+        }
+        if (!partial.spare()) {
+            accept(piece);
+        } else if (spares.stream().noneMatch(spare -> Arrays.equals(spare.covered(), piece.covered()))) {
+            if (spares.size() > SPARES_PER_BATCH * Math.max(expected.size(), 16)) {
+                heldBytes -= spares.remove(0).bytes().length();
+            }
+            spares.add(piece);
+        } else {
+            return;
+        }
+        heldBytes += piece.bytes().length();
+    }
+
+    /**
+     * The batches that neither the accepted partials nor the spares cover. Call it only once the ticks have named every
+     * batch of the epoch. If there are none, the spares that were needed have now been accepted.
+     */
+    public List<BatchRef> settle() {
+        LongSet withSpares = spares.isEmpty() ? covered : new LongOpenHashSet(covered);
+        List<Piece> needed = new ArrayList<>();
+        spares.sort(Comparator.comparingInt(spare -> -spare.covered().length));
+        for (Piece spare : spares) {
+            if (!overlaps(spare, withSpares)) {
+                Arrays.stream(spare.covered()).forEach(withSpares::add);
+                needed.add(spare);
+            }
+        }
+        List<BatchRef> missing = new ArrayList<>();
+        for (BatchRef batch : expected) {
+            if (!withSpares.contains(batch.key())) {
+                missing.add(batch);
+            }
+        }
+        if (missing.isEmpty()) {
+            needed.forEach(this::accept);
+            spares.clear();
+            Invariants.check(covered.size() == expected.size(), "partials cover only their own epoch's batches");
+        }
+        return missing;
+    }
+
+    /** Hands over, once each, the accepted partials whose ticks the shard has read. */
+    public void drainAccepted(long nextTickIndex, Consumer<Bytes> merge) {
+        unmerged.removeIf(piece -> {
+            boolean ready = piece.newestTickIndex() < nextTickIndex;
+            if (ready && piece.bytes().length() > 0) {
+                heldBytes -= piece.bytes().length();
+                merge.accept(piece.bytes());
+            }
+            return ready;
+        });
+    }
+
+    /** A new account with only the partials that have not been handed over. */
+    public Epoch reopened() {
+        Epoch reopened = new Epoch();
+        unmerged.forEach(reopened::accept);
+        reopened.spares.addAll(spares);
+        reopened.heldBytes = heldBytes;
+        return reopened;
+    }
+
+    public long heldBytes() {
+        return heldBytes;
+    }
+
+    private void accept(Piece piece) {
+        for (long key : piece.covered()) {
+            covered.add(key);
+        }
+        unmerged.add(piece);
+    }
+
+    private static boolean overlaps(Piece piece, LongSet keys) {
+        for (long key : piece.covered()) {
+            if (keys.contains(key)) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

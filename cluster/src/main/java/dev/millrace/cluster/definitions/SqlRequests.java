@@ -1,0 +1,143 @@
+package dev.millrace.cluster.definitions;
+
+import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.WorkQueue;
+import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Definition;
+import dev.millrace.cluster.view.Outcome;
+import dev.millrace.cluster.view.StatementResult;
+import dev.millrace.cluster.view.Submission;
+import dev.millrace.engine.Engine;
+import dev.millrace.engine.Lane;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.Limits;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.Schema;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.records.wire.Codec;
+import dev.millrace.sql.SqlCompiler;
+import dev.millrace.sql.Statement;
+import dev.millrace.sql.plan.QueryPlan;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Compiles SQL on the node that received it, so that it is parsed once, and has the sequencer apply it. */
+public final class SqlRequests {
+    /** Longer requests wait in a queue of their own, so that a burst does not hold up a single statement. */
+    private static final int SHORT_REQUEST_CHARS = 16 << 10;
+
+    private static final long MOST_WAITING_CHARS = 2L * Limits.SQL_REQUEST_BYTES;
+    private static final long RETRY_AFTER_MS = 500;
+
+    private record Request(
+            String text, @Nullable ProducerNumber number, CompletableFuture<List<StatementResult>> reply) {}
+
+    private record Compiled(
+            Submission.@Nullable Definitions submission,
+            @Nullable MillraceException error) {}
+
+    private final Ticks ticks;
+    private final WorkQueue shortRequests;
+    private final WorkQueue longRequests;
+    private long waitingChars;
+
+    public SqlRequests(Environment environment, Ticks ticks) {
+        this.ticks = ticks;
+        shortRequests = environment.newCpuQueue();
+        longRequests = environment.newCpuQueue();
+    }
+
+    public void run(String text, @Nullable ProducerNumber number, CompletableFuture<List<StatementResult>> reply) {
+        if (waitingChars + text.length() > MOST_WAITING_CHARS) {
+            reply.completeExceptionally(
+                    new MillraceException(ErrorCode.OVERLOADED, "too much SQL is waiting", RETRY_AFTER_MS));
+        } else {
+            compile(new Request(text, number, reply), false);
+        }
+    }
+
+    private void compile(Request request, boolean viewIsFresh) {
+        Map<String, Schema> schemas = new HashMap<>();
+        ticks.view()
+                .catalog()
+                .streams()
+                .forEach(stream -> schemas.put(stream.name().key(), stream.schema()));
+        waitingChars += request.text().length();
+        WorkQueue queue = request.text().length() <= SHORT_REQUEST_CHARS ? shortRequests : longRequests;
+        queue.submit(() -> compile(request, schemas), compiled -> {
+            waitingChars -= request.text().length();
+            MillraceException error = compiled.error();
+            if (error == null) {
+                ticks.submit(Objects.requireNonNull(compiled.submission()), outcome -> reply(request, outcome));
+            } else if (error.code() == ErrorCode.UNKNOWN_STREAM && !viewIsFresh) {
+                ticks.afterFreshTick(() -> compile(request, true), request.reply()::completeExceptionally);
+            } else {
+                request.reply().completeExceptionally(error);
+            }
+        });
+    }
+
+    private static Compiled compile(Request request, Map<String, Schema> schemas) {
+        List<Statement> statements;
+        try {
+            statements = SqlCompiler.compile(request.text(), name -> schemas.get(name.key()));
+        } catch (MillraceException error) {
+            return new Compiled(null, error);
+        }
+        List<Definition> definitions = new ArrayList<>(statements.size());
+        Map<String, Integer> checksums = new HashMap<>();
+        for (Statement statement : statements) {
+            if (statement instanceof Statement.CreateStream stream) {
+                schemas.put(stream.name().key(), stream.schema());
+                definitions.add(new Definition.OfStream(stream));
+            } else if (statement instanceof Statement.CreateQuery query) {
+                int checksum = checksums.computeIfAbsent(
+                        query.stream().key(), key -> Definition.checksumOf(Objects.requireNonNull(schemas.get(key))));
+                definitions.add(define(query, checksum));
+            } else {
+                definitions.add(new Definition.OfDrop((Statement.DropQuery) statement));
+            }
+        }
+        Bytes text = Bytes.of(request.text().getBytes(StandardCharsets.UTF_8));
+        long digest = ~((long) text.checksum() << Integer.SIZE | text.length());
+        return new Compiled(new Submission.Definitions(definitions, request.number(), digest), null);
+    }
+
+    private static Definition define(Statement.CreateQuery query, int schemaChecksum) {
+        QueryPlan plan = query.plan();
+        return new Definition.OfQuery(
+                query.name(),
+                query.line(),
+                query.text(),
+                query.stream(),
+                schemaChecksum,
+                Lane.of(plan),
+                Engine.partitionOf(plan, ClusterView.PARTITIONS),
+                Codec.of(QueryPlan.class).encode(plan).toArray(),
+                query.columnNames(),
+                plan instanceof QueryPlan.Windowed windowed ? windowed.sizeMs() : 1,
+                query.retentionMs());
+    }
+
+    private static void reply(Request request, Outcome outcome) {
+        if (outcome instanceof Outcome.Defined defined) {
+            request.reply().complete(defined.results());
+        } else if (outcome instanceof Outcome.Refused refused) {
+            request.reply().completeExceptionally(refused.toException());
+        } else {
+            ErrorCode code = request.number() != null ? ErrorCode.UNAVAILABLE : ErrorCode.OUTCOME_UNKNOWN;
+            request.reply()
+                    .completeExceptionally(new MillraceException(
+                            code,
+                            "the leader did not answer in time; the statements may or may not have been applied"));
+        }
+    }
+}

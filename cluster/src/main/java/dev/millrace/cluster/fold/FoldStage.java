@@ -1,0 +1,277 @@
+package dev.millrace.cluster.fold;
+
+import dev.millrace.cluster.coverage.BatchRef;
+import dev.millrace.cluster.coverage.LanePartial;
+import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.ticks.TickLink;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Tick;
+import dev.millrace.cluster.view.TickBatch;
+import dev.millrace.engine.Lane;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's instance of the match and fold steps: a queue of jobs, oldest first, in front of a few {@link Folder}s.
+ * Each busy folder makes its own partials, so no more of them work than the backlog needs.
+ */
+public final class FoldStage {
+    /** What a job costs besides its rows, counted in rows. */
+    private static final int ROWS_PER_JOB = 2000;
+
+    private static final int MOST_FOLDERS = 6;
+    private static final double BACKLOG_PER_FOLDER_MS = 3;
+
+    /** A spare job has lanes of its own, and its result goes to its caller. */
+    private record Job(
+            List<LoadedBatch> batches,
+            @Nullable Integer spareLanes,
+            long queuedAtMs,
+            Consumer<List<LanePartial>> then) {
+        BatchRef first() {
+            return batches.get(0).ref();
+        }
+
+        long newestTickIndex() {
+            return batches.get(batches.size() - 1).ref().tickIndex();
+        }
+
+        long work() {
+            return workOf(batches.stream().map(LoadedBatch::ref).toList());
+        }
+
+        long bytes() {
+            return batches.stream().mapToLong(batch -> batch.rows().length()).sum();
+        }
+    }
+
+    private final Environment environment;
+    private final TickLink ticks;
+    private final ClusterView view;
+    private final Consumer<LanePartial> output;
+    private final long budgetBytes;
+    private final List<Folder> folders = new ArrayList<>();
+    private final PriorityQueue<Job> live =
+            new PriorityQueue<>(Comparator.comparingLong(job -> job.first().key()));
+    private final Deque<Job> spare = new ArrayDeque<>();
+
+    /** For each batch that is queued or in an open partial here, the lanes whose partials have yet to go out. */
+    private final Long2IntOpenHashMap unsentLanes = new Long2IntOpenHashMap();
+
+    private boolean spareIsNext;
+    private long unfinishedWork;
+    private long queuedBytes;
+    private double nanosPerRow = 100;
+
+    public FoldStage(Environment environment, TickLink ticks, long memoryBytes, Consumer<LanePartial> output) {
+        this.environment = environment;
+        this.ticks = ticks;
+        this.output = output;
+        view = ticks.view();
+        budgetBytes = memoryBytes / 8;
+    }
+
+    /** The cost of one job of these batches, in rows. */
+    public static long workOf(List<BatchRef> batches) {
+        return ROWS_PER_JOB + BatchRef.rowsIn(batches);
+    }
+
+    /** Folds batches of one tick into the partials that go to the shards when their epochs end. */
+    public void fold(List<LoadedBatch> batches, Runnable done) {
+        // A message can be repeated, and a partial must not hold a batch twice.
+        if (batches.stream()
+                .anyMatch(batch -> unsentLanes.containsKey(batch.ref().key()))) {
+            done.run();
+            return;
+        }
+        batches.forEach(
+                batch -> unsentLanes.put(batch.ref().key(), batch.ref().batch().laneMask()));
+        enqueue(live, batches, null, partials -> {
+            partials.forEach(this::send);
+            done.run();
+        });
+    }
+
+    /** Folds batches, in order of tick, into spare partials. There are none if the log has been cut past them. */
+    public void foldAlone(List<LoadedBatch> batches, int laneMask, Consumer<List<LanePartial>> then) {
+        enqueue(spare, batches, laneMask, then);
+    }
+
+    /** Gives the partials back unmerged if this node does not know the queries of their ticks. */
+    public void combine(List<LanePartial> partials, Consumer<List<LanePartial>> then) {
+        prepare();
+        LanePartial first = partials.get(0);
+        boolean knowsQueries =
+                first.lane().epochStart(first.epochEnd() - 1) >= view.cut().time()
+                        && partials.stream().allMatch(partial -> partial.newestTickIndex() <= view.tickIndex() + 1);
+        if (partials.size() == 1 || !knowsQueries) {
+            then.accept(partials);
+            return;
+        }
+        folders.get(folders.size() - 1).combine(partials, merged -> {
+            then.accept(List.of(merged));
+            run();
+        });
+    }
+
+    public boolean isWorkingOn(BatchRef batch, Lane lane) {
+        return (unsentLanes.get(batch.key()) & TickBatch.bitOf(lane)) != 0;
+    }
+
+    public boolean isFull() {
+        return queuedBytes > budgetBytes;
+    }
+
+    /** How long a new job would wait. */
+    public double backlogMs() {
+        return unfinishedWork * msPerRow();
+    }
+
+    /** With all folders at work. It is measured from hand-over to result, so it grows when the node is short of CPU. */
+    public double msPerRow() {
+        return nanosPerRow / 1e6 / folderCount();
+    }
+
+    public long oldestWaitMs() {
+        return live.isEmpty()
+                ? 0
+                : environment.clock().steadyMs() - live.element().queuedAtMs();
+    }
+
+    /** Builds the graphs. In a large cluster most nodes never fold, so it waits for a sign that this one will. */
+    public void prepare() {
+        while (folders.size() < folderCount()) {
+            folders.add(new Folder(environment.newCpuQueue(), view));
+        }
+    }
+
+    /** Call before any of the tick's batches is given to this stage, and {@link #run} after the last. */
+    public void learn(Tick tick) {
+        if (!tick.changes().isEmpty()) {
+            folders.forEach(folder -> folder.apply(tick.changes()));
+        }
+        if (view.roles().combiners().isEmpty()) {
+            prepare();
+        }
+    }
+
+    /** Open partials are lost with the old graphs, and the shards will ask for their batches again. */
+    public void onViewReplaced() {
+        folders.clear();
+        unsentLanes.clear();
+        for (Job job : live) {
+            job.batches()
+                    .forEach(batch -> unsentLanes.put(
+                            batch.ref().key(), batch.ref().batch().laneMask()));
+        }
+    }
+
+    /** Starts the jobs that can start, and sends the partials that nothing more will be added to. */
+    public void run() {
+        if (!live.isEmpty() || !spare.isEmpty()) {
+            prepare();
+        }
+        for (int index = 0; index < folders.size(); index++) {
+            Folder folder = folders.get(index);
+            boolean needed = index * BACKLOG_PER_FOLDER_MS <= unfinishedWork * nanosPerRow / 1e6
+                    || (index == 1 && oldestWaitMs() > 10);
+            if (folder.isIdle() && needed) {
+                Job job = takeNext();
+                if (job != null) {
+                    start(job, folder);
+                }
+            }
+        }
+        long closedThrough = closedThrough();
+        for (Folder folder : folders) {
+            if (folder.hasPartialsEndingBy(closedThrough)) {
+                folder.fold(List.of(), view.catalog(), closedThrough, partials -> {
+                    partials.forEach(this::send);
+                    run();
+                });
+            }
+        }
+    }
+
+    private void enqueue(
+            Collection<Job> queue,
+            List<LoadedBatch> batches,
+            @Nullable Integer spareLanes,
+            Consumer<List<LanePartial>> then) {
+        Job job = new Job(batches, spareLanes, environment.clock().steadyMs(), then);
+        queue.add(job);
+        unfinishedWork += job.work();
+        queuedBytes += job.bytes();
+        ticks.hurry();
+    }
+
+    /** Live and spare jobs take turns, so that neither catching up nor the live load can starve the other. */
+    private @Nullable Job takeNext() {
+        boolean liveReady = !live.isEmpty() && knowsQueriesOf(live.element());
+        boolean spareReady = !spare.isEmpty() && knowsQueriesOf(spare.element());
+        if (!liveReady && !spareReady) {
+            return null;
+        }
+        boolean takeSpare = spareReady && (spareIsNext || !liveReady);
+        spareIsNext = !takeSpare;
+        return takeSpare ? spare.remove() : live.remove();
+    }
+
+    /** A tick's own changes take effect after its batches, so the tick before it is enough. */
+    private boolean knowsQueriesOf(Job job) {
+        return job.newestTickIndex() <= view.tickIndex() + 1;
+    }
+
+    private void start(Job job, Folder folder) {
+        long startedNanos = environment.clock().steadyNanos();
+        Consumer<List<LanePartial>> finish = partials -> {
+            measure(job.work(), environment.clock().steadyNanos() - startedNanos);
+            unfinishedWork -= job.work();
+            queuedBytes -= job.bytes();
+            job.then().accept(partials);
+            run();
+        };
+        if (job.first().acceptedAt() < view.cut().time()) {
+            // The graph may have forgotten queries that these batches matched, and no shard needs them.
+            job.batches().forEach(batch -> unsentLanes.remove(batch.ref().key()));
+            environment.loop().execute(() -> finish.accept(List.of()));
+        } else if (job.spareLanes() != null) {
+            folder.foldAlone(job.batches(), view.catalog(), job.spareLanes(), finish);
+        } else {
+            folder.fold(job.batches(), view.catalog(), closedThrough(), finish);
+        }
+    }
+
+    /** Large jobs weigh more, and one pause moves the estimate only so far. */
+    private void measure(long work, long elapsedNanos) {
+        double sample = Math.min((double) elapsedNanos / work, 8 * nanosPerRow);
+        nanosPerRow = Math.max(1, nanosPerRow + (sample - nanosPerRow) * Math.min(1.0 / 16, work / 250_000.0));
+    }
+
+    private long closedThrough() {
+        long sealed = view.time();
+        return live.isEmpty() ? sealed : Math.min(sealed, live.element().first().acceptedAt());
+    }
+
+    private void send(LanePartial partial) {
+        for (long key : partial.covered()) {
+            int rest = unsentLanes.remove(key) & ~TickBatch.bitOf(partial.lane());
+            if (rest != 0) {
+                unsentLanes.put(key, rest);
+            }
+        }
+        output.accept(partial);
+    }
+
+    private int folderCount() {
+        return Math.min(MOST_FOLDERS, Math.max(1, environment.cpuCount()));
+    }
+}

@@ -1,0 +1,186 @@
+package dev.millrace.cluster.fold;
+
+import dev.millrace.cluster.coverage.LanePartial;
+import dev.millrace.cluster.runtime.WorkQueue;
+import dev.millrace.cluster.view.Catalog;
+import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.TickBatch;
+import dev.millrace.engine.Engine;
+import dev.millrace.engine.Lane;
+import dev.millrace.engine.LoggedRows;
+import dev.millrace.engine.MegaGraph;
+import dev.millrace.records.wire.Bytes;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One copy of the mega graph, with the queue that alone may touch it, and the partials that it is adding to. */
+final class Folder {
+    /** A partial in the making. The loop keeps its coverage, and the queue's tasks its content. */
+    static final class OpenPartial {
+        final Lane lane;
+        final long epochEnd;
+        final LongArrayList covered = new LongArrayList();
+        private MegaGraph.@Nullable Fold fold;
+
+        OpenPartial(Lane lane, long epochEnd) {
+            this.lane = lane;
+            this.epochEnd = epochEnd;
+        }
+
+        private MegaGraph.Fold in(MegaGraph graph) {
+            if (fold == null) {
+                fold = graph.open(lane, epochEnd);
+            }
+            return fold;
+        }
+
+        private LanePartial finish(MegaGraph graph, boolean spare) {
+            return new LanePartial(
+                    lane,
+                    epochEnd,
+                    covered.toLongArray(),
+                    spare,
+                    LanePartial.ALL_PARTITIONS,
+                    in(graph).finish());
+        }
+    }
+
+    private record Step(LoggedRows rows, List<OpenPartial> into) {}
+
+    private final WorkQueue queue;
+    private final MegaGraph graph = Engine.newGraph(ClusterView.PARTITIONS);
+    private final List<OpenPartial> open = new ArrayList<>();
+
+    Folder(WorkQueue queue, ClusterView view) {
+        this.queue = queue;
+        List<QueryInfo> queries = List.copyOf(view.catalog().queries());
+        queue.run(
+                () -> {
+                    queries.forEach(query -> graph.add(query.registration()));
+                    queries.stream()
+                            .filter(QueryInfo::isDropped)
+                            .forEach(query -> graph.end(query.id(), query.endsAt()));
+                },
+                () -> {});
+    }
+
+    boolean isIdle() {
+        return queue.size() == 0;
+    }
+
+    void apply(List<Change> changes) {
+        queue.post(() -> {
+            for (Change change : changes) {
+                if (change instanceof Change.QueryCreated created) {
+                    graph.add(created.query().registration());
+                } else if (change instanceof Change.QueryDropped dropped) {
+                    graph.end(dropped.queryId(), dropped.endsAt());
+                } else if (change instanceof Change.Cut cut) {
+                    graph.forgetEndedBy(cut.time());
+                }
+            }
+        });
+    }
+
+    /** Adds the batches to the open partials, then finishes those whose epochs end by {@code closedThrough}. */
+    void fold(List<LoadedBatch> batches, Catalog catalog, long closedThrough, Consumer<List<LanePartial>> then) {
+        List<Step> steps = plan(batches, catalog, TickBatch.ALL_LANES, open);
+        List<OpenPartial> closing = open.stream()
+                .filter(partial -> partial.epochEnd <= closedThrough)
+                .toList();
+        open.removeAll(closing);
+        run(steps, closing, false, then);
+    }
+
+    boolean hasPartialsEndingBy(long time) {
+        return open.stream().anyMatch(partial -> partial.epochEnd <= time);
+    }
+
+    /** Folds the batches into spare partials of their own. */
+    void foldAlone(List<LoadedBatch> batches, Catalog catalog, int laneMask, Consumer<List<LanePartial>> then) {
+        List<OpenPartial> partials = new ArrayList<>();
+        run(plan(batches, catalog, laneMask, partials), partials, true, then);
+    }
+
+    /** The partials are of one lane and epoch, and do not overlap. */
+    void combine(List<LanePartial> partials, Consumer<LanePartial> then) {
+        LanePartial first = partials.get(0);
+        queue.submit(
+                () -> {
+                    List<Bytes> pieces = new ArrayList<>();
+                    for (int partition = 0; partition < ClusterView.PARTITIONS; partition++) {
+                        pieces.add(combine(partials, partition));
+                    }
+                    long[] covered = partials.stream()
+                            .flatMapToLong(partial -> Arrays.stream(partial.covered()))
+                            .toArray();
+                    return new LanePartial(
+                            first.lane(), first.epochEnd(), covered, false, LanePartial.ALL_PARTITIONS, pieces);
+                },
+                then);
+    }
+
+    private Bytes combine(List<LanePartial> partials, int partition) {
+        List<Bytes> pieces = partials.stream()
+                .map(partial -> partial.pieces().get(partition))
+                .filter(piece -> piece.length() > 0)
+                .toList();
+        return pieces.isEmpty()
+                ? Bytes.EMPTY
+                : pieces.size() == 1
+                        ? pieces.get(0)
+                        : graph.combine(partials.get(0).lane(), pieces);
+    }
+
+    private static List<Step> plan(
+            List<LoadedBatch> batches, Catalog catalog, int laneMask, List<OpenPartial> partials) {
+        List<Step> steps = new ArrayList<>(batches.size());
+        for (LoadedBatch batch : batches) {
+            List<OpenPartial> into = new ArrayList<>(2);
+            for (Lane lane : Lane.values()) {
+                if (batch.ref().batch().concerns(lane) && (laneMask & TickBatch.bitOf(lane)) != 0) {
+                    OpenPartial partial =
+                            partialFor(lane, lane.epochEnd(batch.ref().acceptedAt()), partials);
+                    partial.covered.add(batch.ref().key());
+                    into.add(partial);
+                }
+            }
+            steps.add(new Step(batch.toLoggedRows(catalog), into));
+        }
+        return steps;
+    }
+
+    private static OpenPartial partialFor(Lane lane, long epochEnd, List<OpenPartial> partials) {
+        for (OpenPartial partial : partials) {
+            if (partial.lane == lane && partial.epochEnd == epochEnd) {
+                return partial;
+            }
+        }
+        OpenPartial partial = new OpenPartial(lane, epochEnd);
+        partials.add(partial);
+        return partial;
+    }
+
+    private void run(List<Step> steps, List<OpenPartial> closing, boolean spare, Consumer<List<LanePartial>> then) {
+        queue.submit(
+                () -> {
+                    for (Step step : steps) {
+                        graph.fold(
+                                step.rows(),
+                                step.into().stream()
+                                        .map(partial -> partial.in(graph))
+                                        .toList());
+                    }
+                    return closing.stream()
+                            .map(partial -> partial.finish(graph, spare))
+                            .toList();
+                },
+                then);
+    }
+}

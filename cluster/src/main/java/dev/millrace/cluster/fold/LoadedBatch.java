@@ -1,0 +1,56 @@
+package dev.millrace.cluster.fold;
+
+import dev.millrace.cluster.coverage.BatchRef;
+import dev.millrace.cluster.log.BatchSource;
+import dev.millrace.cluster.view.Catalog;
+import dev.millrace.cluster.view.TickBatch;
+import dev.millrace.engine.LoggedRows;
+import dev.millrace.records.Schema;
+import dev.millrace.records.wire.Bytes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** A batch with its bytes. */
+public record LoadedBatch(BatchRef ref, Bytes rows) {
+    /** Gets the batches from memory, disk or their holders. Unless all are found, it says what became of one. */
+    public static void loadAll(
+            List<BatchRef> refs,
+            BatchSource source,
+            Consumer<List<LoadedBatch>> then,
+            BiConsumer<BatchRef, BatchSource.Fetched> otherwise) {
+        loadRest(refs, new ArrayList<>(refs.size()), source, then, otherwise);
+    }
+
+    private static void loadRest(
+            List<BatchRef> refs,
+            List<LoadedBatch> loaded,
+            BatchSource source,
+            Consumer<List<LoadedBatch>> then,
+            BiConsumer<BatchRef, BatchSource.Fetched> otherwise) {
+        while (loaded.size() < refs.size()) {
+            BatchRef ref = refs.get(loaded.size());
+            Bytes cached = source.cached(ref.batch().id());
+            if (cached == null) {
+                source.fetch(ref.batch(), fetched -> {
+                    if (fetched instanceof BatchSource.Fetched.Found found) {
+                        loaded.add(new LoadedBatch(ref, found.rows()));
+                        loadRest(refs, loaded, source, then, otherwise);
+                    } else {
+                        otherwise.accept(ref, fetched);
+                    }
+                });
+                return;
+            }
+            loaded.add(new LoadedBatch(ref, cached));
+        }
+        then.accept(loaded);
+    }
+
+    LoggedRows toLoggedRows(Catalog catalog) {
+        TickBatch batch = ref.batch();
+        Schema schema = catalog.stream(batch.streamId()).schema();
+        return new LoggedRows(batch.streamId(), schema, ref.acceptedAt(), batch.firstOffset(), rows, batch.skipped());
+    }
+}

@@ -1,0 +1,225 @@
+package dev.millrace.cluster.routing;
+
+import dev.millrace.cluster.coverage.BatchRef;
+import dev.millrace.cluster.fold.FoldStage;
+import dev.millrace.cluster.fold.LoadedBatch;
+import dev.millrace.cluster.fold.ShardMail;
+import dev.millrace.cluster.log.Admission;
+import dev.millrace.cluster.log.BatchSource;
+import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.Loop;
+import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.Tick;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+
+/** When a tick takes in batches that entered here, sends each on to the fold step with the lowest expected delay. */
+public final class Dispatcher implements Ticks.Listener, Admission {
+    /** About a millisecond or two of folding: small enough to spread, and large enough to be worth a hop. */
+    private static final int ROWS_PER_JOB = 48_000;
+
+    private static final long REFUSE_AFTER_MS = 120;
+    private static final long OVERLOADED_RETRY_MS = 250;
+    private static final long HEDGE_AFTER_MS = 20;
+    private static final long GIVE_UP_ON_HOP_MS = 200;
+
+    /** Unchecked, hedges add load just when there is too much, and the cluster never recovers. */
+    private static final double HEDGES_PER_SEND = 0.02;
+
+    private static final double MOST_HEDGES_SAVED = 50;
+
+    private static final class Job {
+        final List<LoadedBatch> batches;
+        final List<BatchRef> refs;
+        final long madeAtMs;
+
+        Job(List<LoadedBatch> batches, long madeAtMs) {
+            this.batches = batches;
+            this.madeAtMs = madeAtMs;
+            refs = batches.stream().map(LoadedBatch::ref).toList();
+        }
+    }
+
+    private final Environment environment;
+    private final Messenger messenger;
+    private final Ticks ticks;
+    private final BatchSource source;
+    private final FoldStage stage;
+    private final Router router;
+    private final Neighbourhood neighbourhood;
+    private final HopService hops;
+    private final Deque<Job> unrouted = new ArrayDeque<>();
+
+    /** The batches that are waiting to be routed, or are with a neighbour that has yet to ack. */
+    private final LongSet inHand = new LongOpenHashSet();
+
+    private double enteringShareOfCpu;
+    private double hedgesSaved = MOST_HEDGES_SAVED;
+    private long rowsRunHere;
+    private long rowsRoutedOn;
+
+    public Dispatcher(
+            Environment environment,
+            Messenger messenger,
+            Ticks ticks,
+            BatchSource source,
+            FoldStage stage,
+            ShardMail mail,
+            Router router) {
+        this.environment = environment;
+        this.messenger = messenger;
+        this.ticks = ticks;
+        this.source = source;
+        this.stage = stage;
+        this.router = router;
+        neighbourhood = new Neighbourhood(environment, messenger, ticks.view());
+        hops = new HopService(messenger, source, stage, mail);
+    }
+
+    @Override
+    public void onTick(Tick tick) {
+        stage.learn(tick);
+        Member self = ticks.self();
+        List<BatchRef> entered = self == null
+                ? List.of()
+                : BatchRef.allOf(tick).stream()
+                        .filter(ref -> ref.batch().id().incarnation() == self.incarnation())
+                        .toList();
+        double share = BatchRef.rowsIn(entered)
+                * stage.msPerRow()
+                / ticks.view().roles().tickPeriodMs();
+        enteringShareOfCpu += (share - enteringShareOfCpu) / 4;
+        for (List<BatchRef> run : BatchRef.inRunsOf(ROWS_PER_JOB, entered)) {
+            run.forEach(ref -> inHand.add(ref.key()));
+            LoadedBatch.loadAll(
+                    run, source, batches -> unrouted.add(new Job(batches, nowMs())), (ref, fetched) -> release(run));
+        }
+        if (!entered.isEmpty()) {
+            neighbourhood.probeIfDue();
+        }
+        route();
+    }
+
+    @Override
+    public void onViewReplaced() {
+        stage.onViewReplaced();
+    }
+
+    @Override
+    public long retryAfterMs() {
+        if (ticks.view().isOverloaded()) {
+            return OVERLOADED_RETRY_MS;
+        }
+        long waitMs = Math.max(stage.oldestWaitMs(), unrouted.isEmpty() ? 0 : nowMs() - unrouted.element().madeAtMs);
+        return waitMs > REFUSE_AFTER_MS || stage.isFull()
+                ? Math.max(20, Math.min(1000, waitMs - REFUSE_AFTER_MS / 2))
+                : 0;
+    }
+
+    public boolean isRouting(BatchRef batch) {
+        return inHand.contains(batch.key());
+    }
+
+    public ClusterStatus.StepCounts counts() {
+        return new ClusterStatus.StepCounts("fold", rowsRunHere, rowsRoutedOn, hops.rowsRun());
+    }
+
+    private void route() {
+        while (!unrouted.isEmpty()) {
+            Job job = unrouted.element();
+            Router.Choice choice = router.choose(describe(job), neighbourhood.usable());
+            if (choice instanceof Router.Choice.Later) {
+                break;
+            }
+            unrouted.remove();
+            if (choice instanceof Router.Choice.SendTo send) {
+                rowsRoutedOn += BatchRef.rowsIn(job.refs);
+                hedgesSaved = Math.min(MOST_HEDGES_SAVED, hedgesSaved + HEDGES_PER_SEND);
+                send(job, send.neighbour(), false);
+            } else {
+                rowsRunHere += BatchRef.rowsIn(job.refs);
+                runHere(job, false);
+            }
+        }
+        stage.run();
+    }
+
+    private void runHere(Job job, boolean spare) {
+        release(job.refs);
+        hops.fold(job.batches, spare, () -> environment.loop().execute(this::route));
+    }
+
+    private void send(Job job, Neighbour to, boolean spare) {
+        Router.Job described = describe(job);
+        long expectedMs = (long) (to.waitMs(described) + described.work() * to.msPerRow(described) + 2 * to.oneWayMs());
+        Loop.Timer hedge = environment.loop().schedule(expectedMs + HEDGE_AFTER_MS, () -> {
+            if (!spare && router.hedges() && nowMs() - to.heardAtMs() >= HEDGE_AFTER_MS) {
+                to.onSilence();
+                hedge(job);
+            }
+        });
+        to.addUnacked(described.work());
+        Runnable settle = () -> {
+            hedge.cancel();
+            to.addUnacked(-described.work());
+            release(job.refs);
+        };
+        messenger.ask(
+                to.address(),
+                Hop.of(job.batches, to, spare),
+                Hop.HopAck.class,
+                expectedMs + GIVE_UP_ON_HOP_MS,
+                ack -> {
+                    settle.run();
+                    to.onLoad(ack.load(), nowMs());
+                    if (!ack.folded()) {
+                        runHere(job, spare);
+                    }
+                    route();
+                },
+                () -> {
+                    settle.run();
+                    to.onSilence();
+                });
+    }
+
+    /** Without a hedge the job is still safe: the shards ask for it again once this node has given up on the hop. */
+    private void hedge(Job job) {
+        Router.Choice choice = router.choose(describe(job), neighbourhood.usable());
+        if (hedgesSaved < 1 || choice instanceof Router.Choice.Later) {
+            return;
+        }
+        hedgesSaved--;
+        if (choice instanceof Router.Choice.SendTo send) {
+            send(job, send.neighbour(), true);
+        } else {
+            runHere(job, true);
+            stage.run();
+        }
+    }
+
+    private Router.Job describe(Job job) {
+        long nowMs = nowMs();
+        return new Router.Job(
+                FoldStage.workOf(job.refs),
+                nowMs - job.madeAtMs,
+                stage.backlogMs(),
+                stage.msPerRow(),
+                enteringShareOfCpu > 1,
+                nowMs);
+    }
+
+    private void release(List<BatchRef> refs) {
+        refs.forEach(ref -> inHand.remove(ref.key()));
+    }
+
+    private long nowMs() {
+        return environment.clock().steadyMs();
+    }
+}

@@ -1,0 +1,83 @@
+package dev.millrace.cluster.routing;
+
+import dev.millrace.cluster.coverage.LanePartial;
+import dev.millrace.cluster.fold.Combiner;
+import dev.millrace.cluster.fold.ShardMail;
+import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.Member;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Sends a finished partial to the shards: directly in a small cluster, and else through the best of a few combiners. */
+public final class PartialRouter {
+    private static final int COMBINERS_TRIED = 3;
+    private static final long ACK_WITHIN_MS = 70;
+    private static final long SHUN_SILENT_MS = 1000;
+
+    /** Partials merge only if they meet, so a node leaves its usual combiner only for a clearly better one. */
+    private static final double WORTH_A_CHANGE_MS = 15;
+
+    private record Heard(double backlogMs, long atMs) {}
+
+    private final Messenger messenger;
+    private final Clock clock;
+    private final Ticks ticks;
+    private final ShardMail mail;
+    private final Map<String, Heard> heard = new HashMap<>();
+    private long batchesSentDirect;
+    private long batchesRoutedOn;
+
+    public PartialRouter(Messenger messenger, Clock clock, Ticks ticks, ShardMail mail) {
+        this.messenger = messenger;
+        this.clock = clock;
+        this.ticks = ticks;
+        this.mail = mail;
+    }
+
+    public void send(LanePartial partial) {
+        String combiner = bestCombiner();
+        if (combiner == null) {
+            batchesSentDirect += partial.covered().length;
+            mail.send(partial);
+            return;
+        }
+        batchesRoutedOn += partial.covered().length;
+        messenger.ask(
+                combiner,
+                new Combiner.CombineRequest(partial),
+                Combiner.Combined.class,
+                ACK_WITHIN_MS,
+                ack -> heard.put(combiner, new Heard(ack.backlogMs(), clock.steadyMs())),
+                () -> {
+                    heard.put(combiner, new Heard(SHUN_SILENT_MS, clock.steadyMs()));
+                    mail.send(partial.asSpare());
+                });
+    }
+
+    public ClusterStatus.StepCounts counts(Combiner combiner) {
+        return new ClusterStatus.StepCounts("combine", batchesSentDirect, batchesRoutedOn, combiner.batchesCombined());
+    }
+
+    private @Nullable String bestCombiner() {
+        List<Member> combiners = ticks.view().roles().combiners();
+        Member self = ticks.self();
+        String best = null;
+        double bestDelayMs = ACK_WITHIN_MS;
+        for (int step = 0; self != null && step < Math.min(COMBINERS_TRIED, combiners.size()); step++) {
+            Member candidate = combiners.get((self.id() + step) % combiners.size());
+            Heard last = heard.get(candidate.address());
+            double backlogMs = last == null ? 0 : Math.max(0, last.backlogMs() - (clock.steadyMs() - last.atMs()));
+            double delayMs = backlogMs + step * WORTH_A_CHANGE_MS;
+            if (candidate.up() && delayMs < bestDelayMs) {
+                best = candidate.address();
+                bestDelayMs = delayMs;
+            }
+        }
+        return best;
+    }
+}

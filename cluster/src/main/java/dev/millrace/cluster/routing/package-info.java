@@ -1,0 +1,5 @@
+/**
+ * Chooses where each step runs. A node judges its neighbours by their own acks and by what it has sent them itself,
+ * never by reports that the whole cluster shares, so routers cannot herd. A wrong choice costs time and nothing else.
+ */
+package dev.millrace.cluster.routing;

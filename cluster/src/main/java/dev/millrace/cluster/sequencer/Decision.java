@@ -1,0 +1,21 @@
+package dev.millrace.cluster.sequencer;
+
+import dev.millrace.cluster.view.Change;
+
+/** What the leader concludes from reports, which the other voters never see. Stored by position. */
+sealed interface Decision {
+    record Admit(String address, String rack, long startId) implements Decision {}
+
+    record Presence(int memberId, boolean up) implements Decision {}
+
+    record GiveUpOn(int memberId) implements Decision {}
+
+    /** Every shard is safely stored through this time. */
+    record ShardsSaved(long time) implements Decision {}
+
+    /** A majority of the voters have synced their histories through this tick. */
+    record TicksArchived(long index) implements Decision {}
+
+    /** A change that holds whatever was applied since it was decided. */
+    record Make(Change change) implements Decision {}
+}

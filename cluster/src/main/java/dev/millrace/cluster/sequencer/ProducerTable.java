@@ -1,0 +1,174 @@
+package dev.millrace.cluster.sequencer;
+
+import dev.millrace.cluster.view.Outcome;
+import dev.millrace.records.Ack;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.Limits;
+import dev.millrace.records.ProducerNumber;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Each producer's highest numbers and their replies, so that a repeat is answered and not applied again. */
+final class ProducerTable {
+    private static final long FORGET_AFTER_MS = 25L * 3_600_000;
+
+    private static final int SEQUENCE = 0;
+    private static final int DIGEST = 1;
+    private static final int ACCEPTED = 2;
+    private static final int ACCEPTED_AT = 3;
+    private static final int FIRST_OFFSET = 4;
+    private static final int WIDTH = 5;
+
+    sealed interface Lookup {
+        record New() implements Lookup {}
+
+        record Repeat(Ack records, Outcome.@Nullable Defined definitions) implements Lookup {}
+
+        record Refusal(Outcome.Refused refused) implements Lookup {}
+    }
+
+    record SqlReply(long sequence, Outcome.Defined reply) {}
+
+    /** The entries are {@code WIDTH} longs each, in order of sequence. */
+    record Saved(String id, long lastRequestAt, long forgottenThrough, long[] entries, List<SqlReply> sqlReplies) {}
+
+    private static final class Producer {
+        long lastRequestAt;
+        long forgottenThrough = -1;
+        long[] entries = new long[0];
+        List<SqlReply> sqlReplies = List.of();
+
+        /** A snapshot holds {@code entries}, so the next change must copy it. */
+        boolean shared;
+    }
+
+    private static final Lookup NEW = new Lookup.New();
+
+    /** The least recently used comes first. */
+    private final Map<String, Producer> producers = new LinkedHashMap<>(16, 0.75f, true);
+
+    Lookup lookUp(ProducerNumber number, long digest, long time) {
+        Producer producer = producers.get(number.producerId());
+        if (producer == null) {
+            return producers.size() < Limits.PRODUCERS
+                    ? NEW
+                    : refusal(
+                            ErrorCode.LIMIT_EXCEEDED,
+                            number,
+                            "is past the limit of " + Limits.PRODUCERS + " producers in 25 hours");
+        }
+        producer.lastRequestAt = time;
+        long[] entries = producer.entries;
+        int at = placeOf(number.sequence(), entries);
+        if (at == entries.length || entries[at + SEQUENCE] != number.sequence()) {
+            return number.sequence() > producer.forgottenThrough
+                    ? NEW
+                    : refusal(
+                            ErrorCode.SEQUENCE_TOO_OLD,
+                            number,
+                            "is too old to check; only the " + Limits.REMEMBERED_SEQUENCES + " highest are remembered");
+        }
+        if (entries[at + DIGEST] != digest) {
+            return refusal(ErrorCode.SEQUENCE_REUSED, number, "was already used with other content");
+        }
+        Ack ack = new Ack((int) entries[at + ACCEPTED], entries[at + ACCEPTED_AT], entries[at + FIRST_OFFSET], true);
+        Outcome.Defined definitions = producer.sqlReplies.stream()
+                .filter(sql -> sql.sequence() == number.sequence())
+                .map(SqlReply::reply)
+                .findAny()
+                .orElse(null);
+        return new Lookup.Repeat(ack, definitions);
+    }
+
+    void rememberRecords(ProducerNumber number, long digest, int accepted, long time, long firstOffset) {
+        insert(producer(number, time), new long[] {number.sequence(), digest, accepted, time - 1, firstOffset});
+    }
+
+    void rememberDefinitions(ProducerNumber number, long digest, long time, Outcome.Defined reply) {
+        Producer producer = producer(number, time);
+        producer.sqlReplies = Stream.concat(
+                        producer.sqlReplies.stream(), Stream.of(new SqlReply(number.sequence(), reply)))
+                .toList();
+        insert(producer, new long[] {number.sequence(), digest, 0, 0, 0});
+    }
+
+    void forgetIdle(long time) {
+        Iterator<Producer> oldestFirst = producers.values().iterator();
+        while (oldestFirst.hasNext() && time - oldestFirst.next().lastRequestAt > FORGET_AFTER_MS) {
+            oldestFirst.remove();
+        }
+    }
+
+    List<Saved> snapshot() {
+        List<Saved> saved = new ArrayList<>(producers.size());
+        producers.forEach((id, producer) -> {
+            producer.shared = true;
+            saved.add(new Saved(
+                    id, producer.lastRequestAt, producer.forgottenThrough, producer.entries, producer.sqlReplies));
+        });
+        return saved;
+    }
+
+    void restore(List<Saved> all) {
+        producers.clear();
+        for (Saved saved : all) {
+            Producer producer = new Producer();
+            producer.lastRequestAt = saved.lastRequestAt();
+            producer.forgottenThrough = saved.forgottenThrough();
+            producer.entries = saved.entries();
+            producer.sqlReplies = saved.sqlReplies();
+            producers.put(saved.id(), producer);
+        }
+    }
+
+    private Producer producer(ProducerNumber number, long time) {
+        Producer producer = producers.computeIfAbsent(number.producerId(), unused -> new Producer());
+        producer.lastRequestAt = time;
+        return producer;
+    }
+
+    private static void insert(Producer producer, long[] entry) {
+        int at = placeOf(entry[SEQUENCE], producer.entries);
+        int length = producer.entries.length;
+        if (length < Limits.REMEMBERED_SEQUENCES * WIDTH) {
+            producer.entries = Arrays.copyOf(producer.entries, length + WIDTH);
+            System.arraycopy(producer.entries, at, producer.entries, at + WIDTH, length - at);
+            System.arraycopy(entry, 0, producer.entries, at, WIDTH);
+            return;
+        }
+        producer.forgottenThrough = Math.min(entry[SEQUENCE], producer.entries[SEQUENCE]);
+        if (!producer.sqlReplies.isEmpty()) {
+            producer.sqlReplies = producer.sqlReplies.stream()
+                    .filter(sql -> sql.sequence() > producer.forgottenThrough)
+                    .toList();
+        }
+        if (at > 0) {
+            if (producer.shared) {
+                producer.entries = producer.entries.clone();
+                producer.shared = false;
+            }
+            System.arraycopy(producer.entries, WIDTH, producer.entries, 0, at - WIDTH);
+            System.arraycopy(entry, 0, producer.entries, at - WIDTH, WIDTH);
+        }
+    }
+
+    /** Where the first entry with this sequence or a higher one starts. Numbers mostly rise, so it looks from the end. */
+    private static int placeOf(long sequence, long[] entries) {
+        int at = entries.length;
+        while (at > 0 && entries[at - WIDTH + SEQUENCE] >= sequence) {
+            at -= WIDTH;
+        }
+        return at;
+    }
+
+    private static Lookup refusal(ErrorCode code, ProducerNumber number, String cause) {
+        String message = "Producer-Seq " + number.sequence() + " of producer " + number.producerId() + " " + cause;
+        return new Lookup.Refusal(new Outcome.Refused(code, message));
+    }
+}

@@ -1,0 +1,112 @@
+package dev.millrace.cluster.sequencer;
+
+import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Definition;
+import dev.millrace.cluster.view.Outcome;
+import dev.millrace.cluster.view.TickBatch;
+import dev.millrace.engine.Lane;
+import dev.millrace.engine.RegisteredQuery;
+import dev.millrace.records.Invariants;
+import dev.millrace.records.MillraceException;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/** What only voters keep of the catalog: the text of each definition, and which lanes each stream feeds. */
+final class Registry {
+    record QueryText(long queryId, String text) {}
+
+    record Saved(long nextQueryId, List<String> streamTexts, List<QueryText> queryTexts) {}
+
+    private final ClusterView view;
+    private final List<String> streamTexts = new ArrayList<>();
+    private final Map<Long, QueryText> queryTexts = new LinkedHashMap<>();
+    private final List<Map<Lane, Integer>> liveQueriesByLane = new ArrayList<>();
+    private long nextQueryId;
+
+    Registry(ClusterView view) {
+        this.view = view;
+    }
+
+    int laneMask(int streamId) {
+        int mask = 0;
+        for (Lane lane : Lane.values()) {
+            mask |= liveQueriesByLane.get(streamId).getOrDefault(lane, 0) > 0 ? TickBatch.bitOf(lane) : 0;
+        }
+        return mask;
+    }
+
+    /** Applies all the statements or none. {@code make} applies a change to the view and puts it in the tick. */
+    Outcome define(List<Definition> statements, long time, Consumer<Change> make) {
+        Draft draft = new Draft(view.catalog(), this, time);
+        try {
+            statements.forEach(draft::add);
+        } catch (MillraceException refusal) {
+            return new Outcome.Refused(refusal.code(), refusal.getMessage());
+        }
+        for (Draft.Step step : draft.steps()) {
+            make.accept(step.change());
+            record(step.change(), step.text());
+        }
+        return new Outcome.Defined(draft.results());
+    }
+
+    long nextQueryId() {
+        return nextQueryId;
+    }
+
+    String streamText(int streamId) {
+        return streamTexts.get(streamId);
+    }
+
+    String queryText(long queryId) {
+        return Objects.requireNonNull(queryTexts.get(queryId)).text();
+    }
+
+    Saved snapshot() {
+        return new Saved(nextQueryId, List.copyOf(streamTexts), List.copyOf(queryTexts.values()));
+    }
+
+    /** Call after the view has been restored. */
+    void restore(Saved saved) {
+        streamTexts.clear();
+        queryTexts.clear();
+        liveQueriesByLane.clear();
+        saved.streamTexts().forEach(this::addStream);
+        saved.queryTexts().forEach(this::addQuery);
+        nextQueryId = saved.nextQueryId();
+    }
+
+    private void record(Change change, String text) {
+        if (change instanceof Change.QueryCreated created) {
+            addQuery(new QueryText(nextQueryId++, text));
+            Invariants.check(created.query().id() == nextQueryId - 1, "queries are numbered in order");
+        } else if (change instanceof Change.QueryDropped dropped) {
+            queryTexts.remove(dropped.queryId());
+            count(dropped.queryId(), -1);
+        } else {
+            addStream(text);
+        }
+    }
+
+    private void addStream(String text) {
+        streamTexts.add(text);
+        liveQueriesByLane.add(new EnumMap<>(Lane.class));
+    }
+
+    private void addQuery(QueryText text) {
+        queryTexts.put(text.queryId(), text);
+        count(text.queryId(), 1);
+    }
+
+    private void count(long queryId, int step) {
+        RegisteredQuery query =
+                Objects.requireNonNull(view.catalog().query(queryId)).registration();
+        liveQueriesByLane.get(query.streamId()).merge(query.lane(), step, Integer::sum);
+    }
+}

@@ -1,0 +1,196 @@
+package dev.millrace.cluster.sequencer;
+
+import dev.millrace.cluster.consensus.Consensus;
+import dev.millrace.cluster.consensus.ReplicatedState;
+import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.ticks.Envelope;
+import dev.millrace.cluster.ticks.NodeReport;
+import dev.millrace.cluster.ticks.Root;
+import dev.millrace.cluster.ticks.TickLink;
+import dev.millrace.cluster.view.Tick;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.records.wire.Codec;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** This node's sequencer. As a voter it applies proposals, and as the leader it makes one for each tick. */
+public final class Sequencer implements Root {
+    private static final Codec<SequencerState.Saved> SNAPSHOTS = Codec.of(SequencerState.Saved.class);
+    private static final int MOST_UNAPPLIED_PROPOSALS = 10;
+    private static final int MOST_WAITING_ENVELOPES = 20_000;
+    private static final long REVIEW_GAP_MS = 200;
+    private static final long FOLLOWER_CHECK_GAP_MS = 10;
+    private static final long DORMANT_CHECK_GAP_MS = 1000;
+
+    private record EnvelopeName(int incarnation, long number) {}
+
+    private final Environment environment;
+    private final SequencerState state = new SequencerState();
+    private final Reports reports;
+    private final Staffing staffing;
+    private final Supervisor supervisor;
+    private final AgreedClock agreedClock;
+    private final Map<EnvelopeName, Envelope> waiting = new LinkedHashMap<>();
+    private final Map<String, Decision> admissions = new LinkedHashMap<>();
+
+    /** The times of the proposals that have yet to be applied, with their envelopes. */
+    private final TreeMap<Long, Set<EnvelopeName>> unapplied = new TreeMap<>();
+
+    private @Nullable Consensus consensus;
+    private @Nullable TickLink link;
+    private @Nullable String knownLeader;
+    private long reviewAtMs;
+    private long proposedAtMs;
+    private long lastReviewTime;
+
+    public Sequencer(Environment environment) {
+        this.environment = environment;
+        reports = new Reports(environment.clock());
+        staffing = new Staffing(state.view(), reports);
+        supervisor = new Supervisor(state.view(), reports);
+        agreedClock = new AgreedClock(environment.clock(), environment.address());
+        reviewAtMs = proposedAtMs = environment.clock().steadyMs();
+    }
+
+    /** Joins the Raft group. The link and Raft each need the sequencer before it can have them. */
+    public Consensus start(TickLink tickLink, Function<ReplicatedState, Consensus> raft) {
+        link = tickLink;
+        Consensus started = raft.apply(new Replicated(tickLink));
+        consensus = started;
+        environment.loop().execute(() -> runAgainAndAgain(started));
+        return started;
+    }
+
+    /** Of use on the leader only. */
+    public Reports reports() {
+        return reports;
+    }
+
+    /** Of use on the leader only. */
+    public Staffing staffing() {
+        return staffing;
+    }
+
+    @Override
+    public @Nullable String leader() {
+        return consensus == null ? null : consensus.leader();
+    }
+
+    @Override
+    public void take(List<Envelope> envelopes, List<NodeReport> nodeReports) {
+        noteLeader();
+        for (Envelope envelope : envelopes) {
+            if (waiting.size() < MOST_WAITING_ENVELOPES) {
+                waiting.put(new EnvelopeName(envelope.incarnation(), envelope.number()), envelope);
+            }
+        }
+        for (NodeReport report : nodeReports) {
+            reports.add(report);
+            agreedClock.observe(report.address(), report.wallMs());
+            if (report.joining()) {
+                admissions.put(report.address(), new Decision.Admit(report.address(), report.rack(), report.startId()));
+            }
+        }
+    }
+
+    @Override
+    public @Nullable Tick unarchived(long index) {
+        return state.unarchived(index);
+    }
+
+    private void runAgainAndAgain(Consensus raft) {
+        noteLeader();
+        long gapMs =
+                raft.isLeader() ? lead(raft) : raft.voters().isEmpty() ? DORMANT_CHECK_GAP_MS : FOLLOWER_CHECK_GAP_MS;
+        environment.loop().schedule(gapMs, () -> runAgainAndAgain(raft));
+    }
+
+    private void noteLeader() {
+        String leader = leader();
+        if (Objects.equals(leader, knownLeader)) {
+            return;
+        }
+        knownLeader = leader;
+        waiting.clear();
+        admissions.clear();
+        unapplied.clear();
+        lastReviewTime = 0;
+        reports.startListening();
+        Objects.requireNonNull(link).check();
+    }
+
+    /** Proposes a tick if one is due, and says how long it is until the next. */
+    private long lead(Consensus raft) {
+        OptionalLong agreed = agreedClock.nowMs(raft.voters());
+        if (agreed.isEmpty() || unapplied.size() >= MOST_UNAPPLIED_PROPOSALS) {
+            return 2;
+        }
+        long periodMs = state.view().roles().tickPeriodMs();
+        long sinceRoundTimeMs = Math.floorMod(agreed.getAsLong(), periodMs);
+        long roundTime = agreed.getAsLong() - sinceRoundTimeMs;
+        long lastTime = unapplied.isEmpty() ? state.view().time() : unapplied.lastKey();
+        if (roundTime > lastTime) {
+            propose(raft, roundTime);
+        } else if (environment.clock().steadyMs() - proposedAtMs >= 2 * periodMs) {
+            // The clocks have gone back. Time creeps until they catch up, so that records are still taken.
+            propose(raft, lastTime + 1);
+        }
+        return periodMs - sinceRoundTimeMs;
+    }
+
+    private void propose(Consensus raft, long time) {
+        unapplied.values().forEach(names -> names.forEach(waiting::remove));
+        waiting.values().removeIf(envelope -> !state.isNew(envelope));
+        List<Decision> decisions = new ArrayList<>(admissions.values());
+        proposedAtMs = environment.clock().steadyMs();
+        // A review must see what the previous one decided.
+        if (proposedAtMs >= reviewAtMs && state.view().time() >= lastReviewTime) {
+            reviewAtMs = proposedAtMs + REVIEW_GAP_MS;
+            lastReviewTime = time;
+            supervisor.review(raft.voters(), decisions::add);
+            staffing.nextSteps().forEach(step -> decisions.add(new Decision.Make(step)));
+            raft.steerVoters(staffing.wantedVoters(raft.voters()));
+        }
+        Proposal proposal = new Proposal(time, List.copyOf(waiting.values()), decisions);
+        unapplied.put(time, new HashSet<>(waiting.keySet()));
+        waiting.clear();
+        admissions.clear();
+        raft.propose(Proposal.CODEC.encode(proposal));
+    }
+
+    private final class Replicated implements ReplicatedState {
+        private final TickLink tickLink;
+
+        Replicated(TickLink tickLink) {
+            this.tickLink = tickLink;
+        }
+
+        @Override
+        public void apply(Bytes command) {
+            Tick tick = state.apply(Proposal.CODEC.decode(command));
+            unapplied.headMap(tick.time(), true).clear();
+            tickLink.offer(tick, state.view());
+        }
+
+        @Override
+        public Supplier<Bytes> snapshot() {
+            SequencerState.Saved saved = state.snapshot();
+            return () -> SNAPSHOTS.encode(saved);
+        }
+
+        @Override
+        public void restore(Bytes snapshot) {
+            state.restore(snapshot.length() == 0 ? new SequencerState().snapshot() : SNAPSHOTS.decode(snapshot));
+        }
+    }
+}

@@ -1,0 +1,225 @@
+package dev.millrace.cluster.sequencer;
+
+import dev.millrace.cluster.ticks.Envelope;
+import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.Outcome;
+import dev.millrace.cluster.view.Submission;
+import dev.millrace.cluster.view.Tick;
+import dev.millrace.cluster.view.TickBatch;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.ProducerNumber;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The voters' replicated state. It turns each proposal into a tick, and is a pure function of the proposals. */
+final class SequencerState {
+    record Saved(
+            ClusterView.Snapshot view,
+            Origins.Saved origins,
+            List<ProducerTable.Saved> producers,
+            Registry.Saved registry,
+            TickKeeper.Saved ticks) {}
+
+    private final ClusterView view = new ClusterView();
+    private final Origins origins = new Origins();
+    private final ProducerTable producers = new ProducerTable();
+    private final Registry registry = new Registry(view);
+    private final TickKeeper keeper = new TickKeeper();
+
+    /** The changes of the tick that is being made. */
+    private List<Change> changes = new ArrayList<>();
+
+    ClusterView view() {
+        return view;
+    }
+
+    boolean isNew(Envelope envelope) {
+        return origins.isNew(envelope);
+    }
+
+    @Nullable
+    Tick unarchived(long index) {
+        return keeper.unarchived(index);
+    }
+
+    Tick apply(Proposal proposal) {
+        long time = Math.max(proposal.time(), view.time() + 1);
+        List<TickBatch> batches = new ArrayList<>();
+        List<Tick.Receipt> receipts = new ArrayList<>();
+        List<Envelope> others = new ArrayList<>();
+        Map<Integer, Long> nextOffsets = new HashMap<>();
+        for (Envelope envelope : proposal.envelopes()) {
+            if (!origins.claim(envelope)) {
+                continue;
+            }
+            if (envelope.submission() instanceof Submission.DurableBatch batch && time <= batch.deadline()) {
+                long firstOffset = nextOffsets.computeIfAbsent(batch.streamId(), view::nextOffset);
+                List<Outcome.LeftOut> exceptions = new ArrayList<>();
+                TickBatch logged = log(batch, time, firstOffset, exceptions);
+                batches.add(logged);
+                nextOffsets.put(batch.streamId(), firstOffset + logged.rowCount());
+                receipts.add(receipt(envelope, new Outcome.Logged(time - 1, firstOffset, exceptions)));
+            } else {
+                others.add(envelope);
+            }
+        }
+        view.apply(new Tick(view.tickIndex() + 1, time, batches, List.of(), List.of()));
+        changes = new ArrayList<>();
+        others.forEach(envelope -> receipts.add(receipt(envelope, carryOut(envelope.submission()))));
+        proposal.decisions().forEach(this::carryOut);
+        producers.forgetIdle(time);
+        Tick tick = new Tick(view.tickIndex(), time, batches, changes, receipts);
+        keeper.add(tick);
+        return tick;
+    }
+
+    Saved snapshot() {
+        return new Saved(
+                view.snapshot(), origins.snapshot(), producers.snapshot(), registry.snapshot(), keeper.snapshot());
+    }
+
+    void restore(Saved saved) {
+        view.restore(saved.view());
+        origins.restore(saved.origins());
+        producers.restore(saved.producers());
+        registry.restore(saved.registry());
+        keeper.restore(saved.ticks());
+    }
+
+    private TickBatch log(
+            Submission.DurableBatch batch, long time, long firstOffset, List<Outcome.LeftOut> exceptions) {
+        IntArrayList skipped = new IntArrayList();
+        int row = 0;
+        int counted = 0;
+        for (int i = 0; i < batch.requests().size(); i++) {
+            Submission.Request request = batch.requests().get(i);
+            Outcome.LeftOut exception = check(request, i, batch.streamId(), time, firstOffset + counted);
+            if (exception == null) {
+                counted += request.rowCount();
+            } else {
+                exceptions.add(exception);
+                if (request.rowCount() > 0) {
+                    skipped.add(row);
+                    skipped.add(row + request.rowCount());
+                }
+            }
+            row += request.rowCount();
+        }
+        int laneMask = counted == 0 ? 0 : registry.laneMask(batch.streamId());
+        return new TickBatch(
+                batch.id(), batch.streamId(), batch.holders(), firstOffset, counted, skipped.toIntArray(), laneMask);
+    }
+
+    private Outcome.@Nullable LeftOut check(
+            Submission.Request request, int index, int streamId, long time, long offset) {
+        ProducerNumber number = request.number();
+        if (number == null) {
+            return null;
+        }
+        // The same rows for another stream are other content.
+        long digest = request.digest() + streamId;
+        ProducerTable.Lookup lookup = producers.lookUp(number, digest, time);
+        if (lookup instanceof ProducerTable.Lookup.Repeat repeat) {
+            return new Outcome.LeftOut(index, repeat.records(), null);
+        } else if (lookup instanceof ProducerTable.Lookup.Refusal refusal) {
+            return new Outcome.LeftOut(index, null, refusal.refused());
+        }
+        producers.rememberRecords(number, digest, request.rowCount(), time, offset);
+        return null;
+    }
+
+    private Outcome carryOut(Submission submission) {
+        if (submission instanceof Submission.Definitions definitions) {
+            return define(definitions);
+        } else if (submission instanceof Submission.SetStanding set) {
+            return setStanding(set);
+        } else if (submission instanceof Submission.DurableBatch) {
+            return new Outcome.Refused(
+                    ErrorCode.UNAVAILABLE, "the records took too long to reach the leader; nothing was applied");
+        }
+        return new Outcome.Done();
+    }
+
+    private Outcome define(Submission.Definitions request) {
+        ProducerNumber number = request.number();
+        if (number != null) {
+            ProducerTable.Lookup lookup = producers.lookUp(number, request.digest(), view.time());
+            if (lookup instanceof ProducerTable.Lookup.Repeat repeat) {
+                return repeat.definitions() != null
+                        ? repeat.definitions()
+                        : new Outcome.Refused(
+                                ErrorCode.SEQUENCE_REUSED, "this Producer-Seq was already used for records");
+            } else if (lookup instanceof ProducerTable.Lookup.Refusal refusal) {
+                return refusal.refused();
+            }
+        }
+        Outcome outcome = registry.define(request.statements(), view.time(), this::make);
+        if (number != null && outcome instanceof Outcome.Defined defined) {
+            producers.rememberDefinitions(number, request.digest(), view.time(), defined);
+        }
+        return outcome;
+    }
+
+    private Outcome setStanding(Submission.SetStanding set) {
+        Member member = view.member(set.address());
+        if (member == null) {
+            return new Outcome.Refused(ErrorCode.UNKNOWN_NODE, "no such node: " + set.address());
+        }
+        if (set.standing() != Member.Standing.ACTIVE && view.roles().active().equals(List.of(member))) {
+            return new Outcome.Refused(ErrorCode.BAD_REQUEST, set.address() + " is the only active node");
+        }
+        make(new Change.MemberChanged(
+                member.with(set.standing(), member.up() && set.standing() != Member.Standing.LOST)));
+        return new Outcome.Done();
+    }
+
+    private void carryOut(Decision decision) {
+        if (decision instanceof Decision.Admit admit) {
+            admit(admit);
+        } else if (decision instanceof Decision.Presence presence) {
+            Member member = view.member(presence.memberId());
+            make(new Change.MemberChanged(
+                    member.with(presence.up() ? returned(member) : member.standing(), presence.up())));
+        } else if (decision instanceof Decision.GiveUpOn lost) {
+            make(new Change.MemberChanged(view.member(lost.memberId()).with(Member.Standing.LOST, false)));
+        } else if (decision instanceof Decision.ShardsSaved saved) {
+            if (saved.time() > view.cut().time()) {
+                make(keeper.cutAt(saved.time(), view));
+            }
+        } else if (decision instanceof Decision.TicksArchived archived) {
+            keeper.archivedThrough(archived.index());
+        } else {
+            make(((Decision.Make) decision).change());
+        }
+    }
+
+    private void admit(Decision.Admit admit) {
+        Member previous = view.member(admit.address());
+        if (previous != null && previous.startId() == admit.startId()) {
+            return;
+        }
+        int id = previous == null ? view.members().size() : previous.id();
+        Member.Standing standing = previous == null ? Member.Standing.ACTIVE : returned(previous);
+        make(new Change.MemberChanged(new Member(
+                id, admit.address(), admit.rack(), admit.startId(), origins.admit(previous), standing, true)));
+    }
+
+    private static Member.Standing returned(Member member) {
+        return member.standing() == Member.Standing.LOST ? Member.Standing.ACTIVE : member.standing();
+    }
+
+    private void make(Change change) {
+        view.apply(change);
+        changes.add(change);
+    }
+
+    private static Tick.Receipt receipt(Envelope envelope, Outcome outcome) {
+        return new Tick.Receipt(envelope.incarnation(), envelope.number(), outcome);
+    }
+}

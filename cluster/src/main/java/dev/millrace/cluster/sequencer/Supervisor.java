@@ -1,0 +1,103 @@
+package dev.millrace.cluster.sequencer;
+
+import dev.millrace.cluster.ticks.NodeReport;
+import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.ShardId;
+import dev.millrace.engine.Lane;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+
+/** The leader's housekeeping: who is up, how far the log may be cut, and whether the windows are overloaded. */
+final class Supervisor {
+    private static final int MISSED_REPORTS_WHEN_DOWN = 6;
+
+    /** Long enough for a reboot, since giving up on a node means copying all that it held. */
+    private static final long GIVE_UP_AFTER_MS = 5 * 60_000;
+
+    private static final long OVERLOADED_LAG_MS = 2000;
+    private static final long RECOVERED_LAG_MS = 600;
+
+    private final ClusterView view;
+    private final Reports reports;
+    private long archivedThrough;
+
+    Supervisor(ClusterView view, Reports reports) {
+        this.view = view;
+        this.reports = reports;
+    }
+
+    void review(List<String> voters, Consumer<Decision> decide) {
+        reviewPresence(decide);
+        if (!voters.equals(view.voters())) {
+            decide.accept(new Decision.Make(new Change.VotersChanged(voters)));
+        }
+        long archived = archivedThrough(voters);
+        if (archived > archivedThrough) {
+            archivedThrough = archived;
+            decide.accept(new Decision.TicksArchived(archived));
+        }
+        long savedThrough =
+                ShardId.ALL.stream().mapToLong(this::savedThrough).min().orElseThrow();
+        if (savedThrough > view.cut().time()) {
+            decide.accept(new Decision.ShardsSaved(savedThrough));
+        }
+        boolean overloaded = typicalLagMs() > (view.isOverloaded() ? RECOVERED_LAG_MS : OVERLOADED_LAG_MS);
+        if (overloaded != view.isOverloaded()) {
+            decide.accept(new Decision.Make(new Change.OverloadChanged(overloaded)));
+        }
+    }
+
+    private void reviewPresence(Consumer<Decision> decide) {
+        long downAfterMs = MISSED_REPORTS_WHEN_DOWN * view.roles().reportPeriodMs();
+        long available = view.members().stream().filter(Member::isAvailable).count();
+        for (Member member : view.members()) {
+            long silenceMs = reports.silenceMs(member.address());
+            if (member.up() && silenceMs > downAfterMs) {
+                decide.accept(new Decision.Presence(member.id(), false));
+            } else if (!member.up() && silenceMs < downAfterMs / 2 && reports.of(member) != null) {
+                decide.accept(new Decision.Presence(member.id(), true));
+            } else if (member.isActive() && silenceMs > GIVE_UP_AFTER_MS && available >= ClusterView.COPIES) {
+                decide.accept(new Decision.GiveUpOn(member.id()));
+            }
+        }
+    }
+
+    private long archivedThrough(List<String> voters) {
+        LongStream synced = voters.stream()
+                .map(view::member)
+                .filter(Objects::nonNull)
+                .map(reports::of)
+                .filter(Objects::nonNull)
+                .mapToLong(NodeReport::historySynced);
+        return reachedBy(voters.size() / 2 + 1, synced);
+    }
+
+    /** Like a batch, a shard's state counts as safe on two disks, so one dead replica does not hold the log. */
+    private long savedThrough(ShardId shard) {
+        List<Member> replicas = view.replicaMembers(shard.partition());
+        int disks = Math.min(2, view.roles().active().size());
+        return reachedBy(disks, reports.of(shard, replicas).stream().mapToLong(NodeReport.ShardProgress::savedThrough));
+    }
+
+    /** The worst lane's median shard, so that one heavy query is no reason to refuse everybody's records. */
+    private long typicalLagMs() {
+        long worstMs = 0;
+        for (Lane lane : Lane.values()) {
+            LongStream lags = ShardId.ALL.stream()
+                    .filter(shard -> shard.lane() == lane)
+                    .flatMapToLong(shard -> reports.lagMs(shard, view).stream());
+            worstMs = Math.max(worstMs, reachedBy(ClusterView.PARTITIONS / 2 + 1, lags));
+        }
+        return worstMs;
+    }
+
+    /** The highest value that at least {@code count} of these reach, or 0 if there are too few. */
+    private static long reachedBy(int count, LongStream values) {
+        long[] sorted = values.sorted().toArray();
+        return count == 0 || sorted.length < count ? 0 : sorted[sorted.length - count];
+    }
+}

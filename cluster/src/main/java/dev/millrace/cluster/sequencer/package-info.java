@@ -1,0 +1,6 @@
+/**
+ * Puts batches, definitions and changes of membership in one order. It sees metadata only, never records.
+ *
+ * <p>The leader proposes what it has gathered, and every voter turns each committed proposal into the same tick.
+ */
+package dev.millrace.cluster.sequencer;

@@ -1,0 +1,15 @@
+package dev.millrace.cluster.shards;
+
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.records.wire.Codec;
+
+/**
+ * A shard's windows just after it advanced to {@code time}.
+ *
+ * @param nextTickIndex the first tick that is later than {@code time}
+ * @param state the engine's own, or no bytes for a shard that starts from nothing
+ */
+record Checkpoint(long time, long nextTickIndex, Bytes state) {
+    static final Codec<Checkpoint> CODEC = Codec.of(Checkpoint.class);
+    static final Checkpoint BEGINNING = new Checkpoint(0, 1, Bytes.EMPTY);
+}

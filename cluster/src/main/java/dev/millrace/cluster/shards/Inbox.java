@@ -1,0 +1,59 @@
+package dev.millrace.cluster.shards;
+
+import dev.millrace.cluster.coverage.Epoch;
+import dev.millrace.cluster.coverage.LanePartial;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** The epochs that a replica has yet to close. Partials are taken here even before it has state to merge them into. */
+final class Inbox {
+    /** A replica this far behind will take another's checkpoint, or rerun from the log. */
+    private static final int MOST_EPOCHS = 1000;
+
+    /** Partials for the first few epochs are always taken, or a full inbox could never empty. */
+    private static final int ALWAYS_OPEN_EPOCHS = 2;
+
+    private final int partition;
+    private final long budgetBytes;
+    private final TreeMap<Long, Epoch> epochsByEnd = new TreeMap<>();
+    private long closedThrough;
+
+    Inbox(int partition, long budgetBytes) {
+        this.partition = partition;
+        this.budgetBytes = budgetBytes;
+    }
+
+    /** A partial that finds no room is dropped. Its batches are rerun when their turn comes. */
+    void offer(LanePartial partial) {
+        long end = partial.epochEnd();
+        if (end > closedThrough && (hasRoom() || epochsByEnd.headMap(end).size() < ALWAYS_OPEN_EPOCHS)) {
+            epoch(end).offer(partial, partition);
+        }
+    }
+
+    Epoch epoch(long end) {
+        return epochsByEnd.computeIfAbsent(end, unused -> new Epoch());
+    }
+
+    /** By end, oldest first. */
+    NavigableMap<Long, Epoch> epochs() {
+        return epochsByEnd;
+    }
+
+    void closeThrough(long time) {
+        closedThrough = time;
+        epochsByEnd.headMap(time, true).clear();
+    }
+
+    /** For a new run of the shard: the partials that the old one has not touched, and nothing of its ticks. */
+    Inbox reopenedAfter(long time) {
+        Inbox reopened = new Inbox(partition, budgetBytes);
+        epochsByEnd.tailMap(time, false).forEach((end, epoch) -> reopened.epochsByEnd.put(end, epoch.reopened()));
+        return reopened;
+    }
+
+    private boolean hasRoom() {
+        return epochsByEnd.size() < MOST_EPOCHS
+                && epochsByEnd.values().stream().mapToLong(Epoch::heldBytes).sum() < budgetBytes;
+    }
+}

@@ -1,0 +1,272 @@
+package dev.millrace.cluster.shards;
+
+import dev.millrace.cluster.coverage.LanePartial;
+import dev.millrace.cluster.coverage.RerunRequests;
+import dev.millrace.cluster.delivery.ShardResults;
+import dev.millrace.cluster.log.TickHistory;
+import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.ticks.NodeReport;
+import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.ShardId;
+import dev.millrace.engine.QueryStop;
+import dev.millrace.engine.ResultBlock;
+import dev.millrace.records.wire.Bytes;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This node's replica of one shard, from the moment the view names it until it no longer does. It finds the best
+ * checkpoint to run from, at first and whenever it falls far behind, and saves checkpoints as it goes.
+ */
+final class Replica {
+    /** Less than this is quicker to rerun than to fetch another replica's state for. */
+    private static final long WORTH_A_JUMP_MS = 2000;
+
+    private static final long FAR_BEHIND_MS = 3000;
+    private static final long SEARCH_GAP_MS = 400;
+    private static final long FRESH_CHECKPOINT_WITHIN_MS = 1000;
+
+    /** What all of a node's replicas share. */
+    record Context(
+            Environment environment, Ticks ticks, TickHistory history, CheckpointTransfer transfer, long inboxBytes) {}
+
+    private final ShardId shard;
+    private final Context context;
+    private final ClusterView view;
+    private final ShardResults results;
+    private final CheckpointFile file;
+    private final List<Runnable> awaitingCheckpoint = new ArrayList<>();
+    private Inbox inbox;
+    private @Nullable ShardRun run;
+    private @Nullable Checkpoint own;
+    private @Nullable Checkpoint unsaved;
+    private @Nullable String problem;
+    private boolean searching = true;
+    private boolean saving;
+    private boolean closed;
+    private long searchAtMs = Long.MIN_VALUE;
+    private long checkpointedThrough;
+    private long resultsThrough;
+
+    Replica(ShardId shard, Context context, ShardResults results, CheckpointFile file) {
+        this.shard = shard;
+        this.context = context;
+        this.results = results;
+        this.file = file;
+        view = context.ticks().view();
+        inbox = new Inbox(shard.partition(), context.inboxBytes());
+        file.read(encoded -> {
+            own = encoded == null ? null : Checkpoint.CODEC.decode(encoded);
+            checkpointedThrough = own == null ? 0 : own.time();
+            searching = false;
+            onTick();
+        });
+    }
+
+    void offer(LanePartial partial) {
+        inbox.offer(partial);
+        if (run != null) {
+            run.run();
+        }
+    }
+
+    void onTick() {
+        if (run != null) {
+            run.run();
+        }
+        boolean behind = run == null || view.time() - run.advancedTo() > FAR_BEHIND_MS;
+        if (behind && !closed && !searching && context.environment().clock().steadyMs() >= searchAtMs) {
+            search();
+        }
+    }
+
+    void chase(RerunRequests reruns) {
+        if (run != null && run.chase(reruns) && run.advancedTo() >= view.cut().time()) {
+            report("every copy of some records accepted after " + run.advancedTo() + " is gone");
+        }
+    }
+
+    /** Gives the checkpoint on disk, after a short wait for a new one if this replica is past the given time. */
+    void freshCheckpoint(long laterThan, Consumer<@Nullable Bytes> then) {
+        if (run == null || run.advancedTo() <= laterThan) {
+            if (run == null) {
+                file.read(then);
+            } else {
+                then.accept(null);
+            }
+            return;
+        }
+        Runnable answer = () -> file.read(then);
+        awaitingCheckpoint.add(answer);
+        run.checkpointSoon();
+        context.environment().loop().schedule(FRESH_CHECKPOINT_WITHIN_MS, () -> {
+            if (awaitingCheckpoint.remove(answer)) {
+                answer.run();
+            }
+        });
+    }
+
+    NodeReport.ShardProgress progress() {
+        List<NodeReport.QueryCount> faults = run == null
+                ? List.of()
+                : run.arithmeticFaults().entrySet().stream()
+                        .map(entry -> new NodeReport.QueryCount(entry.getKey(), entry.getValue()))
+                        .toList();
+        long lagMs = Math.max(0, shard.lane().epochStart(view.time()) - resultsThrough);
+        return new NodeReport.ShardProgress(
+                shard, lagMs, Math.min(checkpointedThrough, results.savedThrough()), faults);
+    }
+
+    @Nullable
+    String problem() {
+        return problem;
+    }
+
+    void discard() {
+        closed = true;
+        stopRun();
+        results.discard();
+        file.delete();
+    }
+
+    private void search() {
+        searching = true;
+        long have = run != null ? run.advancedTo() : own != null ? own.time() : 0;
+        long laterThan = have >= view.cut().time() && have > 0
+                ? have + WORTH_A_JUMP_MS
+                : Math.max(have, view.cut().time() - 1);
+        List<Member> others = new ArrayList<>(view.replicaMembers(shard.partition()));
+        others.removeIf(member -> member.address().equals(context.environment().address()));
+        Collections.rotate(others, shard.partition());
+        List<String> up =
+                others.stream().filter(Member::up).map(Member::address).toList();
+        context.transfer().search(up, new CheckpointTransfer.CheckpointRequest(shard, laterThan), outcome -> {
+            searching = false;
+            searchAtMs = context.environment().clock().steadyMs() + (run == null ? SEARCH_GAP_MS : FAR_BEHIND_MS);
+            if (closed) {
+                return;
+            }
+            if (outcome instanceof CheckpointTransfer.Search.Found found) {
+                startWhenReady(found.checkpoint());
+            } else if (run == null) {
+                boolean nobodyHasOne =
+                        ((CheckpointTransfer.Search.NotFound) outcome).allAnswered() && up.size() == others.size();
+                startOnOwn(nobodyHasOne);
+            }
+        });
+    }
+
+    private void startOnOwn(boolean nobodyHasOne) {
+        Checkpoint start = own != null ? own : Checkpoint.BEGINNING;
+        if (start.time() >= view.cut().time()) {
+            startWhenReady(start);
+        } else if (nobodyHasOne) {
+            report("every copy of the windows of shard " + shard + " is gone");
+        }
+    }
+
+    /** The catalog must be as new as the checkpoint, and must not have forgotten any query that was live then. */
+    private void startWhenReady(Checkpoint start) {
+        if (closed || start.time() < view.cut().time() || (run != null && start.time() <= run.advancedTo())) {
+            searching = false;
+            return;
+        }
+        searching = start.time() > view.time();
+        if (searching) {
+            context.environment().loop().schedule(view.roles().tickPeriodMs(), () -> startWhenReady(start));
+            return;
+        }
+        if (run != null) {
+            // The old run may have merged some of the inbox's partials, and has already counted its batches.
+            stopRun();
+            inbox = inbox.reopenedAfter(start.time());
+        }
+        own = null;
+        run = new ShardRun(
+                shard,
+                start,
+                inbox,
+                context.ticks(),
+                context.history(),
+                context.environment().newCpuQueue(),
+                new RunOutput(inbox));
+        run.run();
+    }
+
+    private void stopRun() {
+        if (run != null) {
+            run.stop();
+        }
+    }
+
+    private void report(String cause) {
+        if (problem == null) {
+            problem = cause + ", so results have stopped";
+            LoggerFactory.getLogger(Replica.class).error("Shard {}: {}", shard, problem);
+        }
+        results.reportDataLost(problem);
+    }
+
+    /** The results come first: a restart goes on from the checkpoint, and could not make earlier ones again. */
+    private void saveIfWaiting() {
+        Checkpoint checkpoint = unsaved;
+        if (saving || checkpoint == null) {
+            return;
+        }
+        saving = true;
+        unsaved = null;
+        results.save(() -> {
+            if (!closed) {
+                file.write(checkpoint, () -> onSaved(checkpoint));
+            }
+        });
+    }
+
+    private void onSaved(Checkpoint checkpoint) {
+        saving = false;
+        checkpointedThrough = checkpoint.time();
+        awaitingCheckpoint.forEach(Runnable::run);
+        awaitingCheckpoint.clear();
+        if (!closed) {
+            saveIfWaiting();
+        }
+    }
+
+    /** A run is known by its inbox. What a replaced run still had in its queue is dropped. */
+    private final class RunOutput implements Windows.Output {
+        private final Inbox runsInbox;
+
+        RunOutput(Inbox runsInbox) {
+            this.runsInbox = runsInbox;
+        }
+
+        @Override
+        public void results(long from, long to, ResultBlock block, List<QueryStop> stops) {
+            if (isCurrent()) {
+                problem = null;
+                resultsThrough = to;
+                results.append(from, to, block, stops);
+            }
+        }
+
+        @Override
+        public void checkpoint(Checkpoint checkpoint) {
+            if (isCurrent()) {
+                Objects.requireNonNull(run).onCheckpointSize(checkpoint.state().length());
+                unsaved = checkpoint;
+                saveIfWaiting();
+            }
+        }
+
+        private boolean isCurrent() {
+            return !closed && runsInbox == inbox;
+        }
+    }
+}

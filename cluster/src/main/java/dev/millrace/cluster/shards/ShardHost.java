@@ -1,0 +1,124 @@
+package dev.millrace.cluster.shards;
+
+import dev.millrace.cluster.coverage.LanePartial;
+import dev.millrace.cluster.coverage.RerunRequests;
+import dev.millrace.cluster.delivery.Delivery;
+import dev.millrace.cluster.log.Log;
+import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.runtime.WorkQueue;
+import dev.millrace.cluster.ticks.NodeReport;
+import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.Tick;
+import dev.millrace.records.wire.Bytes;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a {@link Replica} of each shard that the view gives this node, and feeds them ticks and partials. */
+public final class ShardHost implements Ticks.Listener {
+    private static final long CAUGHT_UP_LAG_MS = 1000;
+
+    private final Environment environment;
+    private final Ticks ticks;
+    private final Delivery delivery;
+    private final RerunRequests reruns;
+    private final Replica.Context context;
+    private final WorkQueue checkpointIo;
+    private final Map<ShardId, Replica> replicas = new LinkedHashMap<>();
+    private long layoutVersion = -1;
+
+    public ShardHost(
+            Environment environment, Messenger messenger, Ticks ticks, Log log, Delivery delivery, long memoryBytes) {
+        this.environment = environment;
+        this.ticks = ticks;
+        this.delivery = delivery;
+        reruns = new RerunRequests(messenger, environment.clock(), ticks.view(), log.batches());
+        checkpointIo = environment.newIoQueue();
+        CheckpointTransfer transfer = new CheckpointTransfer(environment, messenger, this::freshCheckpoint);
+        context = new Replica.Context(environment, ticks, log.history(), transfer, memoryBytes / 64);
+        messenger.on(LanePartial.class, (from, partial) -> offer(partial));
+    }
+
+    @Override
+    public void onTick(Tick tick) {
+        onViewReplaced();
+    }
+
+    @Override
+    public void onViewReplaced() {
+        Member self = ticks.self();
+        if (self != null && layoutVersion != ticks.view().layoutVersion()) {
+            followPlacement(self);
+        }
+        for (Replica replica : replicas.values()) {
+            replica.onTick();
+            replica.chase(reruns);
+        }
+        reruns.askWhereDue();
+    }
+
+    public List<NodeReport.ShardProgress> progress() {
+        return replicas.values().stream().map(Replica::progress).toList();
+    }
+
+    public boolean isCaughtUp() {
+        long cutTime = Math.max(1, ticks.view().cut().time());
+        return progress().stream()
+                .allMatch(shard -> shard.lagMs() < CAUGHT_UP_LAG_MS && shard.savedThrough() >= cutTime);
+    }
+
+    public List<String> problems() {
+        return replicas.values().stream()
+                .map(Replica::problem)
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList();
+    }
+
+    private void offer(LanePartial partial) {
+        for (int partition = 0; partition < ClusterView.PARTITIONS; partition++) {
+            Replica replica = replicas.get(new ShardId(partial.lane(), partition));
+            if (replica != null && partial.speaksFor(partition)) {
+                replica.offer(partial);
+            }
+        }
+    }
+
+    private void freshCheckpoint(ShardId shard, long laterThan, Consumer<@Nullable Bytes> then) {
+        Replica replica = replicas.get(shard);
+        if (replica == null) {
+            fileOf(shard).read(then);
+        } else {
+            replica.freshCheckpoint(laterThan, then);
+        }
+    }
+
+    private void followPlacement(Member self) {
+        boolean first = layoutVersion < 0;
+        layoutVersion = ticks.view().layoutVersion();
+        for (ShardId shard : ShardId.ALL) {
+            boolean wanted = ticks.view().replicas(shard.partition()).contains(self.id());
+            if (wanted && !replicas.containsKey(shard)) {
+                replicas.put(shard, new Replica(shard, context, delivery.open(shard), fileOf(shard)));
+            } else if (!wanted && replicas.containsKey(shard)) {
+                replicas.remove(shard).discard();
+            }
+        }
+        if (first) {
+            delivery.discardOthers(replicas.keySet());
+            CheckpointFile.deleteOthers(environment.disk(), checkpointIo, Set.copyOf(replicas.keySet()));
+        }
+    }
+
+    private CheckpointFile fileOf(ShardId shard) {
+        return new CheckpointFile(environment.disk(), checkpointIo, shard);
+    }
+}

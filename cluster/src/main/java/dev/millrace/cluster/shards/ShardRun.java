@@ -1,0 +1,229 @@
+package dev.millrace.cluster.shards;
+
+import dev.millrace.cluster.coverage.BatchRef;
+import dev.millrace.cluster.coverage.Epoch;
+import dev.millrace.cluster.coverage.RerunRequests;
+import dev.millrace.cluster.log.TickHistory;
+import dev.millrace.cluster.runtime.WorkQueue;
+import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.Tick;
+import dev.millrace.cluster.view.TickBatch;
+import dev.millrace.engine.Lane;
+import dev.millrace.engine.RegisteredQuery;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A shard going forward from one checkpoint. It reads ticks to learn which batches each epoch has, closes the epochs in
+ * order as their partials come to cover them, and says what is overdue.
+ */
+final class ShardRun {
+    private static final long CHECKPOINT_GAP_MS = 10_000;
+
+    /** Checkpoints keep away from whole seconds, when most windows close. */
+    private static final long CHECKPOINT_PHASE_MS = 600;
+
+    /** A large state is saved less often, so that saving it stays a small share of the work. */
+    private static final long CHECKPOINT_BYTES_PER_GAP = 32 << 20;
+
+    private static final int MOST_TICKS_AHEAD = 400;
+    private static final long MOST_ROWS_CHASED = 3_000_000;
+    private static final int MOST_EPOCHS_CHASED = 64;
+
+    /** By then a healthy node has long since sent its partials. */
+    private static final long OVERDUE_AFTER_MS = 100;
+
+    private final ShardId shard;
+    private final Ticks ticks;
+    private final TickHistory history;
+    private final Inbox inbox;
+    private final Windows windows;
+
+    /** The times of the ticks that have been read and are later than {@code advancedTo}. */
+    private final Deque<Long> openTickTimes = new ArrayDeque<>();
+
+    private long nextTickIndex;
+    private long sealedThrough;
+    private long advancedTo;
+    private long checkpointAt;
+    private long checkpointGapMs = CHECKPOINT_GAP_MS;
+    private boolean readingHistory;
+    private boolean stopped;
+
+    /** The view must have reached the checkpoint's time, and the log must not be cut past it. */
+    ShardRun(
+            ShardId shard,
+            Checkpoint start,
+            Inbox inbox,
+            Ticks ticks,
+            TickHistory history,
+            WorkQueue queue,
+            Windows.Output output) {
+        this.shard = shard;
+        this.inbox = inbox;
+        this.ticks = ticks;
+        this.history = history;
+        windows = new Windows(queue, shard.lane(), output, this::run);
+        nextTickIndex = start.nextTickIndex();
+        sealedThrough = advancedTo = start.time();
+        inbox.closeThrough(start.time());
+        for (QueryInfo query : ticks.view().catalog().queries()) {
+            if (isOurs(query.registration()) && query.startsAt() <= start.time() && start.time() < query.endsAt()) {
+                windows.add(query.registration());
+            }
+        }
+        if (start.state().length() > 0) {
+            windows.restore(start.state());
+        }
+    }
+
+    long advancedTo() {
+        return advancedTo;
+    }
+
+    Map<Long, Long> arithmeticFaults() {
+        return windows.arithmeticFaults();
+    }
+
+    void checkpointSoon() {
+        checkpointAt = 0;
+    }
+
+    void onCheckpointSize(int bytes) {
+        checkpointGapMs = CHECKPOINT_GAP_MS * (1 + bytes / CHECKPOINT_BYTES_PER_GAP);
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    /** Goes as far as the ticks and partials at hand allow. */
+    void run() {
+        if (stopped) {
+            return;
+        }
+        do {
+            readTicks();
+        } while (windows.hasRoom() && closeNext());
+        windows.flush();
+    }
+
+    /** Asks for the batches that are overdue, oldest first. Returns whether one of them seems lost for good. */
+    boolean chase(RerunRequests reruns) {
+        long overdueThrough = Math.min(sealedThrough, ticks.view().time() - OVERDUE_AFTER_MS);
+        boolean lost = false;
+        long rows = 0;
+        int count = 0;
+        for (Epoch epoch : inbox.epochs().headMap(overdueThrough, true).values()) {
+            List<BatchRef> missing = epoch.settle();
+            lost |= reruns.want(shard, missing);
+            rows += BatchRef.rowsIn(missing);
+            if (rows > MOST_ROWS_CHASED || ++count == MOST_EPOCHS_CHASED) {
+                break;
+            }
+        }
+        return lost;
+    }
+
+    private void readTicks() {
+        while (nextTickIndex <= ticks.view().tickIndex() && openTickTimes.size() < MOST_TICKS_AHEAD) {
+            Tick tick = ticks.recent(nextTickIndex);
+            if (tick == null) {
+                readHistory();
+                return;
+            }
+            read(tick);
+        }
+    }
+
+    private void readHistory() {
+        if (readingHistory) {
+            return;
+        }
+        readingHistory = true;
+        history.read(nextTickIndex, old -> {
+            readingHistory = false;
+            for (Tick tick : old) {
+                if (!stopped
+                        && tick.index() == nextTickIndex
+                        && tick.index() <= ticks.view().tickIndex()) {
+                    read(tick);
+                }
+            }
+            if (!old.isEmpty()) {
+                run();
+            }
+        });
+    }
+
+    private void read(Tick tick) {
+        for (int position = 0; position < tick.batches().size(); position++) {
+            TickBatch batch = tick.batches().get(position);
+            if (batch.concerns(shard.lane())) {
+                inbox.epoch(shard.lane().epochEnd(tick.acceptedAt()))
+                        .expect(new BatchRef(tick.index(), position, tick.acceptedAt(), batch));
+            }
+        }
+        for (Change change : tick.changes()) {
+            if (change instanceof Change.QueryCreated created
+                    && isOurs(created.query().registration())) {
+                windows.add(created.query().registration());
+            } else if (change instanceof Change.QueryDropped dropped
+                    && dropped.shard().equals(shard)) {
+                windows.end(dropped.queryId(), dropped.endsAt());
+            }
+        }
+        nextTickIndex++;
+        sealedThrough = tick.time();
+        openTickTimes.add(tick.time());
+    }
+
+    /** Takes one step: past time with no records, or past the next epoch if it is covered. */
+    private boolean closeNext() {
+        Map.Entry<Long, Epoch> first = inbox.epochs().firstEntry();
+        long emptyUntil =
+                shard.lane().epochStart(first == null ? sealedThrough : Math.min(sealedThrough, first.getKey() - 1));
+        if (first == null || emptyUntil < shard.lane().epochStart(first.getKey() - 1)) {
+            return advanceIfLater(emptyUntil);
+        }
+        long end = first.getKey();
+        Epoch epoch = first.getValue();
+        boolean covered = end <= sealedThrough && epoch.settle().isEmpty();
+        // Alerts have no windows that could end between two ticks, which spares them a second advance for each.
+        if (shard.lane() != Lane.ALERTS && advanceIfLater(emptyUntil)) {
+            return true;
+        }
+        if (covered || shard.lane() != Lane.ALERTS) {
+            epoch.drainAccepted(nextTickIndex, partial -> windows.merge(end, partial));
+        }
+        return covered && advanceIfLater(end);
+    }
+
+    private boolean advanceIfLater(long time) {
+        if (time <= advancedTo) {
+            return false;
+        }
+        while (!openTickTimes.isEmpty() && openTickTimes.element() <= time) {
+            openTickTimes.remove();
+        }
+        Long checkpointTickIndex = null;
+        if (time >= checkpointAt) {
+            checkpointTickIndex = nextTickIndex - openTickTimes.size();
+            checkpointAt = time - Math.floorMod(time - CHECKPOINT_PHASE_MS, CHECKPOINT_GAP_MS) + checkpointGapMs;
+        }
+        long from = advancedTo;
+        advancedTo = time;
+        inbox.closeThrough(time);
+        windows.advance(from, time, checkpointTickIndex);
+        return true;
+    }
+
+    private boolean isOurs(RegisteredQuery query) {
+        return query.lane() == shard.lane() && query.partition() == shard.partition();
+    }
+}

@@ -1,0 +1,118 @@
+package dev.millrace.cluster.shards;
+
+import dev.millrace.cluster.runtime.WorkQueue;
+import dev.millrace.engine.Engine;
+import dev.millrace.engine.Lane;
+import dev.millrace.engine.QueryStop;
+import dev.millrace.engine.RegisteredQuery;
+import dev.millrace.engine.ResultBlock;
+import dev.millrace.engine.WindowShard;
+import dev.millrace.records.wire.Bytes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link WindowShard} behind its own queue. Steps are gathered on the loop, and handed over together. */
+final class Windows {
+    private static final int MOST_QUEUED_ADVANCES = 4;
+
+    /** Where a run of a shard sends what it makes. */
+    interface Output {
+        void results(long from, long to, ResultBlock results, List<QueryStop> stops);
+
+        void checkpoint(Checkpoint checkpoint);
+    }
+
+    private record Advanced(ResultBlock results, long nextWindowEnd, List<QueryStop> stops, Map<Long, Long> faults) {}
+
+    private final WorkQueue queue;
+    private final WindowShard shard;
+    private final Output output;
+    private final Runnable onRoom;
+    private List<Runnable> steps = new ArrayList<>();
+    private boolean changedSinceAdvance = true;
+    private Advanced latest = new Advanced(ResultBlock.EMPTY, 0, List.of(), Map.of());
+
+    Windows(WorkQueue queue, Lane lane, Output output, Runnable onRoom) {
+        this.queue = queue;
+        this.output = output;
+        this.onRoom = onRoom;
+        shard = Engine.newShard(lane);
+    }
+
+    void add(RegisteredQuery query) {
+        step(() -> shard.add(query));
+    }
+
+    void end(long queryId, long endsAt) {
+        step(() -> shard.end(queryId, endsAt));
+    }
+
+    void restore(Bytes state) {
+        step(() -> shard.restore(state));
+    }
+
+    void merge(long epochEnd, Bytes partial) {
+        step(() -> shard.merge(epochEnd, partial));
+    }
+
+    boolean hasRoom() {
+        return queue.size() < MOST_QUEUED_ADVANCES;
+    }
+
+    Map<Long, Long> arithmeticFaults() {
+        return latest.faults();
+    }
+
+    /** With a tick index, it also makes a checkpoint that goes on from that tick. */
+    void advance(long from, long to, @Nullable Long checkpointTickIndex) {
+        if (!changedSinceAdvance && queue.size() == 0 && to < latest.nextWindowEnd() && checkpointTickIndex == null) {
+            output.results(from, to, ResultBlock.EMPTY, latest.stops());
+            return;
+        }
+        List<Runnable> first = takeSteps();
+        changedSinceAdvance = false;
+        queue.submit(
+                () -> {
+                    first.forEach(Runnable::run);
+                    ResultBlock results = shard.advanceTo(to);
+                    return new Advanced(
+                            results,
+                            shard.nextWindowEnd(),
+                            List.copyOf(shard.stops()),
+                            new TreeMap<>(shard.arithmeticFaults()));
+                },
+                advanced -> {
+                    latest = advanced;
+                    output.results(from, to, advanced.results(), advanced.stops());
+                    onRoom.run();
+                });
+        if (checkpointTickIndex != null) {
+            queue.submit(shard::checkpoint, state -> {
+                output.checkpoint(new Checkpoint(to, checkpointTickIndex, state));
+                onRoom.run();
+            });
+        }
+    }
+
+    /** Starts on the steps so far, so that less is left to do when the epoch closes. */
+    void flush() {
+        if (!steps.isEmpty()) {
+            List<Runnable> all = takeSteps();
+            queue.post(() -> all.forEach(Runnable::run));
+        }
+    }
+
+    private void step(Runnable step) {
+        steps.add(step);
+        changedSinceAdvance = true;
+    }
+
+    private List<Runnable> takeSteps() {
+        List<Runnable> taken = steps;
+        steps = new ArrayList<>();
+        return taken;
+    }
+}

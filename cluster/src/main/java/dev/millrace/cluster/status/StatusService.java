@@ -1,0 +1,183 @@
+package dev.millrace.cluster.status;
+
+import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.sequencer.Sequencer;
+import dev.millrace.cluster.ticks.NodeReport;
+import dev.millrace.cluster.ticks.TickLink;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.ShardId;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** Answers for the whole cluster, from the reports that the leader has. */
+public final class StatusService {
+    private static final long LEADER_REPLY_WITHIN_MS = 2000;
+    private static final int MOST_FAULTY_QUERIES = 100;
+    private static final long HOLDING_BACK_MS = 60_000;
+
+    /** Several seconds' worth, since an audit trails the ticks. */
+    private static final long AUDIT_SLACK_TICKS = 500;
+
+    record StatusRequest(String askedOf) {}
+
+    private final Messenger messenger;
+    private final TickLink ticks;
+    private final ClusterView view;
+    private final Sequencer sequencer;
+
+    public StatusService(Messenger messenger, TickLink ticks, Sequencer sequencer) {
+        this.messenger = messenger;
+        this.ticks = ticks;
+        this.sequencer = sequencer;
+        view = ticks.view();
+        messenger.answer(StatusRequest.class, ClusterStatus.class, (from, request, reply) -> {
+            if (messenger.address().equals(sequencer.leader())) {
+                reply.accept(describe(request.askedOf()));
+            }
+        });
+    }
+
+    public void status(CompletableFuture<ClusterStatus> reply) {
+        String leader = ticks.leader();
+        Runnable fail = () -> reply.completeExceptionally(new MillraceException(
+                ErrorCode.UNAVAILABLE,
+                "no leader answers " + messenger.address() + "; the voters it knows are " + view.voters()));
+        if (leader == null) {
+            fail.run();
+        } else {
+            messenger.ask(
+                    leader,
+                    new StatusRequest(messenger.address()),
+                    ClusterStatus.class,
+                    LEADER_REPLY_WITHIN_MS,
+                    reply::complete,
+                    fail);
+        }
+    }
+
+    private ClusterStatus describe(String askedOf) {
+        List<ClusterStatus.NodeStatus> nodes =
+                view.members().stream().map(this::describe).toList();
+        List<ClusterStatus.ShardStatus> shards =
+                ShardId.ALL.stream().map(this::describe).toList();
+        boolean ready = view.roles().active().stream()
+                        .allMatch(member -> stateOf(member).equals("up"))
+                && sequencer.staffing().isSettled();
+        return new ClusterStatus(
+                askedOf,
+                messenger.address(),
+                ready,
+                view.time(),
+                view.catalog().streams().size(),
+                view.catalog().liveQueryCount(),
+                nodes,
+                shards,
+                arithmeticFaults(),
+                problems());
+    }
+
+    private ClusterStatus.NodeStatus describe(Member member) {
+        NodeReport.Health health = healthOf(member);
+        List<String> roles = new ArrayList<>();
+        addIf(member.address().equals(messenger.address()), "leader", roles);
+        addIf(view.voters().contains(member.address()), "voter", roles);
+        addIf(view.roles().isRelay(member), "relay", roles);
+        addIf(view.roles().isOwner(member), "owner", roles);
+        return new ClusterStatus.NodeStatus(
+                member.address(),
+                member.rack(),
+                stateOf(member),
+                roles,
+                health.backlogMs(),
+                health.copiesShort(),
+                health.recordsEntered(),
+                health.requestsRefused(),
+                health.messagesSent(),
+                health.steps());
+    }
+
+    private ClusterStatus.ShardStatus describe(ShardId shard) {
+        List<String> replicas = view.replicaMembers(shard.partition()).stream()
+                .map(Member::address)
+                .toList();
+        return new ClusterStatus.ShardStatus(
+                shard.toString(),
+                replicas,
+                sequencer.reports().lagMs(shard, view).orElse(-1));
+    }
+
+    private String stateOf(Member member) {
+        return switch (member.standing()) {
+            case LOST -> "lost";
+            case DRAINING -> isDrained(member) ? "drained" : "draining";
+            case ACTIVE -> !member.up() ? "down" : healthOf(member).ready() ? "up" : "starting";
+        };
+    }
+
+    private boolean isDrained(Member member) {
+        return !view.roles().isOwner(member)
+                && !view.voters().contains(member.address())
+                && view.roles().active().stream().allMatch(other -> {
+                    NodeReport.Health health = healthOf(other);
+                    return other.up()
+                            && health.copiesShort() == 0
+                            && health.auditedThrough() > view.tickIndex() - AUDIT_SLACK_TICKS;
+                });
+    }
+
+    private List<ClusterStatus.QueryFaults> arithmeticFaults() {
+        Map<Long, Long> counts = new TreeMap<>();
+        for (Member member : view.members()) {
+            healthOf(member).shards().stream()
+                    .flatMap(shard -> shard.arithmeticFaults().stream())
+                    .forEach(faults -> counts.merge(faults.queryId(), faults.count(), Math::max));
+        }
+        List<ClusterStatus.QueryFaults> faults = new ArrayList<>();
+        counts.forEach((id, count) -> {
+            QueryInfo query = view.catalog().query(id);
+            if (query != null) {
+                faults.add(new ClusterStatus.QueryFaults(query.name().written(), count));
+            }
+        });
+        faults.sort(Comparator.comparingLong(ClusterStatus.QueryFaults::count).reversed());
+        return faults.stream().limit(MOST_FAULTY_QUERIES).toList();
+    }
+
+    private List<String> problems() {
+        List<String> problems = new ArrayList<>();
+        addIf(view.isOverloaded(), "The windows are behind, so records are being refused.", problems);
+        for (Member member : view.members()) {
+            healthOf(member).problems().forEach(problem -> problems.add(member.address() + ": " + problem));
+        }
+        for (ShardId shard : ShardId.ALL) {
+            long lagMs = sequencer.reports().lagMs(shard, view).orElse(0);
+            if (lagMs > HOLDING_BACK_MS && lagMs < view.time()) {
+                view.catalog().queries().stream()
+                        .filter(query -> query.shard().equals(shard))
+                        .findFirst()
+                        .ifPresent(query -> problems.add("Query " + query.name().written() + " and the others of shard "
+                                + shard + " are " + lagMs / 1000 + " s behind, and are holding the log back."));
+            }
+        }
+        return problems;
+    }
+
+    private NodeReport.Health healthOf(Member member) {
+        NodeReport report = sequencer.reports().of(member);
+        return report == null ? NodeReport.Health.UNKNOWN : report.health();
+    }
+
+    private static void addIf(boolean condition, String item, List<String> list) {
+        if (condition) {
+            list.add(item);
+        }
+    }
+}

@@ -1,0 +1,126 @@
+package dev.millrace.cluster.ticks;
+
+import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.runtime.WorkQueue;
+import dev.millrace.cluster.ticks.TreeMessages.FollowTicks;
+import dev.millrace.cluster.ticks.TreeMessages.TickRun;
+import dev.millrace.cluster.ticks.TreeMessages.WholeView;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.records.wire.Codec;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Pushes ticks to the nodes that have lately asked this one for them. */
+final class Children {
+    static final long IDLE_PUSH_GAP_MS = 250;
+    private static final long FORGET_AFTER_MS = 1500;
+
+    /** A whole view is large, so one is shared for this long, and no child gets two within it. */
+    private static final long WHOLE_VIEW_GAP_MS = 1000;
+
+    private static final class Child {
+        long nextIndex;
+        boolean eager;
+        long heardAtMs;
+        long wholeViewNotBeforeMs = Long.MIN_VALUE;
+    }
+
+    private final Environment environment;
+    private final Messenger messenger;
+    private final ClusterView view;
+    private final RecentTicks recent;
+    private final Supplier<@Nullable String> leader;
+    private final WorkQueue encoder;
+    private final Map<String, Child> children = new LinkedHashMap<>();
+    private @Nullable WholeView wholeView;
+    private long idlePushAtMs = Long.MIN_VALUE;
+
+    Children(
+            Environment environment,
+            Messenger messenger,
+            ClusterView view,
+            RecentTicks recent,
+            Supplier<@Nullable String> leader) {
+        this.environment = environment;
+        this.messenger = messenger;
+        this.view = view;
+        this.recent = recent;
+        this.leader = leader;
+        encoder = environment.newCpuQueue();
+    }
+
+    void onFollow(String address, FollowTicks follow) {
+        Child child = children.computeIfAbsent(address, unused -> new Child());
+        child.nextIndex = follow.rewind() ? follow.nextIndex() : Math.max(child.nextIndex, follow.nextIndex());
+        child.eager = follow.eager();
+        child.heardAtMs = environment.clock().steadyMs();
+        if (follow.rewind() || follow.eager()) {
+            push(candidate -> candidate == child);
+        }
+    }
+
+    boolean anyIsEager() {
+        return children.values().stream().anyMatch(child -> child.eager);
+    }
+
+    /** Call when the view has moved on. */
+    void pushNews() {
+        long nowMs = environment.clock().steadyMs();
+        boolean idleToo = nowMs >= idlePushAtMs;
+        if (idleToo) {
+            idlePushAtMs = nowMs + IDLE_PUSH_GAP_MS;
+            children.values().removeIf(child -> nowMs - child.heardAtMs > FORGET_AFTER_MS);
+        }
+        push(child -> idleToo || child.eager);
+    }
+
+    private void push(Predicate<Child> chosen) {
+        Map<Long, List<String>> byNextIndex = new TreeMap<>();
+        children.forEach((address, child) -> {
+            if (!chosen.test(child) || child.nextIndex > view.tickIndex()) {
+                return;
+            }
+            if (!recent.has(child.nextIndex)) {
+                offerWholeView(address, child);
+            }
+            if (recent.has(child.nextIndex)) {
+                byNextIndex
+                        .computeIfAbsent(child.nextIndex, unused -> new ArrayList<>())
+                        .add(address);
+                child.nextIndex = view.tickIndex() + 1;
+            }
+        });
+        byNextIndex.forEach((from, addresses) ->
+                messenger.sendAll(addresses, new TickRun(from, recent.encodedFrom(from), leader.get())));
+    }
+
+    private void offerWholeView(String address, Child child) {
+        long nowMs = environment.clock().steadyMs();
+        if (wholeView == null) {
+            encodeWholeView();
+        } else if (nowMs >= child.wholeViewNotBeforeMs && wholeView.tickIndex() >= child.nextIndex) {
+            messenger.send(address, wholeView);
+            child.nextIndex = wholeView.tickIndex() + 1;
+            child.wholeViewNotBeforeMs = nowMs + WHOLE_VIEW_GAP_MS;
+        }
+    }
+
+    private void encodeWholeView() {
+        if (encoder.size() > 0) {
+            return;
+        }
+        ClusterView.Snapshot snapshot = view.snapshot();
+        encoder.submit(() -> Codec.of(ClusterView.Snapshot.class).encode(snapshot), encoded -> {
+            wholeView = new WholeView(snapshot.tickIndex(), encoded);
+            environment.loop().schedule(WHOLE_VIEW_GAP_MS, () -> wholeView = null);
+            push(child -> !recent.has(child.nextIndex));
+        });
+    }
+}

@@ -1,0 +1,45 @@
+package dev.millrace.cluster.ticks;
+
+import dev.millrace.cluster.log.TickHistory;
+import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.cluster.view.ShardId;
+import java.util.List;
+
+/**
+ * What a node tells the leader a few times a second.
+ *
+ * @param joining it asks to be admitted under this start id
+ * @param historySynced see {@link TickHistory#syncedThrough}
+ */
+public record NodeReport(
+        String address, String rack, long startId, boolean joining, long wallMs, long historySynced, Health health) {
+
+    /**
+     * How the node's parts are doing.
+     *
+     * @param auditedThrough the tick through which it has compared its disk with the log
+     */
+    public record Health(
+            boolean ready,
+            long auditedThrough,
+            long copiesShort,
+            long backlogMs,
+            long recordsEntered,
+            long requestsRefused,
+            long messagesSent,
+            List<ClusterStatus.StepCounts> steps,
+            List<ShardProgress> shards,
+            List<String> problems) {
+        public static final Health UNKNOWN = new Health(false, 0, 0, 0, 0, 0, 0, List.of(), List.of(), List.of());
+    }
+
+    /**
+     * How far one replica of a shard has got.
+     *
+     * @param lagMs how far its results are behind the node's newest tick
+     * @param savedThrough its checkpoint and results are on disk through this time
+     */
+    public record ShardProgress(ShardId shard, long lagMs, long savedThrough, List<QueryCount> arithmeticFaults) {}
+
+    public record QueryCount(long queryId, long count) {}
+}

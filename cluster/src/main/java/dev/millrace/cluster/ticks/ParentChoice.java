@@ -1,0 +1,93 @@
+package dev.millrace.cluster.ticks;
+
+import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Member;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Picks the node to get ticks from: the natural one, or while that is silent, the next that answers. */
+final class ParentChoice {
+    /** Longer than the leader takes to mark a dead node down, so that nobody goes back to one. */
+    private static final long DETOUR_MS = 5000;
+
+    private static final int RELAYS_TRIED = 3;
+
+    private final String self;
+    private final List<String> seeds;
+    private final ClusterView view;
+    private final Clock clock;
+    private List<String> candidates = List.of();
+    private @Nullable String candidatesLeader;
+    private long candidatesVersion = -1;
+    private int detours;
+    private long detourEndsAtMs;
+
+    ParentChoice(String self, List<String> seeds, ClusterView view, Clock clock) {
+        this.self = self;
+        this.seeds = seeds;
+        this.view = view;
+        this.clock = clock;
+    }
+
+    /** This node itself if it leads or is alone. */
+    String parent(@Nullable String leader) {
+        if (self.equals(leader)) {
+            return self;
+        }
+        if (candidatesVersion != view.layoutVersion() || !Objects.equals(leader, candidatesLeader)) {
+            List<String> previous = candidates;
+            candidates = candidates(leader);
+            candidatesVersion = view.layoutVersion();
+            candidatesLeader = leader;
+            if (previous.isEmpty() || !previous.get(0).equals(candidates.get(0))) {
+                detours = 0;
+            }
+        }
+        if (detours > 0 && clock.steadyMs() >= detourEndsAtMs) {
+            detours = 0;
+        }
+        return candidates.get(detours % candidates.size());
+    }
+
+    void giveUpOnParent() {
+        detours++;
+        detourEndsAtMs = clock.steadyMs() + DETOUR_MS;
+    }
+
+    private List<String> candidates(@Nullable String leader) {
+        Set<String> ordered = new LinkedHashSet<>();
+        Member member = view.member(self);
+        List<Member> relays = view.roles().relays();
+        if (member != null
+                && !relays.isEmpty()
+                && !view.voters().contains(self)
+                && !view.roles().isRelay(member)) {
+            for (int step = 0; step < RELAYS_TRIED; step++) {
+                Member relay = relays.get((member.id() + step) % relays.size());
+                if (relay.up()) {
+                    ordered.add(relay.address());
+                }
+            }
+        }
+        if (leader != null) {
+            ordered.add(leader);
+        }
+        ordered.addAll(rotated(view.voters()));
+        ordered.addAll(rotated(seeds));
+        ordered.remove(self);
+        return ordered.isEmpty() ? List.of(self) : List.copyOf(ordered);
+    }
+
+    /** Nodes start at different places in a shared list, so that they do not all ask the same one. */
+    private List<String> rotated(List<String> addresses) {
+        List<String> copy = new ArrayList<>(addresses);
+        Collections.rotate(copy, self.hashCode());
+        return copy;
+    }
+}

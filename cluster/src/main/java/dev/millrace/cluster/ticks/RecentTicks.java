@@ -1,0 +1,66 @@
+package dev.millrace.cluster.ticks;
+
+import dev.millrace.cluster.view.Tick;
+import dev.millrace.records.wire.Bytes;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** The newest ticks, with their encoded form, which a relay passes on without encoding again. */
+final class RecentTicks {
+    /** Enough to bridge the gap between two pushes to an idle child, however large the ticks are. */
+    private static final int ALWAYS_KEPT = 32;
+
+    private static final int NEVER_MORE_THAN = 2048;
+
+    /** A decoded tick takes about this many times the room of its bytes. */
+    private static final int DECODED_RATIO = 8;
+
+    private record Entry(Tick tick, Bytes encoded) {}
+
+    private final Entry[] ring = new Entry[NEVER_MORE_THAN];
+    private final long budgetBytes;
+    private long first = 1;
+    private long next = 1;
+    private long bytes;
+
+    RecentTicks(long memoryBytes) {
+        budgetBytes = memoryBytes / DECODED_RATIO;
+    }
+
+    void add(Tick tick, Bytes encoded) {
+        while (next - first >= NEVER_MORE_THAN || (next - first >= ALWAYS_KEPT && bytes > budgetBytes)) {
+            bytes -= ring[slot(first)].encoded().length();
+            ring[slot(first++)] = null;
+        }
+        ring[slot(next++)] = new Entry(tick, encoded);
+        bytes += encoded.length();
+    }
+
+    void restartAt(long nextIndex) {
+        Arrays.fill(ring, null);
+        first = nextIndex;
+        next = nextIndex;
+        bytes = 0;
+    }
+
+    boolean has(long index) {
+        return index >= first && index < next;
+    }
+
+    Tick tick(long index) {
+        return ring[slot(index)].tick();
+    }
+
+    List<Bytes> encodedFrom(long index) {
+        List<Bytes> run = new ArrayList<>();
+        for (long at = index; at < next; at++) {
+            run.add(ring[slot(at)].encoded());
+        }
+        return run;
+    }
+
+    private static int slot(long index) {
+        return (int) (index % NEVER_MORE_THAN);
+    }
+}

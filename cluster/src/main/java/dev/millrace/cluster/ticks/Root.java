@@ -1,0 +1,19 @@
+package dev.millrace.cluster.ticks;
+
+import dev.millrace.cluster.view.Tick;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The top of the tree: this node's own sequencer, which is dormant on most nodes. */
+public interface Root {
+    /** The leader, if this node is a voter that knows it. */
+    @Nullable
+    String leader();
+
+    /** Called only while {@link #leader} is this node. */
+    void take(List<Envelope> envelopes, List<NodeReport> reports);
+
+    /** A tick that the sequencer still keeps because too few voters have it in their histories. */
+    @Nullable
+    Tick unarchived(long index);
+}

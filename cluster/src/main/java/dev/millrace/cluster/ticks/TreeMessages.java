@@ -1,0 +1,29 @@
+package dev.millrace.cluster.ticks;
+
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.records.wire.Bytes;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What travels along the tree. */
+final class TreeMessages {
+    private TreeMessages() {}
+
+    /**
+     * A child's heartbeat, which keeps ticks coming to it.
+     *
+     * @param rewind it has lost some, so start again from {@code nextIndex}
+     * @param eager it wants each tick at once, not a few together
+     */
+    record FollowTicks(long nextIndex, boolean rewind, boolean eager, NodeReport report) {}
+
+    /** Consecutive encoded ticks, and the leader as the sender knows it. */
+    record TickRun(
+            long firstIndex, List<Bytes> ticks, @Nullable String leader) {}
+
+    /** An encoded {@link ClusterView.Snapshot}, for a child that is too far behind for ticks. */
+    record WholeView(long tickIndex, Bytes snapshot) {}
+
+    /** The count of hops stops a message from circling between nodes that each take the other for the leader. */
+    record Upward(int hops, List<Envelope> envelopes, List<NodeReport> reports) {}
+}
