@@ -37,3 +37,20 @@ built for the call, at 4.6 ns. The search remains for calls with few rows, and f
 Any node may redo any step, so results cannot depend on the machine. POWER uses `StrictMath`. Doubles become text through Jackson's
 shortest-digits writer, since `Double.toString` changed in Java 19. LOWER and UPPER map single code points. They still use the JDK's
 Unicode tables, so nodes on different Java versions could disagree on letters that Unicode added between them.
+
+## Checked against SQLite
+
+`DifferentialTest` sends random queries and records through the compiler, the mega graph and the shards, and compares each row
+with SQLite's, bit for bit. SQLite was chosen since it shares our integer division, truncating casts and exact comparison of
+integers with doubles, and since its JDBC driver takes aggregates written in Java. The test supplies what SQLite lacks: overflow as
+NULL, and exact sums and rounding through `BigDecimal`. POWER is compared only for squares, and TIMESTAMP expressions and casts from
+text are left to the unit tests.
+
+600 seeds of 60 queries found no difference. Since that could mean a blind test, four bugs were planted, one at a time:
+
+| Bug | Cases that failed, of 31 |
+|---|---|
+| Text ordered by UTF-16 unit | 23 |
+| `NULL AND FALSE` and `NULL OR TRUE` stay NULL | 23 |
+| `5 < x` turned into `x >= 5` | 16 |
+| An integer compared as a double | 1 |
