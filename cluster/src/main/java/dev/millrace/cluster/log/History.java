@@ -20,6 +20,7 @@ final class History implements TickHistory {
     private static final int OTHERS_TO_ASK = 3;
     private static final int MAX_WAITING_READS = 64;
     private static final int FAILURES_TO_REPORT = 5;
+    private static final int MARGIN_TICKS = 12;
 
     record FetchTicks(long fromIndex) {}
 
@@ -83,6 +84,13 @@ final class History implements TickHistory {
         if (!saving && view.tickIndex() > 0) {
             saving = true;
             storeThenContinue(List.of(), view.tickIndex());
+        }
+    }
+
+    /** Saves early if large ticks are leaving memory so fast that this node would have to ask the voters for them. */
+    void onTick() {
+        if (failuresInARow == 0 && ticks.recent(Math.max(1, syncedThrough - MARGIN_TICKS)) == null) {
+            save();
         }
     }
 

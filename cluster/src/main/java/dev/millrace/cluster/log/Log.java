@@ -46,6 +46,7 @@ public final class Log {
             @Override
             public void onTick(Tick tick) {
                 cache.onTick(tick);
+                history.onTick();
                 auditor.onTick(tick);
             }
 
