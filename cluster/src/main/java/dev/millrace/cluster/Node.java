@@ -82,7 +82,7 @@ public final class Node implements NodeApi {
         dispatcher = new Dispatcher(environment, messenger, ticks, log.batches(), folds, mail, router);
         reruns = new RerunService(
                 environment.loop(), messenger, ticks, log.batches(), folds, dispatcher::isRouting, memory);
-        delivery = new Delivery(environment, messenger, ticks, memory);
+        delivery = new Delivery(environment, messenger, ticks, memory / 4);
         shards = new ShardHost(environment, messenger, ticks, log, delivery, memory);
         sql = new SqlRequests(environment, ticks);
         status = new StatusService(messenger, ticks, sequencer);

@@ -23,8 +23,7 @@ public final class StatusService {
     private static final int MOST_FAULTY_QUERIES = 100;
     private static final long HOLDING_BACK_MS = 60_000;
 
-    /** Several seconds' worth, since an audit trails the ticks. */
-    private static final long AUDIT_SLACK_TICKS = 500;
+    
 
     record StatusRequest(String askedOf) {}
 
@@ -129,7 +128,7 @@ public final class StatusService {
                     NodeReport.Health health = healthOf(other);
                     return other.up()
                             && health.copiesShort() == 0
-                            && health.auditedThrough() > view.tickIndex() - AUDIT_SLACK_TICKS;
+                            && health.auditedThrough() >= view.standingsSinceTick();
                 });
     }
 

@@ -31,6 +31,7 @@ public final class ClusterView {
     private Change.Cut cut = new Change.Cut(0, 1);
     private boolean overloaded;
     private long layoutVersion;
+private long standingsSinceTick;
     private final Roles roles = new Roles(this);
 
     /** 0 before the first tick. */
@@ -93,6 +94,11 @@ public final class ClusterView {
         return layoutVersion;
     }
 
+    /** No member's standing has changed after this tick. */
+    public long standingsSinceTick() {
+        return standingsSinceTick;
+    }
+
     public void apply(Tick tick) {
         Invariants.check(tick.index() == tickIndex + 1 && tick.time() > time, "ticks come in order");
         for (TickBatch batch : tick.batches()) {
@@ -130,7 +136,9 @@ public final class ClusterView {
             if (member.id() == members.size()) {
                 members.add(member);
             }
-            members.set(member.id(), member);
+            if (members.set(member.id(), member).standing() != member.standing()) {
+                standingsSinceTick = tickIndex + 1;
+            }
             membersByAddress.put(member.address(), member);
         } else if (change instanceof Change.ReplicasChanged changed) {
             replicas.set(changed.partition(), changed.memberIds());
@@ -159,7 +167,7 @@ public final class ClusterView {
         membersByAddress.clear();
         snapshot.changes().forEach(this::apply);
         nextOffsets = snapshot.nextOffsets().clone();
-        tickIndex = snapshot.tickIndex();
+        tickIndex = standingsSinceTick = snapshot.tickIndex();
         time = snapshot.time();
     }
 }
