@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class Track {
     private final OpenSubscription subscription;
     private final String key;
+    private final long clientAfter;
     /** By id. The first is being delivered. It is empty between a DROP and the next CREATE. */
     private final TreeMap<Long, QueryInfo> lives = new TreeMap<>();
 
@@ -31,6 +32,7 @@ final class Track {
         life = firstLives.get(0);
         newestId = lives.lastKey();
         key = life.name().key();
+        clientAfter = after;
         this.after = Math.max(after, life.startsAt());
     }
 
@@ -119,7 +121,8 @@ final class Track {
         }
         if (!lives.containsKey(life.id())) {
             life = lives.firstEntry().getValue();
-            skipThrough(life.startsAt());
+            // A page may have taken the old life far past its end, which says nothing about this one.
+            after = Math.max(clientAfter, life.startsAt());
             stop = null;
             stopped = false;
         }

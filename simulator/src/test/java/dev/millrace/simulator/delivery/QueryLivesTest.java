@@ -1,0 +1,91 @@
+package dev.millrace.simulator.delivery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.view.QueryInfo;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class QueryLivesTest {
+    private static final List<String> NAME = List.of("q");
+
+    private final Rig rig = new Rig(2, 4);
+    private final QueryInfo first = rig.script.create("q", Rig.WINDOWS, Rig.DAY_MS);
+
+    @Test
+    void livesFollowOneAnotherForOpenAndLaterSubscriptions() {
+        Reader open = rig.read(3, NAME, 0L);
+        rig.world.runFor(2_050);
+        rig.script.drop(first);
+        QueryInfo second = rig.script.create("q", Rig.ALERTS, Rig.DAY_MS);
+        rig.world.runFor(2_000);
+        rig.script.drop(second);
+        rig.world.runFor(2_000);
+        rig.script.create("q", Rig.WINDOWS, Rig.DAY_MS);
+        rig.world.runFor(2_000);
+        Reader later = rig.read(0, NAME, 0L);
+        Reader midway = rig.read(3, NAME, second.startsAt() + 500);
+        rig.world.runFor(1_000);
+
+        for (Reader reader : List.of(open, later)) {
+            reader.assertComplete();
+            assertThat(story(reader)).containsExactly("Window 0", "Ended 0", "Window 1", "Ended 1", "Window 2");
+        }
+        midway.assertComplete();
+        assertThat(story(midway)).containsExactly("Window 1", "Ended 1", "Window 2");
+    }
+
+    @Test
+    void everySubscriptionToADroppedQueryIsToldAndGoesOn() {
+        rig.world.runFor(1_000);
+        rig.script.drop(first);
+        rig.world.runFor(1_000);
+        rig.nodes.forEach(node -> node.stalled.add(Rig.WINDOWS));
+        Reader fromStart = rig.read(3, NAME, 0L);
+        Reader fromNow = rig.read(3, NAME, null);
+        rig.world.runFor(3_000);
+
+        assertThat(story(fromStart)).containsExactly("Window 0", "Ended 0");
+        assertThat(story(fromNow)).containsExactly("Ended 0");
+        fromStart.assertComplete();
+        fromNow.assertComplete();
+    }
+
+    @Test
+    void aStopIsToldEvenAfterADropAndARestart() {
+        Reader open = rig.read(3, NAME, 0L);
+        rig.world.runFor(1_000);
+        rig.script.stop(first);
+        rig.world.runFor(1_000);
+        assertThat(story(open)).containsExactly("Window 0", "Stopped 0");
+        rig.script.drop(first);
+        rig.world.runFor(2_000);
+        assertThat(story(open)).containsExactly("Window 0", "Stopped 0", "Ended 0");
+
+        rig.nodes.forEach(node -> node.machine.cutPower());
+        rig.nodes.forEach(ScriptedNode::start);
+        Reader later = rig.read(3, NAME, 0L);
+        rig.world.runFor(1_000);
+        assertThat(story(later)).containsExactly("Window 0", "Stopped 0", "Ended 0");
+    }
+
+    /** Each line's kind and query id, with each run of windows told once. */
+    private static List<String> story(Reader reader) {
+        List<String> story = new ArrayList<>();
+        for (ResultLine line : reader.lines) {
+            if (line instanceof ResultLine.Ended ended) {
+                story.add("Ended " + ended.query().id());
+            } else if (line instanceof ResultLine.Stopped stopped) {
+                story.add("Stopped " + stopped.query().id());
+            } else if (line instanceof ResultLine.Window window) {
+                String event = "Window " + window.query().id();
+                if (story.isEmpty() || !story.get(story.size() - 1).equals(event)) {
+                    story.add(event);
+                }
+            }
+        }
+        return story;
+    }
+}
