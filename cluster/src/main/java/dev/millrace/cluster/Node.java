@@ -1,7 +1,7 @@
 package dev.millrace.cluster;
 
 import dev.millrace.cluster.consensus.Consensus;
-import dev.millrace.cluster.consensus.FixedLeader;
+import dev.millrace.cluster.consensus.RaftConsensus;
 import dev.millrace.cluster.definitions.SqlRequests;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.Delivery;
@@ -88,7 +88,7 @@ public final class Node implements NodeApi {
         status = new StatusService(messenger, ticks, sequencer);
         ticks.addListener(dispatcher);
         ticks.addListener(shards);
-        consensus = sequencer.start(ticks, state -> new FixedLeader(environment, messenger, options.join(), state));
+        consensus = sequencer.start(ticks, state -> new RaftConsensus(environment, messenger, options.join(), state));
         ticks.start(this::report);
     }
 

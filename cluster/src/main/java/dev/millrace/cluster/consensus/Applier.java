@@ -1,0 +1,80 @@
+package dev.millrace.cluster.consensus;
+
+import dev.millrace.records.wire.Bytes;
+import io.microraft.impl.state.RaftState;
+import io.microraft.statemachine.StateMachine;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Passes committed entries on to the {@link ReplicatedState}. It does so on later turns of the loop, in order, because
+ * the library would swallow an exception and cannot be called from inside itself.
+ */
+final class Applier implements StateMachine {
+    /** Stands in the library's memory for a snapshot that is on disk. */
+    private static final Object SAVED_SNAPSHOT = new Object();
+
+    private final ReplicatedState state;
+    private final LoopExecutor executor;
+    private final RaftStorage storage;
+    private final VoteGate gate;
+    private final Supplier<RaftState> raft;
+    private List<Long> electors = List.of();
+    private long appliedIndex;
+
+    Applier(
+            ReplicatedState state,
+            LoopExecutor executor,
+            RaftStorage storage,
+            VoteGate gate,
+            Supplier<RaftState> raft) {
+        this.state = state;
+        this.executor = executor;
+        this.storage = storage;
+        this.gate = gate;
+        this.raft = raft;
+    }
+
+    long appliedIndex() {
+        return appliedIndex;
+    }
+
+    /** Sets the starts that this voter's next first entry of a term will name. */
+    void setElectors(List<Long> starts) {
+        electors = starts;
+    }
+
+    @Override
+    public Object getNewTermOperation() {
+        return new Operation.NewTerm(electors);
+    }
+
+    @Override
+    public Object runOperation(long index, Object operation) {
+        gate.onCommitted((Operation) operation);
+        executor.later(() -> {
+            appliedIndex = index;
+            if (operation instanceof Operation.Command command) {
+                state.apply(command.bytes());
+            }
+        });
+        return index;
+    }
+
+    @Override
+    public void takeSnapshot(long index, Consumer<Object> chunks) {
+        int term = raft.get().log().getLogEntry(index).getTerm();
+        Snapshot header = new Snapshot(index, term, RaftModels.roster(raft.get().committedGroupMembers()), Bytes.EMPTY);
+        executor.later(() -> storage.saveSnapshot(header, state.snapshot()));
+        chunks.accept(SAVED_SNAPSHOT);
+    }
+
+    @Override
+    public void installSnapshot(long index, List<Object> chunks) {
+        executor.later(() -> {
+            appliedIndex = index;
+            state.restore(((Snapshot) chunks.get(0)).state());
+        });
+    }
+}

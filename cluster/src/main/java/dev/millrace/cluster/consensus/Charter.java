@@ -1,0 +1,23 @@
+package dev.millrace.cluster.consensus;
+
+import dev.millrace.cluster.runtime.Disk;
+import dev.millrace.cluster.storage.SealedFile;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What every node stores about its cluster, voter or not. A node that has one never founds another cluster.
+ *
+ * @param seat the last that this node was given, if any
+ * @param seated whether it still holds that seat, as far as it knows
+ */
+record Charter(Standing cluster, @Nullable Seat seat, boolean seated) {
+    static final String FOLDER = "raft";
+
+    static SealedFile file(Disk disk) {
+        return new SealedFile(disk, FOLDER + "/charter", 1);
+    }
+
+    boolean predates(Seat offered) {
+        return seat == null || seat.number() < offered.number();
+    }
+}

@@ -1,0 +1,153 @@
+package dev.millrace.cluster.consensus;
+
+import io.microraft.RaftRole;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.RaftState;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * When this voter stands for election, and whether it has won. The library decides how each node votes, but would count
+ * a gated vote like any other. Every attempt begins with a trial, so a voter that cannot win disturbs nobody.
+ */
+final class Elections {
+    private static final long MIN_ATTEMPT_MS = 75;
+    private static final long MAX_ATTEMPT_MS = 150;
+
+    private record Ballot(long start, boolean gated, List<Peers.Start> knownStarts) {}
+
+    private final Voter.Host host;
+    private final RaftNodeImpl node;
+    private final RaftState raft;
+    private final VoteGate gate;
+    private final PatientClock clock;
+    private final RaftStorage storage;
+    private final Consumer<List<Long>> onElected;
+    private final Map<Seat, Ballot> trialVotes = new LinkedHashMap<>();
+    private final Map<Seat, Ballot> votes = new LinkedHashMap<>();
+    private int term;
+    private long quietUntilMs;
+
+    /** {@code onElected} gets the starts that the win lets through the gate. */
+    Elections(
+            Voter.Host host,
+            RaftNodeImpl node,
+            VoteGate gate,
+            PatientClock clock,
+            RaftStorage storage,
+            Consumer<List<Long>> onElected) {
+        this.host = host;
+        this.node = node;
+        this.gate = gate;
+        this.clock = clock;
+        this.storage = storage;
+        this.onElected = onElected;
+        raft = node.state();
+        term = raft.term();
+    }
+
+    /** Takes up the term that the gate's witnesses gave, as one in which this voter may already have voted. */
+    void enterAt(int witnessedTerm) {
+        if (witnessedTerm > raft.term()) {
+            node.toFollower(witnessedTerm);
+        }
+        if (raft.votedEndpoint() == null) {
+            raft.grantVote(raft.term(), raft.localEndpoint());
+        }
+        term = raft.term();
+    }
+
+    /** Call after anything that may have raised the term. It leaves the new term's candidate time to finish. */
+    void noticeTerm() {
+        if (term != raft.term()) {
+            term = raft.term();
+            trialVotes.clear();
+            votes.clear();
+            quietUntilMs = clock.nowMs() + host.environment().random().nextLong(MIN_ATTEMPT_MS, MAX_ATTEMPT_MS);
+            clock.onElection();
+        }
+    }
+
+    void onBeat(boolean mayStand) {
+        if (!node.isLeaderHeartbeatTimeoutElapsed() || clock.nowMs() < quietUntilMs) {
+            trialVotes.clear();
+            return;
+        }
+        if (raft.leader() != null || raft.role() == RaftRole.CANDIDATE) {
+            node.toFollower(raft.term());
+        }
+        if (mayStand) {
+            node.preCandidate();
+            countTrial();
+        }
+    }
+
+    void onVote(RaftEnvelope envelope, RaftEnvelope.Vote vote) {
+        int askedTerm = vote.trial() ? raft.term() + 1 : raft.term();
+        Ballot ballot = new Ballot(envelope.fromStart(), envelope.gated(), vote.knownStarts());
+        if (envelope.term() > askedTerm) {
+            node.toFollower(envelope.term());
+        } else if (envelope.term() == askedTerm && vote.granted() && vote.trial()) {
+            trialVotes.put(envelope.from(), ballot);
+            countTrial();
+        } else if (envelope.term() == askedTerm && vote.granted()) {
+            votes.put(envelope.from(), ballot);
+            countVotes();
+        }
+    }
+
+    private void countTrial() {
+        if (raft.preCandidateState() != null && raft.role() == RaftRole.FOLLOWER && wins(validBallots(trialVotes))) {
+            node.toCandidate(true);
+            noticeTerm();
+            int ownTerm = term;
+            // A lone voter hears no votes, and its own counts once it is durable.
+            storage.afterSync(() -> {
+                if (raft.term() == ownTerm) {
+                    countVotes();
+                }
+            });
+        }
+    }
+
+    private void countVotes() {
+        List<Ballot> ballots = validBallots(votes);
+        if (raft.role() == RaftRole.CANDIDATE && wins(ballots)) {
+            onElected.accept(
+                    sparesOne(ballots) ? ballots.stream().map(Ballot::start).toList() : List.of());
+        }
+    }
+
+    private boolean wins(List<Ballot> ballots) {
+        return sparesOne(ballots)
+                || ballots.stream().filter(ballot -> !ballot.gated()).count() >= roster().majority();
+    }
+
+    private boolean sparesOne(List<Ballot> ballots) {
+        return ballots.size() >= gate.votesToSpareOne(roster());
+    }
+
+    /** With this voter's own. A vote is void if anybody knows its caster by another start, which may have forgotten it. */
+    private List<Ballot> validBallots(Map<Seat, Ballot> cast) {
+        List<Peers.Start> known = new ArrayList<>(host.peers().knownStarts(roster()));
+        cast.values().forEach(ballot -> known.addAll(ballot.knownStarts()));
+        List<Ballot> valid = new ArrayList<>();
+        valid.add(new Ballot(host.peers().ownStart(), !gate.isOpen(), List.of()));
+        cast.forEach((seat, ballot) -> {
+            if (raft.isVotingMember(seat)
+                    && known.stream()
+                            .noneMatch(
+                                    start -> start.address().equals(seat.address()) && start.id() != ballot.start())) {
+                valid.add(ballot);
+            }
+        });
+        return valid;
+    }
+
+    private Roster roster() {
+        return RaftModels.roster(raft.effectiveGroupMembers());
+    }
+}

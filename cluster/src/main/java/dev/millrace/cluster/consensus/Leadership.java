@@ -1,0 +1,211 @@
+package dev.millrace.cluster.consensus;
+
+import dev.millrace.records.Invariants;
+import dev.millrace.records.wire.Bytes;
+import io.microraft.MembershipChangeMode;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.FollowerState;
+import io.microraft.impl.state.LeaderState;
+import io.microraft.impl.state.RaftState;
+import io.microraft.model.log.BaseLogEntry;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One term as leader. It edits the library's record of each follower, which has no way to feed a follower without
+ * counting it, and assumes that a follower never loses an entry.
+ */
+final class Leadership {
+    /** A match index that counts for nothing. With 0, the library would only probe the follower. */
+    private static final long FED_BUT_UNCOUNTED = -1;
+
+    /** A time of reply that leaves the last one standing, so that the reply does not keep this leader in office. */
+    private static final long NO_SUPPORT = 0;
+
+    private static final long SUPPORT_MS = 750;
+    private static final long HANDOVER_MS = 500;
+    private static final int MAX_UNCOMMITTED = 500;
+
+    /** How far behind the commit index a follower may be, and still count as keeping up. */
+    private static final int MAX_LAG = 50;
+
+    private final RaftNodeImpl node;
+    private final RaftState raft;
+    private final LeaderState leader;
+    private final PatientClock clock;
+    private final RaftStorage storage;
+    private final Outbox outbox;
+    private final Steering steering;
+    private final long firstIndex;
+    private final Map<Seat, Long> starts = new HashMap<>();
+    private final Map<Seat, Long> admissionIndexes = new HashMap<>();
+    private @Nullable Seat successor;
+    private long handoverEndsAtMs;
+
+    /** The node has just become leader, and appended its first entry. */
+    Leadership(RaftNodeImpl node, PatientClock clock, RaftStorage storage, Outbox outbox) {
+        this.node = node;
+        this.clock = clock;
+        this.storage = storage;
+        this.outbox = outbox;
+        raft = node.state();
+        leader = raft.leaderState();
+        firstIndex = lastIndex();
+        steering = new Steering((Seat) raft.localEndpoint(), this::keepsUp);
+        countOwnCopyWhenSynced();
+    }
+
+    boolean isCurrent() {
+        return leader.equals(raft.leaderState());
+    }
+
+    boolean takesProposals(long appliedIndex) {
+        return isCurrent() && successor == null && appliedIndex >= firstIndex;
+    }
+
+    /** Resigns rather than skip a command, so that what a term commits is always a prefix of what it proposed. */
+    void propose(Bytes command) {
+        if (lastIndex() - raft.commitIndex() >= MAX_UNCOMMITTED) {
+            resign();
+        } else {
+            append(new Operation.Command(command));
+        }
+    }
+
+    void steer(List<String> wanted) {
+        Roster roster = RaftModels.roster(raft.committedGroupMembers());
+        if (roster.index() != raft.effectiveGroupMembers().getLogIndex()) {
+            return;
+        }
+        Steering.Step step = steering.next(roster, wanted, clock.nowMs());
+        if (step instanceof Steering.Add add) {
+            change(roster, Seat.addedAt(add.address(), raft.term(), lastIndex() + 1), MembershipChangeMode.ADD_LEARNER);
+        } else if (step instanceof Steering.Promote promote) {
+            change(roster, promote.learner(), MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
+        } else if (step instanceof Steering.Remove remove) {
+            change(roster, remove.member(), MembershipChangeMode.REMOVE_MEMBER);
+        } else if (step instanceof Steering.HandOver handOver) {
+            successor = handOver.successor();
+            handoverEndsAtMs = clock.nowMs() + HANDOVER_MS;
+            handOverIfReady();
+        }
+    }
+
+    void onBeat() {
+        Roster roster = RaftModels.roster(raft.effectiveGroupMembers());
+        boolean supported = roster.voters().stream().filter(this::supports).count() >= roster.majority();
+        if (!supported || (successor != null && clock.nowMs() > handoverEndsAtMs)) {
+            resign();
+        } else {
+            node.broadcastAppendEntriesRequest();
+        }
+    }
+
+    /** Takes a follower's reply in this term. */
+    void onReply(RaftEnvelope reply) {
+        FollowerState follower = leader.getFollowerStateOrNull(reply.from());
+        if (follower == null) {
+            return;
+        }
+        Long earlierStart = starts.put(reply.from(), reply.fromStart());
+        if (earlierStart != null && earlierStart != reply.fromStart()) {
+            follower.matchIndex(0);
+            admissionIndexes.remove(reply.from());
+        }
+        if (reply.body() instanceof RaftEnvelope.Mismatch mismatch) {
+            stepBack(reply.from(), follower, mismatch);
+        } else if (reply.body() instanceof RaftEnvelope.SnapshotWanted wanted) {
+            node.handle(RaftModels.snapshotWanted(reply.from(), reply.term(), wanted));
+        } else if (reply.body() instanceof RaftEnvelope.Appended ack) {
+            if (reply.gated()) {
+                feedGated(reply, follower, ack);
+            } else {
+                node.handle(RaftModels.appended(reply.from(), reply.term(), ack));
+                handOverIfReady();
+            }
+        }
+    }
+
+    /** The library would step back one entry for each round trip. */
+    private void stepBack(Seat seat, FollowerState follower, RaftEnvelope.Mismatch mismatch) {
+        long nextIndex = Math.max(mismatch.tryIndex(), follower.matchIndex() + 1);
+        if (mismatch.refusedIndex() == follower.nextIndex() && nextIndex < follower.nextIndex()) {
+            follower.nextIndex(nextIndex);
+            follower.resetRequestBackoff();
+            node.sendAppendEntriesRequest(seat);
+        }
+    }
+
+    private void feedGated(RaftEnvelope reply, FollowerState follower, RaftEnvelope.Appended ack) {
+        follower.responseReceived(ack.flow(), NO_SUPPORT);
+        if (follower.matchIndex() > 0) {
+            return;
+        }
+        if (follower.matchIndex() == 0 || ack.lastIndex() >= follower.nextIndex()) {
+            follower.matchIndex(FED_BUT_UNCOUNTED);
+            follower.nextIndex(ack.lastIndex() + 1);
+            node.sendAppendEntriesRequest(reply.from());
+        }
+        // A snapshot may have carried the follower past its admission, and then it needs another.
+        if (raft.commitIndex() >= firstIndex && ack.appliedIndex() >= admissionIndexes.getOrDefault(reply.from(), 0L)) {
+            append(new Operation.Admit(reply.fromStart()));
+            admissionIndexes.put(reply.from(), lastIndex());
+        }
+    }
+
+    private void handOverIfReady() {
+        if (successor != null && leader.getFollowerState(successor).matchIndex() == lastIndex()) {
+            BaseLogEntry last = raft.log().lastLogOrSnapshotEntry();
+            outbox.sendNow(successor, raft.term(), new RaftEnvelope.TakeOver(last.getIndex(), last.getTerm()));
+            resign();
+        }
+    }
+
+    private void append(Operation operation) {
+        confirmAppended(node.replicate(operation));
+    }
+
+    private void change(Roster roster, Seat seat, MembershipChangeMode mode) {
+        confirmAppended(node.changeMembership(seat, mode, roster.index()));
+    }
+
+    private void confirmAppended(CompletableFuture<?> commit) {
+        Invariants.check(!commit.isCompletedExceptionally(), "the leader's log takes an entry");
+        countOwnCopyWhenSynced();
+    }
+
+    private void countOwnCopyWhenSynced() {
+        long index = lastIndex();
+        storage.afterSync(() -> {
+            if (isCurrent()) {
+                leader.flushedLogIndex(index);
+                node.tryAdvanceCommitIndex();
+            }
+        });
+    }
+
+    private boolean supports(Seat seat) {
+        return seat.equals(raft.localEndpoint())
+                || clock.nowMs() - leader.getFollowerState(seat).responseTimestamp() / PatientClock.LIBRARY_SPEEDUP
+                        < SUPPORT_MS;
+    }
+
+    private boolean keepsUp(Seat seat) {
+        return seat.equals(raft.localEndpoint())
+                || (supports(seat)
+                        && leader.getFollowerState(seat).matchIndex() >= Math.max(1, raft.commitIndex() - MAX_LAG));
+    }
+
+    /** Counts as having just heard a leader, so that this node does not stand again before the others can. */
+    private void resign() {
+        node.toFollower(raft.term());
+        node.leaderHeartbeatReceived();
+    }
+
+    private long lastIndex() {
+        return raft.log().lastLogOrSnapshotIndex();
+    }
+}

@@ -1,0 +1,162 @@
+package dev.millrace.cluster.consensus;
+
+import dev.millrace.records.wire.Bytes;
+import io.microraft.RaftEndpoint;
+import io.microraft.impl.state.RaftState;
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.message.AppendEntriesFailureResponse;
+import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.AppendEntriesSuccessResponse;
+import io.microraft.model.message.InstallSnapshotRequest;
+import io.microraft.model.message.InstallSnapshotResponse;
+import io.microraft.model.message.PreVoteRequest;
+import io.microraft.model.message.PreVoteResponse;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.VoteRequest;
+import io.microraft.model.message.VoteResponse;
+import io.microraft.transport.Transport;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * Sends the library's messages. A leader's go at once, so that its own sync overlaps its followers'. All others speak
+ * for what is on this voter's disk, and wait until it is.
+ *
+ * <p>The library resends whatever is unanswered after 50 ms, however large. So entries and snapshots are left out of a
+ * message while an earlier copy may still be on its way, or while the follower is silent.
+ */
+final class Outbox implements Transport {
+    private static final int MAX_APPEND_BYTES = 4 << 20;
+    private static final int SLOWEST_BYTES_PER_MS = 20_000;
+    private static final long SILENT_MS = 500;
+
+    /** The last entries or snapshot sent to a follower. */
+    private record Shipment(long toStart, long index, long dueAtMs) {}
+
+    private final Voter.Host host;
+    private final long clusterId;
+    private final VoteGate gate;
+    private final RaftStorage storage;
+    private final Supplier<RaftState> raft;
+    private final long start;
+    private final Map<String, Shipment> shipments = new HashMap<>();
+    private final Set<String> awaitingSnapshotRead = new HashSet<>();
+
+    Outbox(Voter.Host host, long clusterId, VoteGate gate, RaftStorage storage, Supplier<RaftState> raft) {
+        this.host = host;
+        this.clusterId = clusterId;
+        this.gate = gate;
+        this.storage = storage;
+        this.raft = raft;
+        start = host.peers().ownStart();
+    }
+
+    @Override
+    public boolean isReachable(RaftEndpoint endpoint) {
+        return host.messenger().silenceMs(((Seat) endpoint).address()) < SILENT_MS;
+    }
+
+    @Override
+    public void send(RaftEndpoint endpoint, RaftMessage message) {
+        Seat to = (Seat) endpoint;
+        if (message instanceof AppendEntriesRequest append) {
+            sendNow(to, append.getTerm(), append(to, append));
+        } else if (message instanceof InstallSnapshotRequest offer) {
+            offerSnapshot(to, offer);
+        } else if (gate.isIntroduced()) {
+            RaftEnvelope envelope = envelope(to, message.getTerm(), promise(message));
+            storage.afterSync(() -> host.messenger().send(to.address(), envelope));
+        }
+    }
+
+    void sendNow(Seat to, int term, RaftEnvelope.Body body) {
+        host.messenger().send(to.address(), envelope(to, term, body));
+    }
+
+    private RaftEnvelope envelope(Seat to, int term, RaftEnvelope.Body body) {
+        Seat from = (Seat) raft.get().localEndpoint();
+        return new RaftEnvelope(
+                clusterId, from, start, to.number(), host.peers().startOf(to.address()), !gate.isOpen(), term, body);
+    }
+
+    private RaftEnvelope.Append append(Seat to, AppendEntriesRequest request) {
+        List<Entry> entries = new ArrayList<>();
+        long firstIndex = request.getPreviousLogIndex() + 1;
+        if (!request.getLogEntries().isEmpty() && isReachable(to) && !isOnItsWay(to, firstIndex)) {
+            long bytes = 0;
+            for (Iterator<LogEntry> next = request.getLogEntries().iterator();
+                    next.hasNext() && bytes < MAX_APPEND_BYTES; ) {
+                Entry entry = RaftModels.entry(next.next());
+                entries.add(entry);
+                bytes += entry.approximateBytes();
+            }
+            noteShipment(to, firstIndex, bytes);
+        }
+        return new RaftEnvelope.Append(
+                request.getPreviousLogIndex(),
+                request.getPreviousLogTerm(),
+                request.getCommitIndex(),
+                entries,
+                request.getFlowControlSequenceNumber());
+    }
+
+    private void offerSnapshot(Seat to, InstallSnapshotRequest request) {
+        long index = request.getSnapshotIndex();
+        long flow = request.getFlowControlSequenceNumber();
+        if (request.getSnapshotChunk() == null) {
+            Snapshot header = new Snapshot(
+                    index, request.getSnapshotTerm(), RaftModels.roster(request.getGroupMembersView()), Bytes.EMPTY);
+            sendNow(to, request.getTerm(), new RaftEnvelope.SnapshotOffer(header, false, flow));
+        } else if (!isOnItsWay(to, index) && awaitingSnapshotRead.add(to.address())) {
+            storage.readSnapshot(saved -> {
+                awaitingSnapshotRead.remove(to.address());
+                if (saved != null && saved.index() == index) {
+                    noteShipment(to, index, saved.state().length());
+                    sendNow(to, request.getTerm(), new RaftEnvelope.SnapshotOffer(saved, true, flow));
+                }
+            });
+        }
+    }
+
+    private boolean isOnItsWay(Seat to, long index) {
+        Shipment last = shipments.get(to.address());
+        return last != null
+                && last.index() == index
+                && last.toStart() == host.peers().startOf(to.address())
+                && host.environment().clock().steadyMs() < last.dueAtMs();
+    }
+
+    private void noteShipment(Seat to, long index, long bytes) {
+        long dueAtMs = host.environment().clock().steadyMs() + bytes / SLOWEST_BYTES_PER_MS;
+        shipments.put(to.address(), new Shipment(host.peers().startOf(to.address()), index, dueAtMs));
+    }
+
+    private RaftEnvelope.Body promise(RaftMessage message) {
+        RaftState state = raft.get();
+        if (message instanceof AppendEntriesSuccessResponse ack) {
+            return new RaftEnvelope.Appended(
+                    ack.getLastLogIndex(), state.lastApplied(), ack.getFlowControlSequenceNumber());
+        } else if (message instanceof AppendEntriesFailureResponse refusal) {
+            long refused = refusal.getExpectedNextIndex();
+            long afterLast = state.log().lastLogOrSnapshotIndex() + 1;
+            return new RaftEnvelope.Mismatch(refused, refused > afterLast ? afterLast : state.commitIndex() + 1);
+        } else if (message instanceof InstallSnapshotResponse wanted) {
+            return new RaftEnvelope.SnapshotWanted(wanted.getSnapshotIndex());
+        } else if (message instanceof PreVoteRequest trial) {
+            return new RaftEnvelope.VoteWanted(true, true, trial.getLastLogIndex(), trial.getLastLogTerm());
+        } else if (message instanceof VoteRequest request) {
+            return new RaftEnvelope.VoteWanted(
+                    false, request.isSticky(), request.getLastLogIndex(), request.getLastLogTerm());
+        } else if (message instanceof PreVoteResponse trial) {
+            return new RaftEnvelope.Vote(true, trial.isGranted(), List.of());
+        }
+        List<Peers.Start> known = host.peers().knownStarts(RaftModels.roster(state.effectiveGroupMembers()));
+        return new RaftEnvelope.Vote(false, ((VoteResponse) message).isGranted(), known);
+    }
+}

@@ -1,0 +1,266 @@
+package dev.millrace.cluster.consensus;
+
+import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.runtime.WorkQueue;
+import dev.millrace.cluster.storage.SealedFile;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.records.wire.Codec;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds or founds this node's cluster, and runs a {@link Voter} for as long as the node holds a seat. A node without
+ * one asks until it learns which cluster it is in. After that it has no timers, and only answers greetings.
+ */
+public final class RaftConsensus implements Consensus {
+    private static final Logger LOG = LoggerFactory.getLogger(RaftConsensus.class);
+    private static final Codec<Charter> CHARTERS = Codec.of(Charter.class);
+    private static final int MAX_JOIN_CONTACTS = 16;
+    private static final long FOUNDER_GAP_MS = 50;
+    private static final long JOINER_GAP_MS = 500;
+
+    private final Environment environment;
+    private final List<String> joinContacts;
+    private final Peers peers;
+    private final Founding founding;
+    private final LostVoters lost;
+    private final WorkQueue diskQueue;
+    private final Voter.Host host;
+    private @Nullable Charter charter;
+    private @Nullable Voter voter;
+    private boolean changingSeat;
+    private boolean warnedOfOtherCluster;
+
+    /** The first few of {@code join} found the cluster if it is new. With an empty list, this node does so alone. */
+    public RaftConsensus(Environment environment, Messenger messenger, List<String> join, ReplicatedState state) {
+        this(environment, messenger, join, state, Tuning.PRODUCT);
+    }
+
+    RaftConsensus(
+            Environment environment, Messenger messenger, List<String> join, ReplicatedState state, Tuning tuning) {
+        this.environment = environment;
+        joinContacts = join.stream()
+                .filter(address -> !address.equals(environment.address()))
+                .limit(MAX_JOIN_CONTACTS)
+                .toList();
+        peers = new Peers(environment, messenger);
+        lost = new LostVoters(environment, messenger, this::contacts);
+        diskQueue = environment.newIoQueue();
+        host = new Voter.Host(environment, messenger, peers, lost, diskQueue, state, tuning);
+        messenger.on(RaftGreeting.class, this::onGreeting);
+        messenger.on(RaftEnvelope.class, this::onEnvelope);
+
+        SealedFile.Content stored = Charter.file(environment.disk()).read();
+        boolean blank = stored instanceof SealedFile.Content.Missing && !RaftFiles.exist(environment.disk());
+        founding = new Founding(environment.address(), peers, join, blank);
+        if (stored instanceof SealedFile.Content.Intact intact) {
+            resume(CHARTERS.decode(intact.bytes()));
+            return;
+        }
+        if (!blank) {
+            LOG.error(
+                    "raft/charter is damaged or missing. This node waits for its cluster, and will not found a new one");
+        }
+        seekCluster();
+    }
+
+    @Override
+    public boolean isLeader() {
+        return voter != null && voter.isLeader();
+    }
+
+    @Override
+    public @Nullable String leader() {
+        return voter == null ? null : voter.leader();
+    }
+
+    @Override
+    public boolean isVoting() {
+        return voter != null && voter.isVoting();
+    }
+
+    @Override
+    public List<String> voters() {
+        return voter == null ? List.of() : voter.voters();
+    }
+
+    @Override
+    public void propose(Bytes command) {
+        if (voter != null) {
+            voter.whenLeading(leadership -> leadership.propose(command));
+        }
+    }
+
+    @Override
+    public void steerVoters(List<String> wanted) {
+        if (voter != null) {
+            voter.whenLeading(leadership -> leadership.steer(wanted));
+        }
+    }
+
+    @Override
+    public void declareLost(String address) {
+        lost.declare(address);
+    }
+
+    /** The random id that the cluster got when it was founded, once this node has learned it. */
+    public OptionalLong clusterId() {
+        return charter == null
+                ? OptionalLong.empty()
+                : OptionalLong.of(charter.cluster().clusterId());
+    }
+
+    private void seekCluster() {
+        if (charter != null) {
+            return;
+        }
+        if (founding.isDue()) {
+            Standing cluster = Standing.founding(environment.random().nextLong(), founding.founders());
+            LOG.info("Founding a cluster with the voters {}", cluster.founders());
+            changeCharter(new Charter(
+                    cluster, cluster.latest().seatOf(environment.address()).orElseThrow(), true));
+            return;
+        }
+        if (founding.isFounder()) {
+            joinContacts.forEach(address -> greet(address, true));
+        } else if (!joinContacts.isEmpty()) {
+            greet(joinContacts.get(environment.random().nextInt(joinContacts.size())), true);
+        }
+        environment.loop().schedule(founding.isFounder() ? FOUNDER_GAP_MS : JOINER_GAP_MS, this::seekCluster);
+    }
+
+    private void onEnvelope(String from, RaftEnvelope envelope) {
+        peers.noteStart(from, envelope.fromStart());
+        if (voter != null && envelope.toStart() == peers.ownStart() && voter.isAddressee(envelope)) {
+            voter.receive(envelope);
+        } else if (!changingSeat) {
+            greet(from, true);
+        }
+    }
+
+    private void onGreeting(String from, RaftGreeting greeting) {
+        if (changingSeat) {
+            return;
+        }
+        peers.noteStart(from, greeting.start());
+        if (charter == null) {
+            founding.hear(from, greeting);
+        }
+        if (greeting.wantsReply()) {
+            greet(from, false);
+        }
+        Standing theirs = greeting.standing();
+        if (theirs == null) {
+            return;
+        }
+        Standing mine = standing();
+        if (charter == null || mine == null || shouldYield(mine, theirs)) {
+            adopt(theirs);
+        } else if (mine.clusterId() == theirs.clusterId()) {
+            learn(charter, from, theirs, greeting.yourStart() == peers.ownStart());
+        } else if (!warnedOfOtherCluster) {
+            warnedOfOtherCluster = true;
+            LOG.error("{} belongs to another cluster, and is ignored", from);
+        }
+    }
+
+    /** A first founder that is wiped while it founds may draw a second id. An id under which nothing happened yields. */
+    private static boolean shouldYield(Standing mine, Standing theirs) {
+        return mine.clusterId() != theirs.clusterId()
+                && !mine.hasEntries()
+                && (theirs.hasEntries() || theirs.clusterId() < mine.clusterId());
+    }
+
+    private void adopt(Standing cluster) {
+        Seat seat = cluster.latest().seatOf(environment.address()).orElse(null);
+        if (seat != null || cluster.commitIndex() > Roster.FOUNDING_INDEX) {
+            changeCharter(new Charter(cluster.asHearsay(), seat, seat != null));
+        }
+    }
+
+    private void learn(Charter current, String from, Standing theirs, boolean isFresh) {
+        Seat offered = theirs.latest().seatOf(environment.address()).orElse(null);
+        if (offered != null && current.predates(offered)) {
+            changeCharter(new Charter(theirs.asHearsay(), offered, true));
+        } else if (voter != null && voter.hasForkedFrom(theirs)) {
+            abandonFork(current);
+        } else if (voter != null && theirs.provesGone(voter.seat())) {
+            LOG.info("This node is no longer a voter");
+            changeCharter(new Charter(theirs.asHearsay(), current.seat(), false));
+        } else if (voter != null) {
+            voter.hear(from, theirs, isFresh);
+        }
+    }
+
+    private void abandonFork(Charter current) {
+        replaceStoredState(current, () -> {
+            throw new IllegalStateException("This node ran alone from an old disk while its cluster had other voters."
+                    + " What it did alone is lost. Start it again with an empty data folder");
+        });
+    }
+
+    private void changeCharter(Charter next) {
+        replaceStoredState(next, () -> resume(next));
+    }
+
+    private void replaceStoredState(Charter next, Runnable then) {
+        if (voter != null) {
+            voter.close();
+            voter = null;
+        }
+        charter = next;
+        changingSeat = true;
+        peers.renewOwnStart();
+        diskQueue.run(
+                () -> {
+                    RaftFiles.erase(environment.disk());
+                    Charter.file(environment.disk()).write(CHARTERS.encode(next));
+                },
+                then);
+    }
+
+    private void resume(Charter stored) {
+        charter = stored;
+        changingSeat = stored.seated();
+        if (stored.seated()) {
+            diskQueue.submit(
+                    () -> new RaftFiles(environment.disk(), stored.cluster().founders()), files -> {
+                        changingSeat = false;
+                        voter = new Voter(host, stored, files, this::contacts);
+                        voter.start();
+                    });
+        }
+    }
+
+    private @Nullable Standing standing() {
+        if (voter != null) {
+            return voter.standing();
+        }
+        return charter == null ? null : charter.cluster();
+    }
+
+    private void greet(String address, boolean wantsReply) {
+        peers.greet(address, wantsReply, charter == null ? founding.founders() : List.of(), standing());
+    }
+
+    /** Everybody who may be a voter, or may know who is. */
+    private Collection<String> contacts() {
+        Set<String> contacts = new LinkedHashSet<>(joinContacts);
+        if (charter != null) {
+            contacts.addAll(charter.cluster().founders());
+            contacts.addAll(charter.cluster().committed().voterAddresses());
+        }
+        if (voter != null) {
+            contacts.addAll(voter.possibleMembers());
+        }
+        contacts.remove(environment.address());
+        return contacts;
+    }
+}

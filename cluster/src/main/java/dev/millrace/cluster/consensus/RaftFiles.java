@@ -1,0 +1,200 @@
+package dev.millrace.cluster.consensus;
+
+import dev.millrace.cluster.runtime.Disk;
+import dev.millrace.cluster.storage.RecordLog;
+import dev.millrace.cluster.storage.SealedFile;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.records.wire.Codec;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A voter's snapshot file and log of {@link Write}s. Calls block. The snapshot may be saved and read on any thread, and
+ * everything else belongs on one queue.
+ */
+final class RaftFiles {
+    private static final int VERSION = 1;
+    private static final String LOG_FOLDER = Charter.FOLDER + "/log";
+    private static final Codec<Write> WRITES = Codec.of(Write.class);
+    private static final Codec<Snapshot> SNAPSHOTS = Codec.of(Snapshot.class);
+
+    sealed interface Write {}
+
+    record Ballot(int term, @Nullable Seat votedFor) implements Write {}
+
+    /** Replaces any entries from its index on. */
+    record Put(Entry entry) implements Write {}
+
+    /** Drops all entries. */
+    record Clear() implements Write {}
+
+    /** If the files are damaged, the entries are left out. */
+    record Contents(Ballot ballot, Snapshot snapshot, List<Entry> entries, boolean damaged) {}
+
+    private final SealedFile snapshotFile;
+    private final RecordLog log;
+    private final Map<Integer, Long> highestIndexBySegment = new HashMap<>();
+    private Ballot ballot = new Ballot(0, null);
+    private @Nullable Contents contents;
+
+    /** Put off until the first write, so that a voter which is kept from starting leaves the evidence alone. */
+    private boolean needsRepair;
+
+    /** Guarded by this, like {@link #closed} and the snapshot file. */
+    private long snapshotIndex;
+
+    private boolean closed;
+
+    RaftFiles(Disk disk, List<String> founders) {
+        snapshotFile = snapshotFile(disk);
+        log = new RecordLog(disk, LOG_FOLDER, VERSION);
+        SealedFile.Content stored = snapshotFile.read();
+        Snapshot snapshot = stored instanceof SealedFile.Content.Intact intact
+                ? SNAPSHOTS.decode(intact.bytes())
+                : Snapshot.founding(founders);
+        snapshotIndex = snapshot.index();
+
+        ArrayDeque<Entry> entries = new ArrayDeque<>();
+        boolean intact = replayLog(entries) && !(stored instanceof SealedFile.Content.Corrupt);
+        List<Entry> tail = tailAfter(snapshot, entries);
+        boolean damaged = !intact || (!tail.isEmpty() && tail.get(0).index() != snapshot.index() + 1);
+        needsRepair = damaged || (tail.isEmpty() && !entries.isEmpty());
+        contents = new Contents(ballot, snapshot, damaged ? List.of() : tail, damaged);
+    }
+
+    static boolean exist(Disk disk) {
+        return !disk.list(LOG_FOLDER).isEmpty();
+    }
+
+    static void erase(Disk disk) {
+        disk.list(LOG_FOLDER).forEach(name -> disk.delete(LOG_FOLDER + "/" + name));
+        snapshotFile(disk).delete();
+    }
+
+    /** What the files held when they were opened. It can be taken once. */
+    Contents takeContents() {
+        Contents taken = Objects.requireNonNull(contents);
+        contents = null;
+        return taken;
+    }
+
+    /** Durable when it returns. */
+    void write(List<Write> writes) {
+        repairIfNeeded();
+        for (Write write : writes) {
+            log.append(WRITES.encode(write));
+            note(log.activeSegment(), write);
+        }
+        log.sync();
+    }
+
+    /** Does nothing if a later snapshot was saved meanwhile. */
+    synchronized void saveSnapshot(Snapshot snapshot) {
+        if (!closed && snapshot.index() > snapshotIndex) {
+            snapshotFile.write(SNAPSHOTS.encode(snapshot));
+            snapshotIndex = snapshot.index();
+        }
+    }
+
+    synchronized @Nullable Snapshot readSnapshot() {
+        Bytes stored = snapshotFile.readIfIntact();
+        return stored == null ? null : SNAPSHOTS.decode(stored);
+    }
+
+    /** Deletes the oldest segments, as far as a saved snapshot at this index covers them. */
+    void trim(long coveredIndex) {
+        repairIfNeeded();
+        startSegment();
+        for (int segment : log.segments()) {
+            if (segment == log.activeSegment() || highestIndexBySegment.getOrDefault(segment, 0L) > coveredIndex) {
+                return;
+            }
+            log.delete(segment);
+            highestIndexBySegment.remove(segment);
+        }
+    }
+
+    synchronized void close() {
+        closed = true;
+        log.close();
+    }
+
+    private boolean replayLog(ArrayDeque<Entry> entries) {
+        boolean intact = true;
+        for (int segment : log.segments()) {
+            intact &= log.scan(segment, (position, content) -> {
+                Write write = WRITES.decode(content);
+                note(segment, write);
+                replay(write, entries);
+                return true;
+            });
+        }
+        return intact;
+    }
+
+    private static void replay(Write write, ArrayDeque<Entry> entries) {
+        if (write instanceof Put put) {
+            while (!entries.isEmpty()
+                    && entries.getLast().index() != put.entry().index() - 1) {
+                entries.removeLast();
+            }
+            entries.add(put.entry());
+        } else if (write instanceof Clear) {
+            entries.clear();
+        }
+    }
+
+    /** A crash can leave a new snapshot beside a log that it overrules. */
+    private static List<Entry> tailAfter(Snapshot snapshot, Collection<Entry> entries) {
+        boolean overruled = entries.stream()
+                .anyMatch(entry -> entry.index() == snapshot.index() && entry.term() != snapshot.term());
+        return overruled
+                ? List.of()
+                : entries.stream()
+                        .filter(entry -> entry.index() > snapshot.index())
+                        .toList();
+    }
+
+    private void note(int segment, Write write) {
+        if (write instanceof Ballot newBallot) {
+            ballot = newBallot;
+        } else if (write instanceof Put put) {
+            highestIndexBySegment.merge(segment, put.entry().index(), Math::max);
+        }
+    }
+
+    private void repairIfNeeded() {
+        if (!needsRepair) {
+            return;
+        }
+        needsRepair = false;
+        startSegment();
+        log.append(WRITES.encode(new Clear()));
+        log.sync();
+        log.deleteBefore(log.activeSegment());
+        highestIndexBySegment.clear();
+        deleteCorruptSnapshot();
+    }
+
+    private synchronized void deleteCorruptSnapshot() {
+        if (snapshotFile.read() instanceof SealedFile.Content.Corrupt) {
+            snapshotFile.delete();
+        }
+    }
+
+    /** Each segment begins with the ballot, so that the ones before it can go. */
+    private void startSegment() {
+        log.roll();
+        log.append(WRITES.encode(ballot));
+        log.sync();
+    }
+
+    private static SealedFile snapshotFile(Disk disk) {
+        return new SealedFile(disk, Charter.FOLDER + "/snapshot", VERSION);
+    }
+}

@@ -1,0 +1,17 @@
+package dev.millrace.cluster.consensus;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How nodes learn of each other outside Raft.
+ *
+ * @param yourStart the receiver's start id as the sender knows it. If it is right, the greeting is no older than that.
+ * @param founders those with whom the sender would found a cluster, if it knows of none
+ */
+record RaftGreeting(
+        long start,
+        long yourStart,
+        boolean wantsReply,
+        List<String> founders,
+        @Nullable Standing standing) {}

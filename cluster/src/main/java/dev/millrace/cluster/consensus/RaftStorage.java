@@ -1,0 +1,175 @@
+package dev.millrace.cluster.consensus;
+
+import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.Loop;
+import dev.millrace.cluster.runtime.WorkQueue;
+import dev.millrace.records.wire.Bytes;
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.log.RaftGroupMembersView;
+import io.microraft.model.log.SnapshotChunk;
+import io.microraft.model.persistence.RaftEndpointPersistentState;
+import io.microraft.model.persistence.RaftTermPersistentState;
+import io.microraft.persistence.RaftStore;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The library's store, made asynchronous. The library takes a write to be durable when it returns, which would block
+ * the loop. Here writes are synced in batches on an I/O queue, and whatever relies on them waits in {@link #afterSync}.
+ */
+final class RaftStorage implements RaftStore {
+    private final Loop loop;
+    private final RaftFiles files;
+    private final WorkQueue logQueue;
+    private final WorkQueue snapshotQueue;
+    private final WorkQueue encodingQueue;
+    private final Consumer<Entry> onAppend;
+    private final ArrayDeque<Batch> unsynced = new ArrayDeque<>();
+    private boolean closed;
+
+    /** A snapshot from the leader, if any, is saved before the writes. */
+    private static final class Batch {
+        final @Nullable Snapshot installed;
+        final List<RaftFiles.Write> writes = new ArrayList<>();
+        final List<Runnable> waiting = new ArrayList<>();
+        boolean sealed;
+
+        Batch(@Nullable Snapshot installed) {
+            this.installed = installed;
+        }
+    }
+
+    RaftStorage(Environment environment, WorkQueue logQueue, RaftFiles files, Consumer<Entry> onAppend) {
+        loop = environment.loop();
+        snapshotQueue = environment.newIoQueue();
+        encodingQueue = environment.newCpuQueue();
+        this.logQueue = logQueue;
+        this.files = files;
+        this.onAppend = onAppend;
+    }
+
+    /** Runs the task once everything written so far is durable, which may be at once. */
+    void afterSync(Runnable task) {
+        if (unsynced.isEmpty()) {
+            task.run();
+        } else {
+            unsynced.getLast().waiting.add(task);
+        }
+    }
+
+    /** Encodes and saves this voter's own snapshot beside the log's writes, and then trims the log. */
+    void saveSnapshot(Snapshot header, Supplier<Bytes> state) {
+        encodingQueue.submit(
+                () -> header.withState(state.get()),
+                snapshot -> snapshotQueue.run(() -> files.saveSnapshot(snapshot), () -> trim(header.index())));
+    }
+
+    /** Gives the last snapshot that was saved, or null if it cannot be read. */
+    void readSnapshot(Consumer<@Nullable Snapshot> then) {
+        snapshotQueue.<@Nullable Snapshot>submit(files::readSnapshot, then);
+    }
+
+    /** Unsynced writes are dropped, and nothing that waits for them runs. */
+    void close() {
+        closed = true;
+        logQueue.post(files::close);
+    }
+
+    @Override
+    public void persistAndFlushTerm(RaftTermPersistentState state) {
+        write(new RaftFiles.Ballot(state.getTerm(), (Seat) state.getVotedFor()));
+    }
+
+    @Override
+    public void persistLogEntries(List<LogEntry> entries) {
+        for (LogEntry logEntry : entries) {
+            Entry entry = RaftModels.entry(logEntry);
+            write(new RaftFiles.Put(entry));
+            onAppend.accept(entry);
+        }
+    }
+
+    /** A chunk from the leader holds a {@link Snapshot}. This voter's own go through {@link #saveSnapshot}. */
+    @Override
+    public void persistSnapshotChunk(SnapshotChunk chunk) {
+        if (chunk.getOperation() instanceof Snapshot installed) {
+            begin(new Batch(installed));
+            write(new RaftFiles.Clear());
+        }
+    }
+
+    /** The entry or snapshot that comes next overrules these entries on disk. */
+    @Override
+    public void truncateLogEntriesFrom(long index) {}
+
+    /** The log is trimmed only when the snapshot is durable. */
+    @Override
+    public void truncateLogEntriesUntil(long index) {}
+
+    /** A snapshot is one chunk, so none is ever left half collected. */
+    @Override
+    public void deleteSnapshotChunks(long index, int chunkCount) {}
+
+    /** The charter holds the seat. */
+    @Override
+    public void persistAndFlushLocalEndpoint(RaftEndpointPersistentState state) {}
+
+    /** The charter holds the founders. */
+    @Override
+    public void persistAndFlushInitialGroupMembers(RaftGroupMembersView members) {}
+
+    /** Every write is synced as soon as the disk is free. */
+    @Override
+    public void flush() {}
+
+    private void write(RaftFiles.Write write) {
+        if (unsynced.isEmpty() || unsynced.getLast().sealed) {
+            begin(new Batch(null));
+        }
+        unsynced.getLast().writes.add(write);
+    }
+
+    private void begin(Batch batch) {
+        if (unsynced.isEmpty()) {
+            loop.execute(this::syncFirst);
+        }
+        unsynced.add(batch);
+    }
+
+    private void syncFirst() {
+        if (closed) {
+            return;
+        }
+        Batch batch = unsynced.element();
+        batch.sealed = true;
+        logQueue.run(
+                () -> {
+                    if (batch.installed != null) {
+                        files.saveSnapshot(batch.installed);
+                    }
+                    files.write(batch.writes);
+                },
+                this::onSynced);
+    }
+
+    private void onSynced() {
+        if (closed) {
+            return;
+        }
+        Batch batch = unsynced.remove();
+        if (!unsynced.isEmpty()) {
+            syncFirst();
+        }
+        batch.waiting.forEach(Runnable::run);
+    }
+
+    private void trim(long coveredIndex) {
+        if (!closed) {
+            logQueue.post(() -> files.trim(coveredIndex));
+        }
+    }
+}

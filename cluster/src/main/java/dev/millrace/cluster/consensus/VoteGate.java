@@ -1,0 +1,121 @@
+package dev.millrace.cluster.consensus;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Keeps a voter whose disk may be empty, old or corrupt from costing a committed entry. Every start is suspect.
+ *
+ * <ol>
+ *   <li>It takes no part until it is <em>introduced</em>: others, numbering a majority of the voters, have told it their
+ *       terms. So it neither votes twice in a term nor helps a leader that it had already deserted.
+ *   <li>It is then <em>gated</em>. It receives the log, but its acks do not count and its vote counts for less.
+ *   <li>The gate <em>opens</em> when it holds an entry that names this start and was committed without it, or the first
+ *       entry of a leader that it helped to elect with a vote to spare.
+ * </ol>
+ */
+final class VoteGate {
+    private final Seat seat;
+    private final long start;
+    private final LostVoters lost;
+    private final Map<String, Standing> heard = new TreeMap<>();
+
+    /** Those who have spoken since they learned of this start. */
+    private final Set<String> witnesses = new HashSet<>();
+
+    private boolean introduced;
+    private boolean open;
+
+    VoteGate(Seat seat, long start, LostVoters lost) {
+        this.seat = seat;
+        this.start = start;
+        this.lost = lost;
+    }
+
+    boolean isIntroduced() {
+        return introduced;
+    }
+
+    boolean isOpen() {
+        return open;
+    }
+
+    void introduce() {
+        introduced = true;
+    }
+
+    void open() {
+        introduced = true;
+        open = true;
+        heard.clear();
+    }
+
+    void hear(String from, Standing theirs, boolean isFresh) {
+        if (open || (!isFresh && witnesses.contains(from))) {
+            return;
+        }
+        heard.merge(from, theirs, (before, now) -> now.term() >= before.term() ? now : before);
+        if (isFresh) {
+            witnesses.add(from);
+        }
+    }
+
+    void onAppended(Entry entry) {
+        if (entry.operation() instanceof Operation.NewTerm newTerm
+                && newTerm.electors().contains(start)) {
+            open();
+        }
+    }
+
+    void onCommitted(Operation operation) {
+        if (operation instanceof Operation.Admit admit && admit.start() == start) {
+            open();
+        }
+    }
+
+    /** The newest roster that anybody has spoken of, since this voter's own may be out of date. */
+    Roster newestRoster(Standing mine) {
+        Standing furthest = mine;
+        Roster committed = mine.committed();
+        for (Map.Entry<String, Standing> other : heard.entrySet()) {
+            Standing theirs = other.getValue();
+            boolean couldLead =
+                    theirs.latest().voterAddresses().contains(other.getKey()) && !lost.contains(other.getKey());
+            if (couldLead && Standing.BY_LOG.compare(theirs, furthest) > 0) {
+                furthest = theirs;
+            }
+            if (theirs.committed().index() > committed.index()) {
+                committed = theirs.committed();
+            }
+        }
+        return furthest.latest().index() >= committed.index() ? furthest.latest() : committed;
+    }
+
+    boolean hasEnoughWitnesses(Roster roster) {
+        List<String> others = roster.voterAddresses().stream()
+                .filter(address -> !address.equals(seat.address()) && !lost.contains(address))
+                .toList();
+        return others.stream().filter(witnesses::contains).count() >= Math.min(roster.majority(), others.size());
+    }
+
+    /** For a lone voter, which writes every entry itself: whether another node has seen more than it remembers. */
+    boolean knowsOfLostEntries(Standing mine) {
+        return heard.values().stream()
+                .anyMatch(theirs -> theirs.lastLogTerm() > mine.term() || theirs.commitIndex() > mine.lastLogIndex());
+    }
+
+    int highestTermHeard() {
+        return heard.values().stream().mapToInt(Standing::term).max().orElse(0);
+    }
+
+    /** How many votes elect a leader even if they are gated: one more than a majority, where there are that many. */
+    int votesToSpareOne(Roster roster) {
+        int present = (int) roster.voterAddresses().stream()
+                .filter(address -> !lost.contains(address))
+                .count();
+        return Math.max(roster.majority(), Math.min(present, roster.majority() + 1));
+    }
+}

@@ -1,0 +1,296 @@
+package dev.millrace.cluster.consensus;
+
+import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.runtime.WorkQueue;
+import dev.millrace.records.Invariants;
+import dev.millrace.records.wire.Bytes;
+import io.microraft.RaftConfig;
+import io.microraft.RaftNode;
+import io.microraft.RaftNodeStatus;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.RaftState;
+import io.microraft.model.log.BaseLogEntry;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This node's life in one seat of the group, first as a learner if it is not a founder. */
+final class Voter {
+    private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
+    private static final long BEAT_MS = 50;
+    private static final long LEADER_TIMEOUT_MS = 250;
+
+    /** Room for a log that was restored from behind a snapshot that a crash kept from being saved. */
+    private static final int SPARE_LOG_ENTRIES = 20_000;
+
+    /** What outlasts a seat. The disk queue orders one seat's last writes before the next one's first. */
+    record Host(
+            Environment environment,
+            Messenger messenger,
+            Peers peers,
+            LostVoters lost,
+            WorkQueue diskQueue,
+            ReplicatedState state,
+            Tuning tuning) {}
+
+    private final Host host;
+    private final Standing cluster;
+    private final Seat seat;
+    private final Supplier<Collection<String>> contacts;
+    private final boolean damaged;
+    private final VoteGate gate;
+    private final PatientClock clock;
+    private final LoopExecutor executor;
+    private final RaftStorage storage;
+    private final Applier applier;
+    private final Outbox outbox;
+    private final RaftNodeImpl node;
+    private final Elections elections;
+    private @Nullable Leadership leadership;
+    private long beats;
+    private boolean warnedOfLoss;
+
+    Voter(Host host, Charter charter, RaftFiles files, Supplier<Collection<String>> contacts) {
+        this.host = host;
+        this.contacts = contacts;
+        cluster = charter.cluster();
+        seat = Objects.requireNonNull(charter.seat());
+        RaftFiles.Contents stored = files.takeContents();
+        damaged = stored.damaged();
+        Environment environment = host.environment();
+        gate = new VoteGate(seat, host.peers().ownStart(), host.lost());
+        clock = new PatientClock(environment.clock());
+        executor = new LoopExecutor(environment.loop());
+        storage = new RaftStorage(environment, host.diskQueue(), files, gate::onAppended);
+        applier = new Applier(host.state(), executor, storage, gate, this::raft);
+        outbox = new Outbox(host, cluster.clusterId(), gate, storage, this::raft);
+        node = (RaftNodeImpl) RaftNode.newBuilder()
+                .setGroupId(RaftModels.GROUP)
+                .setRestoredState(RaftModels.restoredState(seat, stored))
+                .setConfig(config(host.tuning()))
+                .setExecutor(executor)
+                .setTransport(outbox)
+                .setStateMachine(applier)
+                .setStore(storage)
+                .setClock(clock)
+                .setRandom(new Random(environment.random().nextLong()))
+                .build();
+        elections = new Elections(host, node, gate, clock, storage, this::lead);
+    }
+
+    void start() {
+        if (damaged) {
+            LOG.warn("The files in raft/ are damaged. This node will get their contents from the other voters");
+        }
+        node.start().join();
+        if (!host.tuning().hasGate()) {
+            gate.open();
+        }
+        beat();
+    }
+
+    void close() {
+        executor.close();
+        storage.close();
+        host.state().restore(Bytes.EMPTY);
+    }
+
+    Seat seat() {
+        return seat;
+    }
+
+    boolean isLeader() {
+        return leadership != null && leadership.takesProposals(applier.appliedIndex());
+    }
+
+    void whenLeading(Consumer<Leadership> action) {
+        if (leadership != null && isLeader()) {
+            action.accept(leadership);
+        }
+    }
+
+    @Nullable
+    String leader() {
+        return raft().leader() instanceof Seat leader ? leader.address() : null;
+    }
+
+    boolean isVoting() {
+        return gate.isOpen() && raft().isVotingMember(seat);
+    }
+
+    List<String> voters() {
+        return RaftModels.roster(raft().committedGroupMembers()).voterAddresses();
+    }
+
+    Standing standing() {
+        RaftState raft = raft();
+        BaseLogEntry last = raft.log().lastLogOrSnapshotEntry();
+        return new Standing(
+                cluster.clusterId(),
+                cluster.founders(),
+                raft.term(),
+                last.getTerm(),
+                last.getIndex(),
+                raft.commitIndex(),
+                RaftModels.roster(raft.committedGroupMembers()),
+                RaftModels.roster(raft.effectiveGroupMembers()));
+    }
+
+    List<String> possibleMembers() {
+        Standing mine = standing();
+        return Stream.of(mine.latest(), gate.newestRoster(mine))
+                .flatMap(roster -> roster.members().stream().map(Seat::address))
+                .toList();
+    }
+
+    /** Nothing commits without a lone voter. So if it has led, and others have a later roster, its disk was old. */
+    boolean hasForkedFrom(Standing theirs) {
+        Roster mine = standing().latest();
+        return leadership != null
+                && isLeader()
+                && mine.isLoneVoter(seat)
+                && theirs.committed().index() > mine.index();
+    }
+
+    void hear(String from, Standing theirs, boolean isFresh) {
+        gate.hear(from, theirs, isFresh);
+        introduceIfDue();
+    }
+
+    boolean isAddressee(RaftEnvelope envelope) {
+        return envelope.clusterId() == cluster.clusterId() && envelope.toSeat() == seat.number();
+    }
+
+    void receive(RaftEnvelope envelope) {
+        if (!gate.isIntroduced()) {
+            return;
+        }
+        Seat from = envelope.from();
+        int term = envelope.term();
+        RaftEnvelope.Body body = envelope.body();
+        if (body instanceof RaftEnvelope.Append append) {
+            node.handle(RaftModels.append(from, term, append));
+        } else if (body instanceof RaftEnvelope.SnapshotOffer offer) {
+            onSnapshotOffer(from, term, offer);
+        } else if (body instanceof RaftEnvelope.VoteWanted wanted) {
+            node.handle(RaftModels.voteWanted(from, term, wanted));
+        } else if (body instanceof RaftEnvelope.TakeOver takeOver) {
+            node.handle(RaftModels.takeOver(from, term, takeOver));
+        } else if (body instanceof RaftEnvelope.Vote vote) {
+            elections.onVote(envelope, vote);
+        } else if (term > raft().term()) {
+            node.toFollower(term);
+        } else if (term == raft().term() && leadership != null && leadership.isCurrent()) {
+            leadership.onReply(envelope);
+        }
+        elections.noticeTerm();
+    }
+
+    /** The library would not answer an offer that this voter is already past. It does answer an append from there. */
+    private void onSnapshotOffer(Seat from, int term, RaftEnvelope.SnapshotOffer offer) {
+        Snapshot snapshot = offer.snapshot();
+        if (snapshot.index() < raft().commitIndex()) {
+            node.handle(RaftModels.append(
+                    from,
+                    term,
+                    new RaftEnvelope.Append(snapshot.index(), snapshot.term(), 0, List.of(), offer.flow())));
+        } else {
+            node.handle(RaftModels.snapshotOffer(from, term, offer));
+        }
+    }
+
+    private void beat() {
+        Invariants.check(!RaftNodeStatus.isTerminal(node.getStatus()), "Raft is running");
+        clock.nowMs();
+        introduceIfDue();
+        if (leadership != null && leadership.isCurrent()) {
+            leadership.onBeat();
+        } else if (gate.isIntroduced()) {
+            elections.onBeat(mayStand());
+        }
+        if (!gate.isIntroduced() || beats % (Peers.GREETING_GAP_MS / BEAT_MS) == 0) {
+            greet();
+        }
+        beats++;
+        // The jitter keeps voters that started together from standing together.
+        executor.after(BEAT_MS - host.environment().random().nextLong(BEAT_MS / 5), this::beat);
+    }
+
+    /** A voter that is adrift asks everybody. A leader reminds the founders that left, in case they were wiped. */
+    private void greet() {
+        boolean adrift = raft().leader() == null;
+        if (!adrift && !isLeader()) {
+            return;
+        }
+        Standing mine = standing();
+        Collection<String> audience = adrift
+                ? contacts.get()
+                : cluster.founders().stream()
+                        .filter(founder -> mine.latest().seatOf(founder).isEmpty())
+                        .toList();
+        audience.forEach(address -> host.peers().greet(address, adrift, List.of(), mine));
+    }
+
+    private void introduceIfDue() {
+        if (gate.isIntroduced()) {
+            return;
+        }
+        Standing mine = standing();
+        Roster roster = gate.newestRoster(mine);
+        if (roster.isLoneVoter(seat) ? mayGoOnAlone(mine) : gate.hasEnoughWitnesses(roster)) {
+            gate.introduce();
+            elections.enterAt(gate.highestTermHeard());
+        }
+    }
+
+    /** Nobody can vouch for a lone voter. It can only listen for a node that contradicts it. */
+    private boolean mayGoOnAlone(Standing mine) {
+        if (!host.peers().hasListened()) {
+            return false;
+        }
+        boolean hasLostEntries = damaged || gate.knowsOfLostEntries(mine);
+        if (hasLostEntries && !warnedOfLoss) {
+            warnedOfLoss = true;
+            LOG.error(
+                    "The files in raft/ are damaged or out of date, and no other voter is known. This node waits for one");
+        }
+        return !hasLostEntries;
+    }
+
+    /** A gated voter does not trust its own roster against a newer one. */
+    private boolean mayStand() {
+        Standing mine = standing();
+        return mine.latest().voters().contains(seat)
+                && gate.newestRoster(mine).voters().equals(mine.latest().voters());
+    }
+
+    private void lead(List<Long> electors) {
+        gate.open();
+        applier.setElectors(electors);
+        node.toLeader();
+        leadership = new Leadership(node, clock, storage, outbox);
+        LOG.info("Leading the voters in term {}", raft().term());
+    }
+
+    private RaftState raft() {
+        return node.state();
+    }
+
+    private static RaftConfig config(Tuning tuning) {
+        return RaftConfig.newBuilder()
+                .setLeaderHeartbeatPeriodSecs(BEAT_MS * PatientClock.LIBRARY_SPEEDUP / 1_000)
+                .setLeaderHeartbeatTimeoutSecs(LEADER_TIMEOUT_MS * PatientClock.LIBRARY_SPEEDUP / 1_000)
+                .setCommitCountToTakeSnapshot(tuning.commitsPerSnapshot())
+                .setMaxPendingLogEntryCount(SPARE_LOG_ENTRIES)
+                .setTransferSnapshotsFromFollowersEnabled(false)
+                .build();
+    }
+}

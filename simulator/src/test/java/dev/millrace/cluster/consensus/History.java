@@ -1,0 +1,72 @@
+package dev.millrace.cluster.consensus;
+
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * The one sequence of commands that every replica must apply. Whoever first applies a position fixes it for ever. So a
+ * command that is lost shows up as another one in its place.
+ */
+final class History {
+    static final String FORK = "the history forked";
+
+    private final List<Long> commands = new ArrayList<>();
+
+    int size() {
+        return commands.size();
+    }
+
+    Replica newReplica() {
+        return new Replica();
+    }
+
+    final class Replica implements ReplicatedState {
+        private int applied;
+
+        int applied() {
+            return applied;
+        }
+
+        @Override
+        public void apply(Bytes command) {
+            long id = command.asBuffer().getLong();
+            if (applied == commands.size()) {
+                check(applied == 0 || id > lastApplied(), "commands come once, in the order of proposal");
+                commands.add(id);
+            }
+            applied++;
+            check(id == lastApplied(), FORK);
+        }
+
+        @Override
+        public Supplier<Bytes> snapshot() {
+            Bytes state =
+                    new ByteWriter().putInt(applied).putLong(lastApplied()).view();
+            return () -> state;
+        }
+
+        @Override
+        public void restore(Bytes snapshot) {
+            applied = 0;
+            if (snapshot.length() > 0) {
+                ByteReader in = new ByteReader(snapshot);
+                applied = in.getInt();
+                check(in.getLong() == lastApplied(), FORK);
+            }
+        }
+
+        private long lastApplied() {
+            return applied == 0 ? 0 : commands.get(applied - 1);
+        }
+
+        private void check(boolean holds, String promise) {
+            if (!holds) {
+                throw new AssertionError(promise + " at command " + applied);
+            }
+        }
+    }
+}

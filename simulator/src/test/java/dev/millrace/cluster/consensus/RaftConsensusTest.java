@@ -1,0 +1,234 @@
+package dev.millrace.cluster.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.simulator.world.FakeDisk;
+import dev.millrace.simulator.world.Machine;
+import dev.millrace.simulator.world.World;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every limit here is in virtual time. */
+class RaftConsensusTest {
+    private static final List<String> THREE = Group.addresses(3);
+    private static final List<String> FIVE = Group.addresses(5);
+
+    private Group group;
+    private World world;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 5})
+    void restartsByItselfAfterEveryNodeLosesPower(int size) {
+        List<String> all = Group.addresses(size);
+        startSettled(all);
+        OptionalLong id = group.node("n0").clusterId();
+        world.machines().forEach(Machine::cutPower);
+        all.forEach(group::start);
+        group.awaitVoters(all, 1_500);
+        assertThat(all).allMatch(address -> group.node(address).clusterId().equals(id));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void failsOverWithinHalfASecond(boolean pause) {
+        startSettled(FIVE);
+        Machine leader = world.machine(leader());
+        if (pause) {
+            leader.pause();
+        } else {
+            leader.kill();
+        }
+        world.runFor(20);
+        group.awaitCommit(480);
+    }
+
+    @Test
+    void keepsItsLeaderThroughShortPausesSlowSyncsAndReturningNodes() {
+        startSettled(THREE);
+        String leader = leader();
+        world.every(5, () -> assertThat(group.node(leader).isLeader()).isTrue());
+        for (int round = 0; round < 60; round++) {
+            Machine machine = world.machine(THREE.get(round % 3));
+            machine.pause();
+            world.runFor(100);
+            machine.resume();
+            world.runFor(137);
+        }
+        world.network().isolate(follower());
+        world.runFor(5_000);
+        world.network().heal();
+        world.machines().forEach(machine -> machine.disk().setLatencyMicros(150_000, 20));
+        world.runFor(5_000);
+        group.awaitVoters(THREE, 2_000);
+    }
+
+    @Test
+    void aWipedVoterCatchesUpWithinASecond() {
+        startSettled(THREE);
+        world.runFor(30_000);
+        restartWiped(follower());
+        group.awaitVoters(THREE, 1_000);
+    }
+
+    @Test
+    void aLargeCommandIsSentOnceThoughItIsSlowToArrive() {
+        startSettled(THREE);
+        world.network().setDelayMicros(100_000, 100_000);
+        long before = world.network().bytesSent();
+        group.enlargeNextCommand(10 << 20);
+        world.runFor(2_000);
+        assertThat(world.network().bytesSent() - before).isBetween(20L << 20, 21L << 20);
+        group.awaitVoters(THREE, 1_000);
+    }
+
+    @Test
+    void theDiskStaysFlat() {
+        startSettled(THREE);
+        world.runFor(56_000);
+        long early = world.machine("n0").disk().usedBytes();
+        world.runFor(200_000);
+        assertThat(world.machine("n0").disk().usedBytes()).isLessThan(2 * early);
+    }
+
+    @Test
+    void aNodeWithoutASeatFallsSilent() {
+        startSettled(List.of("n0"));
+        group.start("n1");
+        world.runFor(1_000);
+        long frames = world.network().framesSent();
+        world.runFor(10_000);
+        assertThat(world.network().framesSent()).isEqualTo(frames);
+        assertThat(group.node("n1").clusterId()).isEqualTo(group.node("n0").clusterId());
+    }
+
+    @Test
+    void growsReplacesADeadVoterAndDrainsItsLeader() {
+        startSettled(List.of("n0"));
+        Group.addresses(7).subList(1, 7).forEach(group::start);
+        moveTo(THREE);
+        moveTo(FIVE);
+        world.machine("n1").kill();
+        moveTo(List.of("n0", "n2", "n3", "n4", "n5"));
+        moveTo(List.of("n2", "n3", "n4", "n5", "n6"));
+        group.await(
+                "the old leader falls dormant",
+                2_000,
+                () -> group.node("n0").voters().isEmpty());
+        moveTo(List.of("n0", "n5", "n6"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWipedLoneFounderRejoinsTheClusterThatGrewFromIt(boolean stillAVoter) {
+        growFromLoneFounder();
+        List<String> voters = stillAVoter ? THREE : List.of("n1", "n2", "n3");
+        moveTo(voters);
+        group.setJoin(List.of());
+        restartWiped("n0");
+        world.runFor(3_000);
+        group.awaitVoters(voters, 1_000);
+        assertThat(group.node("n0").clusterId()).isEqualTo(group.node("n1").clusterId());
+    }
+
+    @Test
+    void aLoneFounderWithItsFirstDiskDoesNotGoOnAlone() {
+        FakeDisk.Image alone = growFromLoneFounder();
+        world.machine("n0").kill();
+        world.machine("n0").disk().restore(alone);
+        group.start("n0");
+        group.awaitVoters(THREE, 3_000);
+    }
+
+    @Test
+    void aLoneFounderThatWentOnAloneStopsWhenItMeetsItsCluster() {
+        FakeDisk.Image alone = growFromLoneFounder();
+        group.stopProposing();
+        world.machine("n0").kill();
+        world.machine("n0").disk().restore(alone);
+        world.network().isolate("n0");
+        group.start("n0");
+        group.await("it leads", 3_000, () -> group.node("n0").isLeader());
+        world.network().heal();
+        assertThatThrownBy(() -> world.runFor(3_000)).hasMessageContaining("ran alone from an old disk");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"raft/charter", "raft/snapshot"})
+    void aDamagedLoneVoterDoesNotStartAfresh(String path) {
+        startSettled(List.of("n0"));
+        world.runFor(30_000);
+        world.machine("n0").kill();
+        assertThat(world.machine("n0").disk().corrupt(path)).isTrue();
+        group.start("n0");
+        assertThat(world.runUntil(() -> group.leader().isPresent(), 10_000)).isFalse();
+    }
+
+    @Test
+    void aRestartBesideAMissingVoterWaitsUntilThatIsDeclaredLost() {
+        startSettled(THREE);
+        group.start("n3");
+        world.machine("n2").kill();
+        world.machine("n1").kill();
+        group.start("n1");
+        world.runFor(10_000);
+        assertThat(group.leader()).isEmpty();
+
+        group.node("n3").declareLost("n2");
+        group.awaitCommit(2_000);
+        moveTo(List.of("n0", "n1", "n3"));
+    }
+
+    @Test
+    void foundersWithDifferentListsFoundNothing() {
+        begin(THREE);
+        List.of("n0", "n1").forEach(group::start);
+        group.setJoin(List.of("n2", "n1", "n0"));
+        group.start("n2");
+        world.runFor(5_000);
+        assertThat(THREE).allMatch(address -> group.node(address).clusterId().isEmpty());
+    }
+
+    private void begin(List<String> founders) {
+        group = new Group(1, founders, Tuning.PRODUCT);
+        world = group.world;
+    }
+
+    private void startSettled(List<String> founders) {
+        begin(founders);
+        founders.forEach(group::start);
+        group.awaitVoters(founders, 1_500);
+        world.runFor(6_000);
+    }
+
+    /** Gives the founder's disk from when it was alone. */
+    private FakeDisk.Image growFromLoneFounder() {
+        startSettled(List.of("n0"));
+        FakeDisk.Image alone = world.machine("n0").disk().copy();
+        List.of("n1", "n2", "n3").forEach(group::start);
+        moveTo(THREE);
+        return alone;
+    }
+
+    private void moveTo(List<String> voters) {
+        group.steerTo(voters);
+        group.awaitVoters(voters, 3_000);
+    }
+
+    private void restartWiped(String address) {
+        world.machine(address).kill();
+        world.machine(address).disk().wipe();
+        group.start(address);
+    }
+
+    private String leader() {
+        return group.leader().orElseThrow();
+    }
+
+    private String follower() {
+        return leader().equals("n0") ? "n1" : "n0";
+    }
+}
