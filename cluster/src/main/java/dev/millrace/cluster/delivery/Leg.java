@@ -76,7 +76,11 @@ final class Leg {
         }
         if (subscription.isBacklogged()) {
             state = State.PAUSED;
-        } else if (readThrough < feed.position()) {
+            return;
+        }
+        // The earliest track may have left since the last page.
+        readThrough = earliestCursor();
+        if (readThrough < feed.position()) {
             read();
         } else {
             state = feed.awaitVersion(this, feedVersion) ? State.LIVE : State.JOINING;

@@ -38,6 +38,23 @@ final class QueryLivesTest {
     }
 
     @Test
+    void aNewLifeIsFoundInAReplacedView() {
+        Reader reader = rig.read(3, NAME, 0L);
+        rig.world.runFor(1_000);
+        rig.node(3).cutOff = true;
+        rig.script.drop(first);
+        rig.script.create("q", Rig.ALERTS, Rig.DAY_MS);
+        rig.world.runFor(1_000);
+        rig.node(3).machine.execute(rig.node(3)::replaceView);
+        rig.world.runFor(1);
+        rig.node(3).cutOff = false;
+        rig.world.runFor(1_000);
+
+        reader.assertComplete();
+        assertThat(story(reader)).containsExactly("Window 0", "Ended 0", "Window 1");
+    }
+
+    @Test
     void everySubscriptionToADroppedQueryIsToldAndGoesOn() {
         rig.world.runFor(1_000);
         rig.script.drop(first);

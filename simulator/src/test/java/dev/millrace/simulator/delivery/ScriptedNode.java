@@ -88,6 +88,12 @@ final class ScriptedNode implements Ticks {
                 .orElse(0);
     }
 
+    /** Takes a snapshot in place of the ticks that it has missed. */
+    void replaceView() {
+        view.restore(script.view.snapshot());
+        listeners.forEach(Listener::onViewReplaced);
+    }
+
     void catchUp() {
         if (cutOff) {
             return;
