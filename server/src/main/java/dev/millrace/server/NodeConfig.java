@@ -1,0 +1,55 @@
+package dev.millrace.server;
+
+import dev.millrace.cluster.NodeOptions;
+import dev.millrace.server.runtime.Address;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an operator chooses for a node.
+ *
+ * @param join as in {@link NodeOptions}; empty for a node that runs alone
+ * @param insecure whether it may listen beyond loopback
+ */
+public record NodeConfig(
+        Path dataDir,
+        Address address,
+        List<Address> join,
+        @Nullable String rack,
+        String router,
+        boolean insecure) {
+
+    /** The arguments of {@link NodeProcess#main}: each component in order, with an absent one empty. */
+    public List<String> toArguments() {
+        return List.of(
+                dataDir.toString(),
+                address.toString(),
+                join.stream().map(Address::toString).collect(Collectors.joining(",")),
+                Objects.requireNonNullElse(rack, ""),
+                router,
+                Boolean.toString(insecure));
+    }
+
+    static NodeConfig fromArguments(List<String> arguments) {
+        String join = arguments.get(2);
+        String rack = arguments.get(3);
+        return new NodeConfig(
+                Path.of(arguments.get(0)),
+                Address.parse(arguments.get(1)),
+                join.isEmpty()
+                        ? List.of()
+                        : Stream.of(join.split(",")).map(Address::parse).toList(),
+                rack.isEmpty() ? null : rack,
+                arguments.get(4),
+                Boolean.parseBoolean(arguments.get(5)));
+    }
+
+    NodeOptions toOptions(long memoryBytes) {
+        List<Address> known = join.isEmpty() ? List.of(address) : join;
+        return new NodeOptions(known.stream().map(Address::toString).toList(), rack, router, memoryBytes);
+    }
+}

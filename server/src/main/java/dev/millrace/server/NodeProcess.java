@@ -1,0 +1,111 @@
+package dev.millrace.server;
+
+import dev.millrace.cluster.Node;
+import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.records.MillraceException;
+import dev.millrace.server.http.HttpLimits;
+import dev.millrace.server.http.HttpServer;
+import dev.millrace.server.peer.PeerNetwork;
+import dev.millrace.server.runtime.FileDisk;
+import dev.millrace.server.runtime.NettyLoop;
+import dev.millrace.server.runtime.Pools;
+import dev.millrace.server.runtime.Sockets;
+import dev.millrace.server.runtime.StartFailure;
+import dev.millrace.server.runtime.SystemClock;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.ResourceLeakDetector;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one node in this process, until the process ends. */
+public final class NodeProcess {
+    /** A system property: the bytes of heap that the node plans on, if that is less than all of it. */
+    public static final String PLANNED_MEMORY = "millrace.plannedMemory";
+
+    private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+    private static final int EXIT_CANNOT_START = 1;
+    private static final int EXIT_BUG = 70;
+    private static final int EXIT_DISK_FAILED = 74;
+
+    private NodeProcess() {}
+
+    /** The entry point for launchers, which spares each node a command-line parser. See {@link NodeConfig#toArguments}. */
+    public static void main(String[] arguments) {
+        try {
+            start(NodeConfig.fromArguments(List.of(arguments)));
+        } catch (StartFailure failure) {
+            System.err.println(failure.getMessage());
+            System.exit(EXIT_CANNOT_START);
+        }
+    }
+
+    /** Returns once the node listens. Its threads keep the process alive. Fails with {@link StartFailure}. */
+    public static void start(NodeConfig config) {
+        checkAddress(config);
+        Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> halt(failure));
+        ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+        int cores = Runtime.getRuntime().availableProcessors();
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        long memoryBytes = Math.min(Long.getLong(PLANNED_MEMORY, heapBytes), heapBytes);
+
+        FileDisk disk = FileDisk.lock(config.dataDir());
+        NettyLoop loop = new NettyLoop(Sockets.newLoops("loop", 1).next(), NodeProcess::halt);
+        EventLoopGroup httpLoops = cores == 1 ? loop.thread() : Sockets.newLoops("http", Math.min((cores + 3) / 4, 8));
+        HttpServer http = new HttpServer(config.address(), httpLoops, HttpLimits.forMemory(memoryBytes));
+        Environment environment = new Environment(
+                config.address().toString(),
+                new SystemClock(),
+                loop,
+                new SplittableRandom(new SecureRandom().nextLong()),
+                new PeerNetwork(config.address(), loop, memoryBytes),
+                disk,
+                Pools.newPool("cpu", cores, NodeProcess::halt),
+                cores,
+                Pools.newPool("disk", cores == 1 ? 2 : 8, NodeProcess::halt));
+        loop.execute(() -> {
+            http.serve(new Node(environment, config.toOptions(memoryBytes)));
+            LOG.info(
+                    "Listening on http://{}, with data in {}, {} cores and {} MiB",
+                    config.address(),
+                    config.dataDir(),
+                    cores,
+                    memoryBytes >> 20);
+        });
+    }
+
+    private static void checkAddress(NodeConfig config) {
+        InetAddress host = config.address().httpSocket().getAddress();
+        if (host == null) {
+            throw new StartFailure("cannot find the host " + config.address().host());
+        }
+        if (host.isAnyLocalAddress()) {
+            throw new StartFailure(
+                    config.address() + " cannot name a node: give an address that other nodes can reach");
+        }
+        if (!host.isLoopbackAddress() && !config.insecure()) {
+            throw new StartFailure(config.address() + " is not a loopback address, and anyone who can reach it could"
+                    + " read and change everything. Pass --insecure to accept that");
+        }
+    }
+
+    /** The first failure is the cause, so any others wait here for the end. */
+    private static synchronized void halt(Throwable failure) {
+        boolean diskFailed = failure instanceof UncheckedIOException;
+        try {
+            if (diskFailed) {
+                LOG.error("Stopping, because the disk failed: {}", failure.getMessage());
+            } else if (failure instanceof MillraceException) {
+                LOG.error("Stopping: {}", failure.getMessage());
+            } else {
+                LOG.error("Stopping, because of {}", failure.toString(), failure);
+            }
+        } finally {
+            Runtime.getRuntime().halt(diskFailed ? EXIT_DISK_FAILED : EXIT_BUG);
+        }
+    }
+}

@@ -1,0 +1,21 @@
+package dev.millrace.server.http;
+
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.wire.Bytes;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * A request whose head has passed its checks, and which waits for its body.
+ *
+ * @param run may also throw the {@link MillraceException} that its future could fail with
+ */
+record Call(int maxBodyBytes, Function<Bytes, CompletableFuture<? extends Reply>> run) {
+    /** Some clients send a token body with every POST. */
+    private static final int IGNORED_BODY_BYTES = 1024;
+
+    static Call withoutBody(Supplier<CompletableFuture<? extends Reply>> run) {
+        return new Call(IGNORED_BODY_BYTES, body -> run.get());
+    }
+}

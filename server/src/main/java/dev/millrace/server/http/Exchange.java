@@ -1,0 +1,113 @@
+package dev.millrace.server.http;
+
+import dev.millrace.records.text.RecordFormat;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/** One request and its reply. A refusal may give it a reply while its body is still coming. */
+final class Exchange {
+    private final HttpRequest request;
+    private boolean keepsConnection;
+    private @Nullable Call call;
+    private @Nullable Body body;
+    private @Nullable Reply reply;
+
+    Exchange(HttpRequest request) {
+        this.request = request;
+        keepsConnection = HttpUtil.isKeepAlive(request);
+    }
+
+    static Throwable causeOf(Throwable failure) {
+        return failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+    }
+
+    void admit(Call admitted, BodyBudget budget) {
+        body = new Body(request, admitted.maxBodyBytes(), budget);
+        call = admitted;
+    }
+
+    /** Once the request has been refused, the rest of its body is thrown away. */
+    void receive(ByteBuf part) {
+        if (body != null) {
+            body.append(part);
+        }
+    }
+
+    /** The whole body has come. */
+    CompletableFuture<? extends Reply> run() {
+        return Objects.requireNonNull(call)
+                .run()
+                .apply(Objects.requireNonNull(body).finish());
+    }
+
+    void answer(Reply answer) {
+        releaseBody();
+        reply = answer;
+    }
+
+    void releaseBody() {
+        if (body != null) {
+            body.release();
+            body = null;
+        }
+    }
+
+    @Nullable
+    Reply reply() {
+        return reply;
+    }
+
+    void closeAfterwards() {
+        keepsConnection = false;
+    }
+
+    boolean keepsConnection() {
+        return keepsConnection;
+    }
+
+    HttpResponse response(Reply.Whole whole) {
+        ByteBuf content =
+                request.method().equals(HttpMethod.HEAD) ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(whole.json());
+        HttpResponse response =
+                new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(whole.status()), content);
+        response.headers()
+                .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
+                .setInt(HttpHeaderNames.CONTENT_LENGTH, whole.json().length);
+        whole.headers().forEach(response.headers()::set);
+        return withConnectionHeader(response);
+    }
+
+    HttpResponse streamHead() {
+        HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+        head.headers().set(HttpHeaderNames.CONTENT_TYPE, RecordFormat.NDJSON.mediaType());
+        if (request.protocolVersion().equals(HttpVersion.HTTP_1_0)) {
+            closeAfterwards();
+        } else {
+            HttpUtil.setTransferEncodingChunked(head, true);
+        }
+        return withConnectionHeader(head);
+    }
+
+    private HttpResponse withConnectionHeader(HttpResponse response) {
+        if (!keepsConnection) {
+            response.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+        } else if (!request.protocolVersion().isKeepAliveDefault()) {
+            response.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
+        }
+        return response;
+    }
+}

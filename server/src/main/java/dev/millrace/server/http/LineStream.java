@@ -1,0 +1,126 @@
+package dev.millrace.server.http;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.text.JsonValues;
+import dev.millrace.server.runtime.Sockets;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayDeque;
+import java.util.concurrent.Executor;
+
+/**
+ * The body of a streamed reply. Text is rendered one chunk at a time, and the next only once the socket has taken the
+ * last, so neither a huge window nor a slow reader costs memory or holds up the thread.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, and that is handled.
+final class LineStream {
+    private static final int CHUNK_BYTES = 128 << 10;
+
+    /** Text that is rendered a little at a time. */
+    interface Source {
+        /** Writes about one row. Returns false, having written nothing, when there is no more. */
+        boolean writeNext(JsonGenerator out) throws IOException;
+    }
+
+    private record Sending(Source source, Runnable sent) {}
+
+    private final Channel channel;
+    private final Runnable onEnd;
+    private final Sink sink = new Sink();
+    private final JsonGenerator json;
+    private final ArrayDeque<Sending> waiting = new ArrayDeque<>();
+
+    LineStream(Channel channel, Runnable onEnd) throws IOException {
+        this.channel = channel;
+        this.onEnd = onEnd;
+        json = JsonValues.newGenerator(sink);
+    }
+
+    /** The connection's thread, on which everything else here must be called. */
+    Executor thread() {
+        return channel.eventLoop();
+    }
+
+    /** Runs {@code sent} once the socket has taken all of the text, or never if the connection closes first. */
+    void send(Source source, Runnable sent) {
+        waiting.add(new Sending(source, sent));
+        if (waiting.size() == 1) {
+            writeChunk();
+        }
+    }
+
+    /** Marks the reply as whole. Nothing may be waiting. */
+    void end() {
+        onEnd.run();
+    }
+
+    /** Sends a last line with the error, and closes without the final chunk, so that clients see the reply is cut. */
+    void breakOff(MillraceException error) {
+        ByteBuf line = Unpooled.wrappedBuffer(Json.toBytes(ErrorDocument.of(null, error)));
+        channel.writeAndFlush(new DefaultHttpContent(line)).addListener(ChannelFutureListener.CLOSE);
+    }
+
+    /** Gives up on the connection because of a bug. */
+    void fail(Throwable bug) {
+        channel.pipeline().fireExceptionCaught(bug);
+    }
+
+    private void writeChunk() {
+        ByteBuf chunk = channel.alloc().directBuffer(1024);
+        try {
+            boolean finished = render(waiting.element().source(), chunk);
+            channel.writeAndFlush(new DefaultHttpContent(chunk.retain())).addListener(write -> {
+                if (write.isSuccess()) {
+                    Sockets.afterPolling(channel.eventLoop(), finished ? this::finishFirst : this::writeChunk);
+                }
+            });
+        } catch (IOException | RuntimeException bug) {
+            fail(bug);
+        } finally {
+            chunk.release();
+        }
+    }
+
+    private boolean render(Source source, ByteBuf chunk) throws IOException {
+        sink.chunk = chunk;
+        boolean more = true;
+        while (more && chunk.readableBytes() < CHUNK_BYTES) {
+            more = source.writeNext(json);
+        }
+        json.flush();
+        return !more;
+    }
+
+    private void finishFirst() {
+        Runnable sent = waiting.remove().sent();
+        if (!waiting.isEmpty()) {
+            writeChunk();
+        }
+        try {
+            sent.run();
+        } catch (RuntimeException bug) {
+            fail(bug);
+        }
+    }
+
+    /** Lets one generator, which may be in the middle of a line, fill one chunk after another. */
+    private static final class Sink extends OutputStream {
+        ByteBuf chunk = Unpooled.EMPTY_BUFFER;
+
+        @Override
+        public void write(int value) {
+            chunk.writeByte(value);
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) {
+            chunk.writeBytes(bytes, offset, length);
+        }
+    }
+}

@@ -1,0 +1,101 @@
+package dev.millrace.server.http;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.SerializableString;
+import com.fasterxml.jackson.core.io.SerializedString;
+import dev.millrace.cluster.log.LogPage;
+import dev.millrace.engine.LoggedRows;
+import dev.millrace.records.ColumnBatch;
+import dev.millrace.records.Schema;
+import dev.millrace.records.encoding.RowsReader;
+import dev.millrace.records.text.JsonValues;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Iterator;
+
+/** Renders the records of log pages whose offsets are in a span. */
+final class LogText implements LineStream.Source {
+    private static final SerializableString OFFSET = new SerializedString("_offset");
+    private static final SerializableString ACCEPTED_AT = new SerializedString("accepted_at");
+
+    private final SerializableString[] names;
+    private final boolean[] allColumns;
+    private final RowsReader reader;
+    private final ColumnBatch columns;
+    private final long fromOffset;
+    private final long endOffset;
+
+    private Iterator<LoggedRows> batches = Collections.emptyIterator();
+    private long acceptedAt;
+    private int[] skipped = {};
+    private int nextSkip;
+    private int rowInBatch;
+    private int rowInColumns;
+    private long offset;
+
+    LogText(Schema schema, long fromOffset, long endOffset) {
+        this.fromOffset = fromOffset;
+        this.endOffset = endOffset;
+        names = JsonValues.fieldNames(
+                schema.columns().stream().map(column -> column.name().written()).toList());
+        allColumns = new boolean[names.length];
+        Arrays.fill(allColumns, true);
+        reader = new RowsReader(schema.types());
+        columns = new ColumnBatch(schema.types());
+    }
+
+    /** The previous page must have been written out. */
+    void turnTo(LogPage page) {
+        batches = page.batches().iterator();
+    }
+
+    @Override
+    public boolean writeNext(JsonGenerator out) throws IOException {
+        while (offset < endOffset && hasRow()) {
+            int row = rowInColumns++;
+            if (isRepeat(rowInBatch++) || offset++ < fromOffset) {
+                continue;
+            }
+            out.writeStartObject();
+            JsonValues.writeFields(names, columns, row, out);
+            out.writeFieldName(OFFSET);
+            out.writeNumber(offset - 1);
+            out.writeFieldName(ACCEPTED_AT);
+            out.writeNumber(acceptedAt);
+            out.writeEndObject();
+            out.writeRaw('\n');
+            return true;
+        }
+        return false;
+    }
+
+    private boolean hasRow() {
+        while (rowInColumns == columns.rowCount()) {
+            rowInColumns = 0;
+            if (!reader.next(columns, allColumns)) {
+                if (!batches.hasNext()) {
+                    return false;
+                }
+                begin(batches.next());
+            }
+        }
+        return true;
+    }
+
+    private void begin(LoggedRows batch) {
+        reader.reset(batch.rows());
+        acceptedAt = batch.acceptedAt();
+        offset = batch.firstOffset();
+        skipped = batch.skipped();
+        nextSkip = 0;
+        rowInBatch = 0;
+    }
+
+    private boolean isRepeat(int row) {
+        while (nextSkip < skipped.length && row >= skipped[nextSkip + 1]) {
+            nextSkip += 2;
+        }
+        return nextSkip < skipped.length && row >= skipped[nextSkip];
+    }
+}

@@ -1,0 +1,94 @@
+package dev.millrace.server.http;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.SerializableString;
+import com.fasterxml.jackson.core.io.SerializedString;
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.text.JsonValues;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.Bytes;
+import java.io.IOException;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+
+/** Renders some lines of a subscription. A window is written row by row, as it may hold a million. */
+final class ResultText implements LineStream.Source {
+    private static final SerializableString QUERY = new SerializedString("query");
+    private static final SerializableString WINDOW_START = new SerializedString("window_start");
+    private static final SerializableString WINDOW_END = new SerializedString("window_end");
+    private static final SerializableString ROWS = new SerializedString("rows");
+
+    record ProgressLine(long progress) {}
+
+    record EndLine(String query, long endsAt) {}
+
+    private final Iterator<ResultLine> lines;
+    private final Map<List<String>, SerializableString[]> escapedNames;
+    private SerializableString[] columns = {};
+    private ByteReader values = new ByteReader(Bytes.EMPTY);
+    private int rowsLeft;
+
+    /** The map is a cache of column names, which lasts as long as the subscription. */
+    ResultText(List<ResultLine> lines, Map<List<String>, SerializableString[]> escapedNames) {
+        this.lines = lines.iterator();
+        this.escapedNames = escapedNames;
+    }
+
+    @Override
+    public boolean writeNext(JsonGenerator out) throws IOException {
+        if (rowsLeft > 0) {
+            JsonValues.writeResultRow(columns, values, out);
+            rowsLeft--;
+        } else if (!lines.hasNext()) {
+            return false;
+        } else {
+            ResultLine line = lines.next();
+            if (!(line instanceof ResultLine.Window window)) {
+                Json.writeLine(documentOf(line), out);
+                return true;
+            }
+            beginWindow(window, out);
+        }
+        if (rowsLeft == 0) {
+            out.writeEndArray();
+            out.writeEndObject();
+            out.writeRaw('\n');
+        }
+        return true;
+    }
+
+    private void beginWindow(ResultLine.Window window, JsonGenerator out) throws IOException {
+        out.writeStartObject();
+        out.writeFieldName(QUERY);
+        out.writeString(window.query().name().written());
+        out.writeFieldName(WINDOW_START);
+        out.writeNumber(window.start());
+        out.writeFieldName(WINDOW_END);
+        out.writeNumber(window.end());
+        if (window.isPartial()) {
+            out.writeBooleanField("partial", true);
+        }
+        out.writeFieldName(ROWS);
+        out.writeStartArray();
+        columns = escapedNames.computeIfAbsent(window.query().columnNames(), JsonValues::fieldNames);
+        values = new ByteReader(window.rows());
+        rowsLeft = window.rowCount();
+    }
+
+    private static Record documentOf(ResultLine line) {
+        if (line instanceof ResultLine.Progress progress) {
+            return new ProgressLine(progress.time());
+        }
+        if (line instanceof ResultLine.Ended ended) {
+            return new EndLine(ended.query().name().written(), ended.query().endsAt());
+        }
+        if (line instanceof ResultLine.Stopped stopped) {
+            MillraceException error = new MillraceException(ErrorCode.LIMIT_EXCEEDED, stopped.message());
+            return ErrorDocument.of(stopped.query().name().written(), error);
+        }
+        return ErrorDocument.of(null, ((ResultLine.Failed) line).error());
+    }
+}

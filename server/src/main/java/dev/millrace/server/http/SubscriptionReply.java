@@ -1,0 +1,63 @@
+package dev.millrace.server.http;
+
+import com.fasterxml.jackson.core.SerializableString;
+import dev.millrace.cluster.NodeApi;
+import dev.millrace.cluster.delivery.Cursor;
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.delivery.Subscriber;
+import dev.millrace.cluster.delivery.Subscription;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** Carries a subscription's lines from the node's loop to the connection's thread, and out. */
+final class SubscriptionReply implements Reply.Streamed, Subscriber {
+    private final Executor thread;
+    private final Map<List<String>, SerializableString[]> escapedNames = new HashMap<>();
+    private @Nullable Subscription subscription;
+    private @Nullable LineStream stream;
+
+    private SubscriptionReply(Executor thread) {
+        this.thread = thread;
+    }
+
+    static CompletableFuture<SubscriptionReply> open(NodeApi node, List<Cursor> cursors, Executor thread) {
+        SubscriptionReply reply = new SubscriptionReply(thread);
+        return node.subscribe(cursors, reply).thenApplyAsync(reply::attach, thread);
+    }
+
+    @Override
+    public void start(LineStream out) {
+        stream = out;
+        Objects.requireNonNull(subscription).start();
+    }
+
+    @Override
+    public void cancel() {
+        Objects.requireNonNull(subscription).cancel();
+    }
+
+    @Override
+    public void deliver(List<ResultLine> lines, Runnable sent) {
+        boolean isLast = !lines.isEmpty() && lines.get(lines.size() - 1) instanceof ResultLine.Failed;
+        thread.execute(() -> {
+            LineStream out = Objects.requireNonNull(stream);
+            out.send(new ResultText(lines, escapedNames), () -> {
+                sent.run();
+                if (isLast) {
+                    cancel();
+                    out.end();
+                }
+            });
+        });
+    }
+
+    private SubscriptionReply attach(Subscription opened) {
+        subscription = opened;
+        return this;
+    }
+}

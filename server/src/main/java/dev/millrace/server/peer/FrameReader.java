@@ -1,0 +1,99 @@
+package dev.millrace.server.peer;
+
+import dev.millrace.cluster.runtime.Network;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.server.runtime.Address;
+import io.netty.buffer.ByteBuf;
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Cuts one connection's bytes into its greeting and its frames, copying each byte once. */
+final class FrameReader {
+    /** A longer frame gets its whole array only once this much of it has really come. */
+    private static final int TRUSTED_BYTES = 1 << 20;
+
+    private final BiConsumer<String, Bytes> receiver;
+    private final ByteBuffer header = ByteBuffer.allocate(Wire.HEADER_BYTES);
+    private @Nullable String sender;
+    private byte @Nullable [] payload;
+    private int length;
+    private int filled;
+
+    FrameReader(BiConsumer<String, Bytes> receiver) {
+        this.receiver = receiver;
+    }
+
+    void read(ByteBuf in) throws ProtocolException {
+        while (in.isReadable()) {
+            if (payload == null) {
+                readHeader(in);
+            }
+            if (payload != null) {
+                readPayload(payload, in);
+            }
+        }
+    }
+
+    private void readHeader(ByteBuf in) throws ProtocolException {
+        int count = Math.min(in.readableBytes(), header.remaining());
+        in.readBytes(header.array(), header.position(), count);
+        header.position(header.position() + count);
+        if (!header.hasRemaining()) {
+            length = sender == null ? addressLength() : frameLength();
+            payload = new byte[Math.min(length, TRUSTED_BYTES)];
+            filled = 0;
+        }
+    }
+
+    private int addressLength() throws ProtocolException {
+        require(header.getInt(0) == Wire.MAGIC, "it is not a Millrace node, and this is not the HTTP port");
+        int version = header.getChar(4);
+        require(version == Wire.VERSION, "it speaks protocol " + version + ", and this node speaks " + Wire.VERSION);
+        int addressLength = header.getChar(6);
+        require(addressLength <= Wire.MAX_ADDRESS_BYTES, "its address is too long");
+        return addressLength;
+    }
+
+    private int frameLength() throws ProtocolException {
+        int frameLength = header.getInt(0);
+        require(frameLength >= 0 && frameLength <= Network.MAX_FRAME_BYTES, "a frame has an impossible length");
+        return frameLength;
+    }
+
+    private void readPayload(byte[] bytes, ByteBuf in) throws ProtocolException {
+        int count = Math.min(in.readableBytes(), bytes.length - filled);
+        in.readBytes(bytes, filled, count);
+        filled += count;
+        if (filled == length) {
+            payload = null;
+            accept(Bytes.of(bytes));
+            header.clear();
+        } else if (filled == bytes.length) {
+            payload = Arrays.copyOf(bytes, length);
+        }
+    }
+
+    private void accept(Bytes whole) throws ProtocolException {
+        if (sender != null) {
+            require(whole.checksum() == header.getInt(4), "a frame failed its checksum");
+            receiver.accept(sender, whole);
+            return;
+        }
+        try {
+            sender = Address.parse(new String(whole.array(), StandardCharsets.US_ASCII))
+                    .toString();
+        } catch (IllegalArgumentException e) {
+            throw new ProtocolException("its greeting holds no address");
+        }
+    }
+
+    private static void require(boolean holds, String otherwise) throws ProtocolException {
+        if (!holds) {
+            throw new ProtocolException(otherwise);
+        }
+    }
+}

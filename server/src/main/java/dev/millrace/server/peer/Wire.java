@@ -1,0 +1,44 @@
+package dev.millrace.server.peer;
+
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.server.runtime.Address;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.nio.charset.StandardCharsets;
+
+/**
+ * What a connection carries. Numbers are big-endian.
+ *
+ * <pre>
+ * connection = greeting, frame*
+ * greeting   = magic (4) | protocol version (2) | length (2) | the sender's address, in ASCII
+ * frame      = length (4) | CRC-32C of the payload (4) | payload
+ * </pre>
+ */
+final class Wire {
+    /** "MLRC". */
+    static final int MAGIC = 0x4D4C5243;
+
+    /** Raise this with any change to the layout above, or to a message. */
+    static final int VERSION = 1;
+
+    /** The fixed part of a greeting, and also of a frame. */
+    static final int HEADER_BYTES = 8;
+
+    static final int MAX_ADDRESS_BYTES = 260;
+
+    private Wire() {}
+
+    static ByteBuf greeting(Address sender) {
+        byte[] address = sender.toString().getBytes(StandardCharsets.US_ASCII);
+        return Unpooled.buffer(HEADER_BYTES + address.length)
+                .writeInt(MAGIC)
+                .writeShort(VERSION)
+                .writeShort(address.length)
+                .writeBytes(address);
+    }
+
+    static void writeHeader(Bytes frame, ByteBuf out) {
+        out.writeInt(frame.length()).writeInt(frame.checksum());
+    }
+}

@@ -1,0 +1,5 @@
+/**
+ * Frames between nodes, over TCP. A connection carries frames one way, from the node that dialled it, so two nodes
+ * never have to agree on which connection to keep. Everything here runs on the node's loop.
+ */
+package dev.millrace.server.peer;

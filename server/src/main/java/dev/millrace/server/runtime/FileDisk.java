@@ -1,0 +1,158 @@
+package dev.millrace.server.runtime;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.millrace.cluster.runtime.Disk;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** A data folder on the real file system, locked against other nodes until it is closed or the process ends. */
+public final class FileDisk implements Disk, AutoCloseable {
+    private static final String LOCK_FILE = ".lock";
+
+    private final Path root;
+    private final FileChannel lock;
+
+    /** The folders that this process has synced. An earlier one may have died between a change and its sync. */
+    private final Set<Path> durableFolders = new HashSet<>();
+
+    private FileDisk(Path root, FileChannel lock) {
+        this.root = root;
+        this.lock = lock;
+    }
+
+    /** Creates the folder if it is missing. Fails with {@link StartFailure}. */
+    public static FileDisk lock(Path folder) {
+        Path root = folder.toAbsolutePath().normalize();
+        try {
+            createDurably(root);
+            FileChannel lock = FileChannel.open(root.resolve(LOCK_FILE), CREATE, WRITE);
+            if (!tryLock(lock)) {
+                lock.close();
+                throw new StartFailure("another node is using the data folder " + root);
+            }
+            return new FileDisk(root, lock);
+        } catch (IOException e) {
+            throw new StartFailure("cannot write to the data folder " + root + ": " + IoErrors.reason(e));
+        }
+    }
+
+    @Override
+    public File open(String path) {
+        Path file = root.resolve(path);
+        try {
+            Path folder = durableFolderOf(file);
+            boolean isNew = !Files.exists(file);
+            FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE);
+            if (isNew) {
+                sync(folder);
+            }
+            return new ChannelFile(file, channel);
+        } catch (IOException e) {
+            throw IoErrors.failed("open", file, e);
+        }
+    }
+
+    @Override
+    public List<String> list(String folder) {
+        try (Stream<Path> entries = Files.list(root.resolve(folder))) {
+            return entries.filter(entry -> !Files.isDirectory(entry))
+                    .map(entry -> entry.getFileName().toString())
+                    .filter(name -> !name.equals(LOCK_FILE))
+                    .sorted()
+                    .toList();
+        } catch (NoSuchFileException e) {
+            return List.of();
+        } catch (IOException e) {
+            throw IoErrors.failed("list", root.resolve(folder), e);
+        }
+    }
+
+    @Override
+    public void rename(String from, String to) {
+        Path source = root.resolve(from);
+        Path target = root.resolve(to);
+        try {
+            Path targetFolder = durableFolderOf(target);
+            Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+            sync(targetFolder);
+            if (!targetFolder.equals(folderOf(source))) {
+                sync(folderOf(source));
+            }
+        } catch (IOException e) {
+            throw IoErrors.failed("rename", source, e);
+        }
+    }
+
+    @Override
+    public void delete(String path) {
+        Path file = root.resolve(path);
+        try {
+            if (Files.deleteIfExists(file)) {
+                sync(folderOf(file));
+            }
+        } catch (IOException e) {
+            throw IoErrors.failed("delete", file, e);
+        }
+    }
+
+    @Override
+    public long freeBytes() {
+        return root.toFile().getUsableSpace();
+    }
+
+    @Override
+    public void close() throws IOException {
+        lock.close();
+    }
+
+    private synchronized Path durableFolderOf(Path entry) throws IOException {
+        Path folder = folderOf(entry);
+        if (durableFolders.add(folder)) {
+            if (!folder.equals(root)) {
+                durableFolderOf(folder);
+                createDurably(folder);
+            }
+            sync(folder);
+        }
+        return folder;
+    }
+
+    private static void createDurably(Path folder) throws IOException {
+        if (!Files.isDirectory(folder)) {
+            createDurably(folderOf(folder));
+            Files.createDirectories(folder);
+            sync(folderOf(folder));
+        }
+    }
+
+    private static Path folderOf(Path entry) {
+        return Objects.requireNonNull(entry.getParent());
+    }
+
+    private static void sync(Path folder) throws IOException {
+        try (FileChannel channel = FileChannel.open(folder, READ)) {
+            channel.force(true);
+        }
+    }
+
+    private static boolean tryLock(FileChannel file) throws IOException {
+        try {
+            return file.tryLock() != null;
+        } catch (OverlappingFileLockException heldInThisProcess) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,71 @@
+package dev.millrace.server.runtime;
+
+import dev.millrace.cluster.runtime.Loop;
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.ScheduledFuture;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+
+/** The node's loop on a Netty event loop. Tasks run in short turns, so that sockets and timers are never starved. */
+public final class NettyLoop implements Loop {
+    private static final long TURN_NANOS = 1_000_000;
+
+    private final EventLoop thread;
+    private final Consumer<Throwable> onFailure;
+    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean turnComing = new AtomicBoolean();
+
+    /** Whatever escapes a task goes to {@code onFailure}, where Netty would log it and carry on. */
+    public NettyLoop(EventLoop thread, Consumer<Throwable> onFailure) {
+        this.thread = thread;
+        this.onFailure = onFailure;
+    }
+
+    public EventLoop thread() {
+        return thread;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        tasks.add(task);
+        if (!turnComing.get() && turnComing.compareAndSet(false, true)) {
+            thread.execute(this::takeTurn);
+        }
+    }
+
+    @Override
+    public Timer schedule(long delayMs, Runnable task) {
+        ScheduledFuture<?> timer = thread.schedule(() -> runNow(task), delayMs, TimeUnit.MILLISECONDS);
+        return () -> timer.cancel(false);
+    }
+
+    /** For callers that are already on the loop's thread. */
+    public void runNow(Runnable task) {
+        try {
+            task.run();
+        } catch (Throwable failure) {
+            fail(failure);
+        }
+    }
+
+    public void fail(Throwable failure) {
+        onFailure.accept(failure);
+    }
+
+    private void takeTurn() {
+        long began = System.nanoTime();
+        for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+            runNow(task);
+            if (System.nanoTime() - began > TURN_NANOS) {
+                break;
+            }
+        }
+        turnComing.set(false);
+        if (!tasks.isEmpty() && turnComing.compareAndSet(false, true)) {
+            Sockets.afterPolling(thread, this::takeTurn);
+        }
+    }
+}

@@ -1,0 +1,29 @@
+package dev.millrace.server.runtime;
+
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+
+/** Thread pools that cost nothing while idle: a thread starts when there is work, and ends after a minute without. */
+public final class Pools {
+    private Pools() {}
+
+    /** The queue has no limit of its own, because each work queue has at most one task in it. */
+    public static Executor newPool(String name, int threads, Consumer<Throwable> onFailure) {
+        AtomicInteger started = new AtomicInteger();
+        ThreadFactory factory = work -> {
+            Thread thread = new Thread(work, name + "-" + started.incrementAndGet());
+            thread.setDaemon(true);
+            thread.setUncaughtExceptionHandler((failed, failure) -> onFailure.accept(failure));
+            return thread;
+        };
+        ThreadPoolExecutor pool =
+                new ThreadPoolExecutor(threads, threads, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), factory);
+        pool.allowCoreThreadTimeOut(true);
+        return pool;
+    }
+}

@@ -1,0 +1,91 @@
+package dev.millrace.server.runtime;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.NetUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Netty's event loops and channels: epoll where it is available, and NIO elsewhere. */
+public final class Sockets {
+    private static final boolean EPOLL = Epoll.isAvailable();
+    private static final int ACCEPT_BACKLOG = 4096;
+
+    /** Reads grow well past Netty's usual 64 KiB, which saves system calls on bulk data. */
+    private static final AdaptiveRecvByteBufAllocator READ_SIZES =
+            new AdaptiveRecvByteBufAllocator(256, 2048, 512 << 10);
+
+    private Sockets() {}
+
+    public static EventLoopGroup newLoops(String name, int count) {
+        return new MultiThreadIoEventLoopGroup(
+                count, new DefaultThreadFactory(name), EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    }
+
+    /** Binds the address. Connections wait in the kernel until {@link #startAccepting}. */
+    public static Channel listen(InetSocketAddress address, EventLoopGroup loops, Consumer<Channel> onAccepted) {
+        ChannelFuture bound = new ServerBootstrap()
+                .group(loops)
+                .channelFactory(() -> EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel())
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+                .option(ChannelOption.AUTO_READ, false)
+                .childOption(ChannelOption.TCP_NODELAY, true)
+                .childOption(ChannelOption.RECVBUF_ALLOCATOR, READ_SIZES)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        onAccepted.accept(channel);
+                    }
+                })
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            String reason = String.valueOf(bound.cause().getMessage());
+            throw new StartFailure("cannot listen on " + NetUtil.toSocketAddressString(address) + ": "
+                    + reason.substring(reason.lastIndexOf(':') + 1).strip());
+        }
+        return bound.channel();
+    }
+
+    public static void startAccepting(Channel listener) {
+        listener.config().setAutoRead(true);
+    }
+
+    /**
+     * Makes connections that give up once the far machine has been silent for {@code patienceMs}. With NIO that holds
+     * only while connecting, since Java cannot set the kernel's limit on unacknowledged data.
+     */
+    public static Bootstrap dialer(EventLoop loop, int patienceMs) {
+        Bootstrap dialer = new Bootstrap()
+                .group(loop)
+                .channelFactory(() -> EPOLL ? new EpollSocketChannel() : new NioSocketChannel())
+                .disableResolver()
+                .option(ChannelOption.TCP_NODELAY, true)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, patienceMs);
+        return EPOLL ? dialer.option(EpollChannelOption.TCP_USER_TIMEOUT, patienceMs) : dialer;
+    }
+
+    /** Runs the task after the loop has polled its sockets, which it may not do for a second while tasks keep coming. */
+    public static void afterPolling(EventLoop loop, Runnable task) {
+        var unused = loop.schedule(task, 0, TimeUnit.NANOSECONDS);
+    }
+}

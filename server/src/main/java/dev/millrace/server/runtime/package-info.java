@@ -1,0 +1,2 @@
+/** The real clock, threads, sockets and disk. */
+package dev.millrace.server.runtime;
