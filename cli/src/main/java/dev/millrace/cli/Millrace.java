@@ -1,10 +1,23 @@
 package dev.millrace.cli;
 
+import dev.millrace.cli.client.IngestCommand;
+import dev.millrace.cli.client.SqlCommand;
+import dev.millrace.cli.client.StandingCommand;
+import dev.millrace.cli.client.StatusCommand;
+import dev.millrace.cli.client.TailCommand;
+import dev.millrace.cli.client.Terminal;
+import dev.millrace.cli.local.ClusterCommand;
+import dev.millrace.cli.local.NodeCommand;
 import dev.millrace.cli.storm.BenchCommand;
 import dev.millrace.cli.storm.DemoCommand;
 import dev.millrace.records.MillraceException;
+import dev.millrace.server.runtime.StartFailure;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -19,19 +32,55 @@ import picocli.CommandLine.ScopeType;
         mixinStandardHelpOptions = true,
         version = "millrace 0.1.0",
         scope = ScopeType.INHERIT,
-        usageHelpWidth = 100)
+        sortOptions = false,
+        usageHelpWidth = 100,
+        footer = {
+            "",
+            "Exit codes: 0 done, 1 refused or failed, 2 bad usage, 3 the cluster is unavailable or overloaded."
+        })
 public final class Millrace {
-    private static final List<Class<?>> COMMANDS = List.of(DemoCommand.class, BenchCommand.class);
+    public static final int EXIT_UNAVAILABLE = 3;
+
+    private static final List<Class<?>> COMMANDS = List.of(
+            ClusterCommand.class,
+            NodeCommand.class,
+            SqlCommand.class,
+            IngestCommand.class,
+            TailCommand.class,
+            StatusCommand.class,
+            StandingCommand.Drain.class,
+            StandingCommand.DeclareLost.class,
+            StandingCommand.Activate.class,
+            DemoCommand.class,
+            BenchCommand.class);
 
     private Millrace() {}
 
     public static void main(String[] args) {
-        System.exit(commandLine().execute(args));
+        System.exit(run(args));
     }
 
-    static CommandLine commandLine() {
+    /** Runs a command in this process, and returns its exit code. */
+    public static int run(String... args) {
+        return run(utf8(FileDescriptor.out), utf8(FileDescriptor.err), args);
+    }
+
+    static int run(PrintWriter out, PrintWriter err, String... args) {
+        return commandLine(args).setOut(out).setErr(err).execute(args);
+    }
+
+    private static PrintWriter utf8(FileDescriptor stream) {
+        return new PrintWriter(new FileOutputStream(stream), true, StandardCharsets.UTF_8);
+    }
+
+    /** Reading a command's annotations is slow, so the others are left out when one is named. */
+    private static CommandLine commandLine(String[] args) {
         CommandLine root = new CommandLine(new Millrace());
-        COMMANDS.forEach(root::addSubcommand);
+        List<Class<?>> named = COMMANDS.stream()
+                .filter(type -> args.length > 0
+                        && type.getAnnotation(Command.class).name().equals(args[0]))
+                .toList();
+        (named.isEmpty() ? COMMANDS : named).forEach(root::addSubcommand);
         return root.setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setParameterExceptionHandler(Millrace::reportUsage)
@@ -40,6 +89,10 @@ public final class Millrace {
 
     private static int reportUsage(ParameterException mistake, String[] args) {
         CommandLine command = mistake.getCommandLine();
+        if (args.length == 0) {
+            command.usage(command.getErr());
+            return CommandLine.ExitCode.USAGE;
+        }
         String name = command.getCommandSpec().qualifiedName();
         command.getErr().println("millrace: " + mistake.getMessage() + " (see '" + name + " --help')");
         return CommandLine.ExitCode.USAGE;
@@ -47,11 +100,14 @@ public final class Millrace {
 
     private static int reportFailure(Exception failure, CommandLine command, ParseResult parsed) throws Exception {
         if (failure instanceof CommandFailure
+                || failure instanceof StartFailure
                 || failure instanceof MillraceException
                 || failure instanceof IOException
                 || failure instanceof UncheckedIOException) {
-            command.getErr().println("millrace: " + failure.getMessage());
-            return 1;
+            command.getErr().println("millrace: " + Terminal.plain(String.valueOf(failure.getMessage())));
+            boolean unavailable =
+                    failure instanceof MillraceException error && error.code().httpStatus() >= 429;
+            return unavailable ? EXIT_UNAVAILABLE : CommandLine.ExitCode.SOFTWARE;
         }
         throw failure;
     }

@@ -1,33 +1,190 @@
 package dev.millrace.cli.local;
 
 import dev.millrace.cli.CommandFailure;
+import dev.millrace.server.NodeConfig;
+import dev.millrace.server.runtime.Address;
+import dev.millrace.server.runtime.IoErrors;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Node processes on this machine, kept under one folder. Its methods fail with {@link CommandFailure}. */
+/**
+ * Node processes on this machine, kept under one folder: {@code cluster.json}, and for each node a data folder with a log
+ * beside it. Its methods fail with {@link CommandFailure}.
+ */
 public final class LocalCluster {
+    public static final String HOST = "127.0.0.1";
+    public static final int DEFAULT_PORT = 7400;
+
+    private static final int MOST_FOUNDERS = 5;
+    private static final int LAST_PORT = 65_535;
+
     private final Path dir;
+    private final int size;
+    private final int port;
+    private final @Nullable String cpus;
+    private final NodeFlags flags;
+    private final int racks;
 
     /**
+     * Describes a cluster, and starts nothing.
+     *
      * @param cpus the cores to share, in taskset's list form, or null for all
      * @param nodeOptions more arguments for each node, such as {@code --router} and its value
      */
     public LocalCluster(Path dir, int nodes, int port, @Nullable String cpus, List<String> nodeOptions) {
+        this(dir, nodes, port, cpus, nodeOptions, 0);
+    }
+
+    /** With 0 racks, each node is its own failure domain. */
+    LocalCluster(Path dir, int nodes, int port, @Nullable String cpus, List<String> nodeOptions, int racks) {
+        if (nodes < 1 || racks < 0) {
+            throw new CommandFailure("--nodes and --racks must be at least 1");
+        }
+        if (port < 1 || port + 2L * nodes - 1 > LAST_PORT) {
+            throw new CommandFailure(
+                    "the " + 2L * nodes + " ports from " + port + " are not all from 1 to " + LAST_PORT);
+        }
         this.dir = dir;
+        this.size = nodes;
+        this.port = port;
+        this.cpus = cpus;
+        this.flags = NodeFlags.parse(nodeOptions);
+        this.racks = racks;
     }
 
     /** Starts each node that is not running, and waits until the cluster is ready. */
     public void start() {
-        throw new CommandFailure("cannot start a cluster in " + dir + " yet");
+        try {
+            Path home = Files.createDirectories(dir).toRealPath();
+            NodeProcesses processes = new NodeProcesses(home);
+            Readiness readiness = new Readiness(processes);
+            try (FileChannel turn = FileChannel.open(
+                    home.resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+                turn.lock();
+                startMissing(home, processes, readiness);
+            }
+            readiness.awaitReady(nodes().subList(0, size));
+        } catch (IOException e) {
+            throw failure(dir, e);
+        }
     }
 
     /** Stops every node, and keeps its data. */
     public void stop() {
-        throw new CommandFailure("cannot stop a cluster in " + dir + " yet");
+        stop(dir);
     }
 
+    /** Returns how many nodes were running. */
+    static int stop(Path dir) {
+        if (!Files.isDirectory(dir)) {
+            return 0;
+        }
+        try {
+            NodeProcesses processes = new NodeProcesses(dir.toRealPath());
+            Map<Integer, ProcessHandle> running = processes.running();
+            processes.end(running.values());
+            return running.size();
+        } catch (IOException e) {
+            throw failure(dir, e);
+        }
+    }
+
+    /** The nodes as of the latest start, by id. */
     public List<LocalNode> nodes() {
-        return List.of();
+        try {
+            return ClusterFile.read(dir).map(ClusterFile::nodes).orElse(List.of());
+        } catch (IOException e) {
+            throw failure(dir, e);
+        }
+    }
+
+    private void startMissing(Path home, NodeProcesses processes, Readiness readiness) throws IOException {
+        ClusterFile before = ClusterFile.read(home).orElse(new ClusterFile(Math.min(size, MOST_FOUNDERS), List.of()));
+        Map<Integer, ProcessHandle> running = processes.running();
+        List<Integer> missing = IntStream.range(0, size)
+                .filter(id -> !running.containsKey(id))
+                .boxed()
+                .toList();
+        int cores = Machine.cores(cpus);
+        JvmProfile profile = JvmProfile.choose(size, cores, Machine.memoryBytes(), userJvmFlags());
+        check(before, missing, profile);
+
+        Map<Integer, LocalNode> nodes = new TreeMap<>();
+        before.nodes().forEach(node -> nodes.put(node.id(), node));
+        running.forEach((id, process) -> nodes.put(id, describe(home, id, process.pid())));
+        // JVMs that all start at once would starve the nodes that are already trying to elect a leader.
+        int startingAtOnce = Math.max(MOST_FOUNDERS, cores);
+        ArrayDeque<LocalNode> starting = new ArrayDeque<>();
+        try {
+            for (int id : missing) {
+                if (starting.size() == startingAtOnce) {
+                    readiness.awaitListening(starting.remove());
+                }
+                Process process = processes.start(id, configOf(home, id, before.founders()), profile, cpus);
+                readiness.watch(id, process);
+                LocalNode node = describe(home, id, process.pid());
+                nodes.put(id, node);
+                starting.add(node);
+            }
+        } finally {
+            new ClusterFile(before.founders(), List.copyOf(nodes.values())).write(home);
+        }
+    }
+
+    private void check(ClusterFile before, List<Integer> missing, JvmProfile profile) throws IOException {
+        for (LocalNode node : before.nodes()) {
+            if (node.url().getPort() != addressOf(node.id()).port()) {
+                throw new CommandFailure("the cluster in " + dir + " was made with --port "
+                        + (node.url().getPort() - 2 * node.id()) + ", and its nodes keep their addresses");
+            }
+        }
+        if (cpus != null && !Machine.hasProgram("taskset")) {
+            throw new CommandFailure("--cpus needs the program taskset");
+        }
+        Machine.checkRoomFor(missing.size(), profile);
+        for (int id : missing) {
+            Machine.busyPort(addressOf(id)).ifPresent(busy -> {
+                throw new CommandFailure(
+                        "port " + busy.getPort() + ", which node " + id + " needs, is in use or not allowed");
+            });
+        }
+    }
+
+    private NodeConfig configOf(Path home, int id, int founders) {
+        List<Address> join =
+                IntStream.range(0, founders).mapToObj(this::addressOf).toList();
+        String rack = racks == 0 ? null : "rack-" + id % racks;
+        return new NodeConfig(dataDirOf(home, id), addressOf(id), join, rack, flags.router(), false);
+    }
+
+    private LocalNode describe(Path home, int id, long pid) {
+        return new LocalNode(id, URI.create("http://" + addressOf(id)), pid, dataDirOf(home, id));
+    }
+
+    private Address addressOf(int id) {
+        return new Address(HOST, port + 2 * id);
+    }
+
+    private static Path dataDirOf(Path home, int id) {
+        return home.resolve("node-" + id);
+    }
+
+    private static List<String> userJvmFlags() {
+        String flags = System.getenv().getOrDefault("MILLRACE_NODE_OPTS", "").strip();
+        return flags.isEmpty() ? List.of() : List.of(flags.split("\\s+"));
+    }
+
+    private static CommandFailure failure(Path dir, IOException cause) {
+        return new CommandFailure("cannot use the folder " + dir + ": " + IoErrors.reason(cause));
     }
 }

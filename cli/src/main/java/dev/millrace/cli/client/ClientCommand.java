@@ -1,0 +1,95 @@
+package dev.millrace.cli.client;
+
+import dev.millrace.cli.local.LocalCluster;
+import dev.millrace.client.ClientOptions;
+import dev.millrace.client.MillraceClient;
+import dev.millrace.server.runtime.Address;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintWriter;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** What all client commands share: where the cluster is, how long to keep trying, and where output goes. */
+abstract class ClientCommand implements Callable<Integer> {
+    static final String EXAMPLES = "%nExamples:%n";
+
+    @Spec
+    private @Nullable CommandSpec spec;
+
+    @Option(
+            names = "--url",
+            split = ",",
+            paramLabel = "URL",
+            defaultValue = "${env:MILLRACE_URL:-http://" + LocalCluster.HOST + ":" + LocalCluster.DEFAULT_PORT + "}",
+            description = "One or more nodes. Default: $MILLRACE_URL, or http://" + LocalCluster.HOST + ":"
+                    + LocalCluster.DEFAULT_PORT + ".")
+    private List<String> urls = new ArrayList<>();
+
+    @Option(
+            names = "--timeout",
+            paramLabel = "SECONDS",
+            description = "How long to keep trying a request. Default: ${DEFAULT-VALUE}.")
+    private int timeoutSeconds = 10;
+
+    /** Returns the exit code. */
+    abstract int run(MillraceClient client) throws IOException;
+
+    @Override
+    public final Integer call() throws IOException {
+        if (timeoutSeconds < 1) {
+            throw misuse("--timeout must be at least 1");
+        }
+        ClientOptions options = ClientOptions.DEFAULTS.withThreads(1).withTimeout(timeout());
+        try (MillraceClient client =
+                MillraceClient.connect(urls.stream().map(this::parseUrl).toList(), options)) {
+            return run(client);
+        } finally {
+            out().flush();
+        }
+    }
+
+    final Duration timeout() {
+        return Duration.ofSeconds(timeoutSeconds);
+    }
+
+    final PrintWriter out() {
+        return command().getOut();
+    }
+
+    final PrintWriter err() {
+        return command().getErr();
+    }
+
+    final CommandLine.ParameterException misuse(String message) {
+        return new CommandLine.ParameterException(command(), message);
+    }
+
+    /** A file, or standard input for null or "-". */
+    static InputStream open(@Nullable Path file) throws IOException {
+        return file == null || file.toString().equals("-") ? System.in : new FileInputStream(file.toFile());
+    }
+
+    private CommandLine command() {
+        return Objects.requireNonNull(spec).commandLine();
+    }
+
+    private URI parseUrl(String text) {
+        try {
+            return URI.create("http://" + Address.parse(text.replaceAll("^http://|/$", "")));
+        } catch (IllegalArgumentException e) {
+            throw misuse("'" + text + "' is not a URL of the form http://host:port");
+        }
+    }
+}

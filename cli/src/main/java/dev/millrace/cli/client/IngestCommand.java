@@ -1,0 +1,118 @@
+package dev.millrace.cli.client;
+
+import dev.millrace.client.MillraceClient;
+import dev.millrace.client.Producer;
+import dev.millrace.client.ProducerOptions;
+import dev.millrace.records.Ack;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.text.RecordFormat;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "ingest",
+        description = "Sends a file or standard input to a stream, in order, exactly once. It stops at the first bad"
+                + " record, and says how far it got.",
+        footerHeading = ClientCommand.EXAMPLES,
+        footer = {"  millrace ingest readings today.csv", "  tail -f gateway.ndjson | millrace ingest readings"})
+public final class IngestCommand extends ClientCommand {
+    private static final int REQUEST_BYTES = 4 << 20;
+
+    enum Format {
+        NDJSON,
+        CSV
+    }
+
+    @Parameters(index = "0", paramLabel = "STREAM", description = "The stream's name.")
+    private String stream = "";
+
+    @Parameters(index = "1", arity = "0..1", paramLabel = "FILE", description = "Default: standard input.")
+    private @Nullable Path file;
+
+    @Option(
+            names = "--format",
+            paramLabel = "FORMAT",
+            description = "ndjson or csv. Default: csv for a .csv file, else ndjson.")
+    private @Nullable Format format;
+
+    @Option(
+            names = "--producer-id",
+            paramLabel = "ID",
+            description = "Makes it safe to send the same file again after a failure, if it is under 256 MiB.")
+    private @Nullable String producerId;
+
+    private long accepted;
+    private long duplicates;
+
+    @Override
+    int run(MillraceClient client) throws IOException {
+        boolean live = file == null || !Files.isRegularFile(file);
+        try (InputStream in = open(file);
+                Producer producer = client.producer(stream, producerOptions(live))) {
+            RecordSplitter splitter = new RecordSplitter(in, recordFormat(), live, REQUEST_BYTES);
+            RecordSplitter.Piece piece = splitter.next();
+            if (piece == null) {
+                // Even with nothing to send, a misspelt stream is an error.
+                client.schema(stream);
+            }
+            for (; piece != null; piece = splitter.next()) {
+                send(piece, producer);
+            }
+        }
+        out().println("Accepted " + accepted + (accepted == 1 ? " record" : " records")
+                + (duplicates > 0 ? ", of which " + duplicates + " had been sent before" : ""));
+        return CommandLine.ExitCode.OK;
+    }
+
+    /** One request at a time keeps the input's order, and leaves nothing in doubt after the one that fails. */
+    private void send(RecordSplitter.Piece piece, Producer producer) {
+        try {
+            Ack ack = producer.send(piece.body(), recordFormat()).join();
+            accepted += ack.accepted();
+            duplicates += ack.duplicate() ? ack.accepted() : 0;
+        } catch (CompletionException failure) {
+            if (!(failure.getCause() instanceof MillraceException error)) {
+                throw failure;
+            }
+            String before = accepted == 0
+                    ? ""
+                    : "the " + accepted + " records before line " + piece.firstLine() + " were accepted, and ";
+            String rest = error.code() == ErrorCode.OUTCOME_UNKNOWN
+                    ? "some from line " + piece.firstLine() + " on may have been accepted"
+                    : accepted == 0 ? "nothing was accepted" : "no others";
+            throw new MillraceException(error.code(), piece.locate(error.getMessage()) + " (" + before + rest + ")");
+        }
+    }
+
+    private ProducerOptions producerOptions(boolean live) {
+        ProducerOptions options = ProducerOptions.DEFAULTS.withTimeout(timeout());
+        if (producerId == null) {
+            return options;
+        }
+        if (live) {
+            throw misuse("--producer-id needs a file, since a pipe is not cut into the same requests each time");
+        }
+        try {
+            return options.withId(producerId);
+        } catch (IllegalArgumentException e) {
+            throw misuse(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private RecordFormat recordFormat() {
+        boolean csv = format != null
+                ? format == Format.CSV
+                : file != null && file.toString().toLowerCase(Locale.ROOT).endsWith(".csv");
+        return csv ? RecordFormat.CSV : RecordFormat.NDJSON;
+    }
+}

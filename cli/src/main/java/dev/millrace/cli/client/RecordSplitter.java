@@ -1,0 +1,138 @@
+package dev.millrace.cli.client;
+
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.Limits;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.Bytes;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cuts NDJSON or CSV of any length into request bodies, at the ends of records. Each CSV body gets the header. It reads
+ * no values: that is the node's job.
+ */
+final class RecordSplitter {
+    private static final long LINGER_NANOS = 50_000_000;
+    private static final Pattern LINE_NUMBER = Pattern.compile("^line (\\d+)");
+
+    /** A body whose first record is on this line of the input, after so many lines of header. */
+    record Piece(Bytes body, long firstLine, int headerLines) {
+        /** Rewrites a message that begins with a line of this body so that it names the input's line. */
+        String locate(String message) {
+            return LINE_NUMBER.matcher(message).replaceFirst(found -> {
+                long line = Long.parseLong(found.group(1));
+                return "line " + (line <= headerLines ? line : firstLine + line - headerLines - 1);
+            });
+        }
+    }
+
+    private final InputStream in;
+    private final boolean csv;
+    private final boolean live;
+    private final int pieceBytes;
+    private byte[] buffer;
+    private int filled;
+    private int scanned;
+
+    /** Where the buffer's last whole record ends. */
+    private int cut;
+
+    private boolean inQuotes;
+    private boolean quoteMayOpen = true;
+    private boolean ended;
+    private byte[] header = {};
+    private long nextLine = 1;
+
+    /** A live input, such as a pipe, may pause. Then what has come so far is not kept waiting. */
+    RecordSplitter(InputStream in, RecordFormat format, boolean live, int pieceBytes) {
+        this.in = in;
+        this.csv = format == RecordFormat.CSV;
+        this.live = live;
+        this.pieceBytes = pieceBytes;
+        buffer = new byte[pieceBytes];
+    }
+
+    /** Null at the end of the input. */
+    @Nullable
+    Piece next() throws IOException {
+        long sendAtNanos = System.nanoTime() + LINGER_NANOS;
+        while (!ended && (cut == 0 || (filled < pieceBytes && moreComesBefore(sendAtNanos)))) {
+            readMore();
+        }
+        int length = ended ? filled : cut;
+        if (length == 0) {
+            return null;
+        }
+        byte[] body = Arrays.copyOf(header, header.length + length);
+        System.arraycopy(buffer, 0, body, header.length, length);
+        Piece piece = new Piece(Bytes.of(body), nextLine, countLines(header, header.length));
+        consume(length);
+        return piece;
+    }
+
+    private boolean moreComesBefore(long deadlineNanos) throws IOException {
+        while (live && in.available() == 0) {
+            if (System.nanoTime() > deadlineNanos) {
+                return false;
+            }
+            LockSupport.parkNanos(100_000);
+        }
+        return true;
+    }
+
+    private void readMore() throws IOException {
+        if (filled > Limits.INGEST_BODY_BYTES) {
+            throw new MillraceException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "line " + nextLine + ": a record is over the limit of " + (Limits.INGEST_BODY_BYTES >> 20)
+                            + " MiB");
+        }
+        if (filled == buffer.length) {
+            buffer = Arrays.copyOf(buffer, 2 * filled);
+        }
+        int count = in.read(buffer, filled, Math.min(pieceBytes, buffer.length - filled));
+        ended = count < 0;
+        filled += Math.max(count, 0);
+        while (scanned < filled) {
+            if (endsRecord(buffer[scanned++])) {
+                cut = scanned;
+                if (csv && header.length == 0) {
+                    header = Arrays.copyOf(buffer, cut);
+                    consume(cut);
+                }
+            }
+        }
+    }
+
+    /** In CSV a quote opens only at the start of a field, or right after one that closed, which is how "" is read. */
+    private boolean endsRecord(byte next) {
+        if (csv && next == '"' && (inQuotes || quoteMayOpen)) {
+            inQuotes = !inQuotes;
+            quoteMayOpen = true;
+            return false;
+        }
+        quoteMayOpen = next == ',' || next == '\n';
+        return next == '\n' && !inQuotes;
+    }
+
+    private void consume(int length) {
+        nextLine += countLines(buffer, length);
+        System.arraycopy(buffer, length, buffer, 0, filled - length);
+        filled -= length;
+        scanned -= length;
+        cut = 0;
+    }
+
+    private static int countLines(byte[] text, int length) {
+        int lines = 0;
+        for (int index = 0; index < length; index++) {
+            lines += text[index] == '\n' ? 1 : 0;
+        }
+        return lines;
+    }
+}

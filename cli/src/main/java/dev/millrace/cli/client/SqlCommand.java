@@ -1,0 +1,73 @@
+package dev.millrace.cli.client;
+
+import dev.millrace.cli.CommandFailure;
+import dev.millrace.client.MillraceClient;
+import dev.millrace.client.StatementResult;
+import dev.millrace.records.Limits;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "sql",
+        description = "Runs statements, all or none: from the argument, a file or standard input.",
+        footerHeading = ClientCommand.EXAMPLES,
+        footer = {
+            "  millrace sql 'CREATE STREAM readings (feeder_id INT, kw DOUBLE)'",
+            "  millrace sql --file queries.sql"
+        })
+public final class SqlCommand extends ClientCommand {
+    @Parameters(arity = "0..1", paramLabel = "STATEMENTS", description = "Statements, separated by semicolons.")
+    private @Nullable String statements;
+
+    @Option(
+            names = {"-f", "--file"},
+            paramLabel = "FILE",
+            description = "Read the statements from this file.")
+    private @Nullable Path file;
+
+    @Override
+    int run(MillraceClient client) throws IOException {
+        if (statements != null && file != null) {
+            throw misuse("give statements or --file, not both");
+        }
+        String text = statements == null || statements.equals("-") ? readInput() : statements;
+        for (StatementResult result : client.sql(text)) {
+            out().print(Terminal.plain(result.name()) + ": " + outcome(result) + "\n");
+        }
+        return CommandLine.ExitCode.OK;
+    }
+
+    private String readInput() throws IOException {
+        try (InputStream in = open(file)) {
+            byte[] bytes = in.readNBytes(Limits.SQL_REQUEST_BYTES + 1);
+            if (bytes.length > Limits.SQL_REQUEST_BYTES) {
+                throw new CommandFailure(
+                        "the statements are over the limit of " + (Limits.SQL_REQUEST_BYTES >> 20) + " MiB");
+            }
+            return StandardCharsets.UTF_8
+                    .newDecoder()
+                    .decode(ByteBuffer.wrap(bytes))
+                    .toString();
+        } catch (CharacterCodingException e) {
+            throw new CommandFailure("the statements are not valid UTF-8");
+        }
+    }
+
+    private static String outcome(StatementResult result) {
+        if (result.startsAt().isPresent()) {
+            return "query starts at " + Terminal.time(result.startsAt().getAsLong());
+        }
+        return result.endsAt().isPresent()
+                ? "query ends at " + Terminal.time(result.endsAt().getAsLong())
+                : "stream is ready";
+    }
+}

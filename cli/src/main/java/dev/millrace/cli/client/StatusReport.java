@@ -1,0 +1,92 @@
+package dev.millrace.cli.client;
+
+import dev.millrace.client.transport.Json;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+
+/** The reply of {@code GET /v1/status}, laid out for people. */
+record StatusReport(Map<String, Object> status, PrintWriter out) {
+    private static final List<String> STEP_COUNTS = List.of("ran_here", "routed_on", "ran_for_others");
+
+    void print() {
+        out.println((Json.field(status, "ready", Boolean.class) ? "Ready" : "NOT READY") + " at "
+                + Terminal.time(Json.field(status, "time", Long.class)) + ". Leader: " + status.get("leader")
+                + ". Streams: " + status.get("streams") + ". Queries: " + status.get("queries") + ".");
+        section(
+                List.of("NODE", "STATE", "ROLES", "RACK", "BACKLOG MS", "COPIES SHORT", "RECORDS IN", "REFUSED"),
+                Json.objects(status, "nodes", StatusReport::nodeRow));
+        section(List.of("STEP", "NODE", "RAN WHERE IT ARRIVED", "ROUTED ON", "RAN FOR OTHERS"), stepRows());
+        section(
+                List.of("SHARD", "LAG MS", "REPLICAS"),
+                Json.objects(status, "shards", shard -> cells(shard, "shard", "lag_ms", "replicas")));
+        section(
+                List.of("QUERY", "ARITHMETIC FAULTS"),
+                Json.objects(status, "arithmetic_faults", query -> cells(query, "query", "count")));
+        List<?> problems = Json.field(status, "problems", List.class);
+        section(List.of("PROBLEMS"), problems.stream().map(List::<Object>of).toList());
+    }
+
+    private void section(List<String> headings, List<List<Object>> rows) {
+        if (!rows.isEmpty()) {
+            out.println();
+            Terminal.table(headings, rows, out);
+        }
+    }
+
+    private static List<Object> nodeRow(Map<?, ?> node) {
+        List<Object> row = cells(
+                node,
+                "address",
+                "state",
+                "roles",
+                "rack",
+                "backlog_ms",
+                "copies_short",
+                "records_entered",
+                "requests_refused");
+        if (Objects.equals(node.get("rack"), node.get("address"))) {
+            row.set(3, "-");
+        }
+        return row;
+    }
+
+    /** For each step, the sum over the cluster and then each node. */
+    private List<List<Object>> stepRows() {
+        Map<Object, List<List<Object>>> byStep = new LinkedHashMap<>();
+        for (Map<?, ?> node : Json.<Map<?, ?>>objects(status, "nodes", node -> node)) {
+            for (Map<?, ?> step : Json.<Map<?, ?>>objects(node, "steps", step -> step)) {
+                List<Object> row = new ArrayList<>(List.of("", Json.field(node, "address", String.class)));
+                STEP_COUNTS.forEach(count -> row.add(Json.field(step, count, Long.class)));
+                byStep.computeIfAbsent(Json.field(step, "step", String.class), name -> new ArrayList<>())
+                        .add(row);
+            }
+        }
+        List<List<Object>> rows = new ArrayList<>();
+        byStep.forEach((step, ofNodes) -> {
+            rows.add(List.of(step, "all", sum(ofNodes, 2), sum(ofNodes, 3), sum(ofNodes, 4)));
+            rows.addAll(ofNodes);
+        });
+        return rows;
+    }
+
+    private static long sum(List<List<Object>> rows, int column) {
+        return rows.stream().mapToLong(row -> (Long) row.get(column)).sum();
+    }
+
+    private static List<Object> cells(Map<?, ?> object, String... fields) {
+        List<Object> cells = new ArrayList<>();
+        for (String field : fields) {
+            Object value = Json.field(object, field, Object.class);
+            cells.add(
+                    value instanceof List<?> list
+                            ? list.stream().map(Object::toString).collect(Collectors.joining(","))
+                            : value);
+        }
+        return cells;
+    }
+}

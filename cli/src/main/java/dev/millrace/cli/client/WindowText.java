@@ -1,0 +1,67 @@
+package dev.millrace.cli.client;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.millrace.client.Window;
+import dev.millrace.records.text.JsonValues;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A window as {@code tail} prints it. */
+final class WindowText {
+    private WindowText() {}
+
+    /** One line for each row. Values are spelt as in JSON, so that the text "null" is not taken for NULL. */
+    static String forPeople(Window window) {
+        String head = Terminal.time(window.end()) + "  " + window.query() + (window.partial() ? "  [partial]" : "");
+        StringBuilder text = new StringBuilder();
+        for (Map<String, @Nullable Object> row : window.rows()) {
+            StringBuilder line = new StringBuilder(head);
+            row.forEach((column, value) ->
+                    line.append("  ").append(column).append('=').append(json(out -> out.writeObject(value))));
+            text.append(Terminal.plain(line.toString())).append('\n');
+        }
+        return text.toString();
+    }
+
+    /** The line that the HTTP API gives. */
+    static String asJson(Window window) {
+        return json(out -> {
+            out.writeStartObject();
+            out.writeStringField("query", window.query());
+            out.writeNumberField("window_start", window.start());
+            out.writeNumberField("window_end", window.end());
+            if (window.partial()) {
+                out.writeBooleanField("partial", true);
+            }
+            out.writeArrayFieldStart("rows");
+            for (Map<String, @Nullable Object> row : window.rows()) {
+                out.writeStartObject();
+                for (Map.Entry<String, @Nullable Object> field : row.entrySet()) {
+                    out.writeObjectField(field.getKey(), field.getValue());
+                }
+                out.writeEndObject();
+            }
+            out.writeEndArray();
+            out.writeEndObject();
+            out.writeRaw('\n');
+        });
+    }
+
+    private interface Writing {
+        void writeTo(JsonGenerator out) throws IOException;
+    }
+
+    private static String json(Writing writing) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (JsonGenerator out = JsonValues.newGenerator(bytes)) {
+            writing.writeTo(out);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return bytes.toString(StandardCharsets.UTF_8);
+    }
+}

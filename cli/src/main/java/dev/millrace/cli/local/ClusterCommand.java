@@ -1,0 +1,70 @@
+package dev.millrace.cli.local;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "cluster",
+        description = "Starts or stops a cluster of local processes.",
+        subcommands = {ClusterCommand.Start.class, ClusterCommand.Stop.class})
+public final class ClusterCommand {
+    @Command(
+            name = "start",
+            description = "Starts each node that is not running, and waits until the cluster is ready.",
+            footerHeading = "%nExamples:%n",
+            footer = {
+                "  millrace cluster start --dir /tmp/grid --nodes 3 --port 7400",
+                "  MILLRACE_NODE_OPTS=-Xmx2g millrace cluster start --dir /tmp/grid --cpus 0-7"
+            })
+    static final class Start implements Runnable {
+        @Option(
+                names = "--dir",
+                required = true,
+                paramLabel = "DIR",
+                description = "Holds data, logs and cluster.json.")
+        private Path dir = Path.of("");
+
+        @Option(names = "--nodes", paramLabel = "N", description = "How many nodes. Default: ${DEFAULT-VALUE}.")
+        private int nodes = 3;
+
+        @Option(names = "--port", paramLabel = "P", description = "The first of 2N ports. Default: ${DEFAULT-VALUE}.")
+        private int port = LocalCluster.DEFAULT_PORT;
+
+        @Option(names = "--cpus", paramLabel = "LIST", description = "The cores that the nodes share, as for taskset.")
+        private @Nullable String cpus;
+
+        @Option(names = "--racks", paramLabel = "N", description = "Deal the nodes out over N failure domains.")
+        private int racks;
+
+        @Mixin
+        private NodeFlags flags = new NodeFlags();
+
+        @Override
+        public void run() {
+            LocalCluster cluster = new LocalCluster(dir, nodes, port, cpus, flags.toArguments(), racks);
+            cluster.start();
+            List<LocalNode> all = cluster.nodes();
+            System.out.println(
+                    nodes == 1
+                            ? "1 node is ready at " + all.get(0).url()
+                            : nodes + " nodes are ready, from " + all.get(0).url() + " to "
+                                    + all.get(nodes - 1).url());
+        }
+    }
+
+    @Command(name = "stop", description = "Stops the nodes, paused ones too, and keeps their data.")
+    static final class Stop implements Runnable {
+        @Option(names = "--dir", required = true, paramLabel = "DIR", description = "As it was given to start.")
+        private Path dir = Path.of("");
+
+        @Override
+        public void run() {
+            int stopped = LocalCluster.stop(dir);
+            System.out.println(stopped == 1 ? "Stopped 1 node" : "Stopped " + stopped + " nodes");
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package dev.millrace.cli.local;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.millrace.cli.CommandFailure;
+import dev.millrace.client.transport.Json;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.text.JsonValues;
+import dev.millrace.records.wire.Bytes;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The content of {@code cluster.json}.
+ *
+ * @param founders how many of the first nodes are on every node's join list. It stays the same as the cluster grows
+ */
+record ClusterFile(int founders, List<LocalNode> nodes) {
+    private static final String NAME = "cluster.json";
+
+    static Optional<ClusterFile> read(Path dir) throws IOException {
+        Path file = dir.resolve(NAME);
+        if (!Files.exists(file)) {
+            return Optional.empty();
+        }
+        try {
+            Map<String, Object> fields = Json.parseObject(Bytes.of(Files.readAllBytes(file)));
+            int founders = Json.field(fields, "founders", Long.class).intValue();
+            return Optional.of(new ClusterFile(founders, Json.objects(fields, "nodes", ClusterFile::readNode)));
+        } catch (MillraceException e) {
+            throw new CommandFailure(file + " is damaged, or was not written by 'cluster start'");
+        }
+    }
+
+    /** Replaces the file in one step, since other programs read it at any time. */
+    void write(Path dir) throws IOException {
+        Path draft = dir.resolve(NAME + ".new");
+        try (JsonGenerator out = JsonValues.newGenerator(Files.newOutputStream(draft))) {
+            out.useDefaultPrettyPrinter().writeStartObject();
+            out.writeNumberField("founders", founders);
+            out.writeArrayFieldStart("nodes");
+            for (LocalNode node : nodes) {
+                out.writeStartObject();
+                out.writeNumberField("id", node.id());
+                out.writeStringField("url", node.url().toString());
+                out.writeNumberField("pid", node.pid());
+                out.writeStringField("data_dir", node.dataDir().toString());
+                out.writeEndObject();
+            }
+            out.writeEndArray();
+            out.writeEndObject();
+            out.writeRaw('\n');
+        }
+        try (FileChannel written = FileChannel.open(draft, StandardOpenOption.WRITE)) {
+            written.force(false);
+        }
+        Files.move(draft, dir.resolve(NAME), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    private static LocalNode readNode(Map<?, ?> fields) {
+        return new LocalNode(
+                Json.field(fields, "id", Long.class).intValue(),
+                URI.create(Json.field(fields, "url", String.class)),
+                Json.field(fields, "pid", Long.class),
+                Path.of(Json.field(fields, "data_dir", String.class)));
+    }
+}

@@ -1,0 +1,63 @@
+package dev.millrace.cli.local;
+
+import dev.millrace.server.NodeProcess;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/**
+ * The JVM flags for each node of a local cluster.
+ *
+ * @param leastMemoryBytes what a node needs merely to run
+ * @param threads about how many a node has
+ */
+record JvmProfile(List<String> flags, Map<String, String> environment, long leastMemoryBytes, int threads) {
+    /** Set by the launcher to a class-data archive for these jars. */
+    private static final String ARCHIVE_PROPERTY = "millrace.classArchive";
+
+    private static final long MIB = 1 << 20;
+    private static final int FEW_NODES = 8;
+    private static final long LEAST_LARGE_HEAP = 384 * MIB;
+    private static final long MOST_HEAP = 8192 * MIB;
+    private static final Pattern COLLECTOR = Pattern.compile("-XX:\\+Use\\w+GC");
+
+    /** The user's own flags go last, so that they win. */
+    static JvmProfile choose(int nodes, int cores, long memoryBytes, List<String> userFlags) {
+        long heapBytes = Math.min(memoryBytes / 2 / nodes, MOST_HEAP);
+        JvmProfile base = nodes > Math.max(FEW_NODES, cores) || heapBytes < LEAST_LARGE_HEAP
+                ? small(heapBytes)
+                : large(heapBytes, cores);
+        List<String> flags = new ArrayList<>(base.flags);
+        if (userFlags.stream().anyMatch(COLLECTOR.asMatchPredicate())) {
+            flags.removeIf(COLLECTOR.asMatchPredicate());
+        }
+        flags.addAll(List.of("-XX:+ExitOnOutOfMemoryError", "-XX:-UsePerfData"));
+        flags.addAll(userFlags);
+        return new JvmProfile(flags, base.environment, base.leastMemoryBytes, base.threads);
+    }
+
+    /** The heap may grow well past what the node plans on, but only the few nodes that get a huge request use that. */
+    private static JvmProfile small(long shareBytes) {
+        long plannedBytes = Math.max(64 * MIB, Math.min(shareBytes / 2, 256 * MIB));
+        List<String> flags = new ArrayList<>(List.of(
+                "-XX:+UseSerialGC",
+                "-Xms16m",
+                "-Xmn4m",
+                "-Xmx768m",
+                "-D" + NodeProcess.PLANNED_MEMORY + "=" + plannedBytes,
+                "-XX:ActiveProcessorCount=1",
+                "-XX:TieredStopAtLevel=1",
+                "-XX:ReservedCodeCacheSize=32m"));
+        String archive = System.getProperty(ARCHIVE_PROPERTY);
+        if (archive != null) {
+            flags.add("-XX:SharedArchiveFile=" + archive);
+        }
+        return new JvmProfile(flags, Map.of("MALLOC_ARENA_MAX", "1"), 48 * MIB, 18);
+    }
+
+    private static JvmProfile large(long heapBytes, int cores) {
+        return new JvmProfile(
+                List.of("-XX:+UseZGC", "-Xmx" + heapBytes / MIB + "m"), Map.of(), 160 * MIB, 32 + 2 * cores);
+    }
+}

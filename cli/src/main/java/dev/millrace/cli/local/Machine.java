@@ -1,0 +1,131 @@
+package dev.millrace.cli.local;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.millrace.cli.CommandFailure;
+import dev.millrace.server.runtime.Address;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What this machine can spare. Where it does not say, as outside Linux, it is taken to have enough. */
+final class Machine {
+    /** A node that was just killed keeps its ports until its last thread has left the kernel. */
+    private static final Duration PORT_PATIENCE = Duration.ofSeconds(2);
+
+    private Machine() {}
+
+    /** A container's limit, if it has one. */
+    static long memoryBytes() {
+        return ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize();
+    }
+
+    /** How many cores a list such as {@code 0-3,8} names, or for null, how many this process has. */
+    static int cores(@Nullable String cpus) {
+        if (cpus == null) {
+            return Runtime.getRuntime().availableProcessors();
+        }
+        if (!cpus.matches("\\d{1,4}(-\\d{1,4})?(,\\d{1,4}(-\\d{1,4})?)*")) {
+            throw new CommandFailure("--cpus takes a list such as 0-3,8, not '" + cpus + "'");
+        }
+        BitSet cores = new BitSet();
+        for (String range : cpus.split(",", -1)) {
+            int first = Integer.parseInt(range.replaceFirst("-.*", ""));
+            int last = Integer.parseInt(range.replaceFirst(".*-", ""));
+            cores.set(first, Math.max(first, last) + 1);
+        }
+        return cores.cardinality();
+    }
+
+    static boolean hasProgram(String name) {
+        return Stream.of(System.getenv().getOrDefault("PATH", "").split(":"))
+                .anyMatch(folder -> Files.isExecutable(Path.of(folder, name)));
+    }
+
+    static void checkRoomFor(int nodes, JvmProfile profile) throws IOException {
+        long neededMib = (nodes * profile.leastMemoryBytes()) >> 20;
+        long freeMib = Math.min(
+                memoryBytes() >> 20,
+                number("/proc/meminfo", "MemAvailable:\\s+(\\d+)").orElse(Long.MAX_VALUE) >> 10);
+        if (neededMib > freeMib) {
+            throw new CommandFailure(
+                    nodes + " more nodes need " + neededMib + " MiB of memory, and " + freeMib + " MiB is free");
+        }
+        long neededThreads = (long) nodes * profile.threads();
+        long freeThreads = freeThreads();
+        if (neededThreads > freeThreads) {
+            throw new CommandFailure(nodes + " more nodes need about " + neededThreads
+                    + " threads, and the system allows " + freeThreads + " more");
+        }
+    }
+
+    /** Waits briefly for both of a node's ports, and returns one that stays in use. */
+    static Optional<InetSocketAddress> busyPort(Address node) {
+        long giveUpAt = System.nanoTime() + PORT_PATIENCE.toNanos();
+        for (InetSocketAddress socket : List.of(node.httpSocket(), node.peerSocket())) {
+            while (!isFree(socket)) {
+                if (System.nanoTime() > giveUpAt) {
+                    return Optional.of(socket);
+                }
+                pause();
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** The gap between two looks at something that is awaited. */
+    static void pause() {
+        LockSupport.parkNanos(20_000_000);
+        if (Thread.currentThread().isInterrupted()) {
+            throw new CommandFailure("interrupted");
+        }
+    }
+
+    static boolean isFree(InetSocketAddress socket) {
+        try (ServerSocket probe = new ServerSocket()) {
+            probe.setReuseAddress(true);
+            probe.bind(socket);
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    private static long freeThreads() throws IOException {
+        long inSystem = number("/proc/loadavg", "/(\\d+)").orElse(0);
+        long inGroup = number("/sys/fs/cgroup/pids.current", "(\\d+)").orElse(0);
+        return LongStream.of(
+                        limit("/proc/sys/kernel/pid_max") - inSystem,
+                        limit("/proc/sys/kernel/threads-max") - inSystem,
+                        limit("/sys/fs/cgroup/pids.max") - inGroup,
+                        number("/proc/self/limits", "Max processes\\s+(\\d+)").orElse(Long.MAX_VALUE))
+                .min()
+                .orElseThrow();
+    }
+
+    private static long limit(String file) throws IOException {
+        return number(file, "(\\d+)").orElse(Long.MAX_VALUE);
+    }
+
+    private static OptionalLong number(String file, String pattern) throws IOException {
+        if (!Files.isReadable(Path.of(file))) {
+            return OptionalLong.empty();
+        }
+        // Read by lines, because a file under /proc/sys gives nothing to a second read.
+        Matcher found = Pattern.compile(pattern).matcher(String.join("\n", Files.readAllLines(Path.of(file))));
+        return found.find() ? OptionalLong.of(Long.parseLong(found.group(1))) : OptionalLong.empty();
+    }
+}

@@ -1,0 +1,71 @@
+package dev.millrace.cli.local;
+
+import dev.millrace.server.NodeConfig;
+import dev.millrace.server.NodeProcess;
+import dev.millrace.server.runtime.Address;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "node",
+        description = "Runs one node in the foreground.",
+        footerHeading = "%nExamples:%n",
+        footer = {
+            "  millrace node --data-dir data",
+            "  millrace node --data-dir /srv/millrace --address a:7400 --join a:7400,b:7400,c:7400 --insecure"
+        })
+public final class NodeCommand implements Callable<Integer> {
+    @Option(names = "--data-dir", required = true, paramLabel = "DIR", description = "Where it stores everything.")
+    private Path dataDir = Path.of("");
+
+    @Option(
+            names = "--address",
+            paramLabel = "HOST:PORT",
+            converter = AddressConverter.class,
+            description = "Its name and its HTTP listener. Other nodes use the next port. Default: ${DEFAULT-VALUE}.")
+    private Address address = new Address(LocalCluster.HOST, LocalCluster.DEFAULT_PORT);
+
+    @Option(
+            names = "--join",
+            split = ",",
+            paramLabel = "HOST:PORT",
+            converter = AddressConverter.class,
+            description = "Some nodes of the cluster, spelt as in their --address. Give all nodes of a new cluster the"
+                    + " same list. Without it, the node runs alone.")
+    private List<Address> join = new ArrayList<>();
+
+    @Option(names = "--rack", paramLabel = "NAME", description = "Its failure domain. Default: one of its own.")
+    private @Nullable String rack;
+
+    @Option(names = "--insecure", description = "Allow an address beyond loopback, with no tokens and no TLS.")
+    private boolean insecure;
+
+    @Mixin
+    private NodeFlags flags = new NodeFlags();
+
+    @Override
+    public Integer call() throws InterruptedException {
+        NodeProcess.start(new NodeConfig(dataDir, address, join, rack, flags.router(), insecure));
+        new CountDownLatch(1).await();
+        return CommandLine.ExitCode.OK;
+    }
+
+    static final class AddressConverter implements CommandLine.ITypeConverter<Address> {
+        @Override
+        public Address convert(String text) {
+            try {
+                return Address.parse(text);
+            } catch (IllegalArgumentException e) {
+                throw new CommandLine.TypeConversionException(e.getMessage());
+            }
+        }
+    }
+}

@@ -1,0 +1,56 @@
+package dev.millrace.cli.local;
+
+import dev.millrace.cli.Millrace;
+import dev.millrace.server.NodeConfig;
+import dev.millrace.server.NodeProcess;
+import dev.millrace.server.runtime.Address;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Runs a node and the client commands once in this process. After a build, the launcher notes which classes that loads
+ * and puts them in a class-data archive, which makes commands start sooner and lets many nodes share their memory.
+ */
+public final class Rehearsal {
+    private static final long TIME_LIMIT_S = 30;
+    private static final String STATEMENTS = """
+            CREATE STREAM s (k INT, v DOUBLE);
+            CREATE QUERY q AS SELECT k, AVG(v) AS mean FROM TUMBLE(s, accepted_at, INTERVAL '0.1' SECOND)
+            WHERE k = 1 GROUP BY window_end, k
+            """;
+
+    private Rehearsal() {}
+
+    /** Takes an empty folder to work in. */
+    public static void main(String[] arguments) throws IOException {
+        CompletableFuture.delayedExecutor(TIME_LIMIT_S, TimeUnit.SECONDS).execute(() -> System.exit(1));
+        Path folder = Path.of(arguments[0]);
+        Address address = freeAddress();
+        NodeProcess.start(
+                new NodeConfig(folder.resolve("data"), address, List.of(), null, new NodeFlags().router(), false));
+        String url = "--url=http://" + address;
+        Path records = Files.writeString(folder.resolve("records.ndjson"), "{\"k\": 1, \"v\": 2.5}\n");
+        boolean passed = Millrace.run("sql", url, STATEMENTS) == 0
+                && Millrace.run("ingest", url, "s", records.toString()) == 0
+                && Millrace.run("tail", url, "--from-start", "--count=1", "q") == 0
+                && Millrace.run("status", url) == 0;
+        System.exit(passed ? 0 : 1);
+    }
+
+    private static Address freeAddress() throws IOException {
+        while (true) {
+            try (ServerSocket any = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+                Address address = new Address(LocalCluster.HOST, any.getLocalPort());
+                if (Machine.isFree(address.peerSocket())) {
+                    return address;
+                }
+            }
+        }
+    }
+}
