@@ -47,10 +47,10 @@ final class RandomQueries {
         if (earlierFolds.isEmpty() || random.nextInt(3) == 0) {
             earlierFolds.add(new String[] {filter(), keys(), aggregates()});
         } else if (random.nextBoolean()) {
-            String[] like = earlierFolds.get(random.nextInt(earlierFolds.size()));
+            String[] like = earlierFolds.get(random.nextInt(Math.min(2, earlierFolds.size())));
             earlierFolds.add(new String[] {filter(), like[1], like[2]});
         }
-        String[] fold = earlierFolds.get(random.nextInt(earlierFolds.size()));
+        String[] fold = earlierFolds.get(random.nextBoolean() ? earlierFolds.size() - 1 : random.nextInt(earlierFolds.size()));
         long[] window = WINDOWS[random.nextInt(WINDOWS.length)];
         return "SELECT window_start" + fold[1].replaceAll("@(\\w)", " AS $1") + fold[2]
                 + TestStream.hop(window[0], window[1])
@@ -76,7 +76,10 @@ final class RandomQueries {
     }
 
     private String filter() {
-        return switch (random.nextInt(8)) {
+        return switch (random.nextInt(11)) {
+            case 8 -> "a = 1 AND x > " + random.nextInt(50) / 10.0;
+            case 9 -> "t = 'a' AND b <= " + random.nextInt(30);
+            case 10 -> "x - 1 < " + random.nextInt(50) / 10.0;
             case 0 -> "TRUE";
             case 1, 2 -> condition();
             case 3 -> "a = " + small() + " AND " + condition();

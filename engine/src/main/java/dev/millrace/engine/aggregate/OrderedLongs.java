@@ -31,6 +31,17 @@ public final class OrderedLongs {
         }
     }
 
+    /** All ones if {@code one < other}, else 0. Arithmetic, since the compiler may turn a comparison into a branch. */
+    public static int maskIfLess(long one, long other) {
+        long difference = one - other;
+        return (int) ((difference ^ ((one ^ other) & (difference ^ one))) >> 63);
+    }
+
+    /** 1 if the value is in the closed range, else 0. */
+    public static int oneIfWithin(long value, long low, long high) {
+        return 1 + (maskIfLess(value, low) | maskIfLess(high, value));
+    }
+
     private static long flipNegative(long bits) {
         return bits ^ ((bits >> 63) >>> 1);
     }

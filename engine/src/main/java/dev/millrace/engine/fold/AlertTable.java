@@ -42,6 +42,11 @@ final class AlertTable extends FoldTable {
     }
 
     @Override
+    void copyRows(int fromEntry, int toEntry) {
+        bodies.get(toEntry).putRaw(bodies.get(fromEntry).view());
+    }
+
+    @Override
     Bytes bodyOf(int entry, FoldWorkspace work) {
         return bodies.get(entry).view();
     }

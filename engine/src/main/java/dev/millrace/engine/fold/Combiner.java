@@ -1,5 +1,6 @@
 package dev.millrace.engine.fold;
 
+import dev.millrace.engine.group.BodyMerger;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.aggregate.CellLayout;
 import dev.millrace.engine.aggregate.Cells;
@@ -19,6 +20,7 @@ import java.util.Map;
 /** The combine step. It reads only the partials, so it works on a node that does not know their queries. */
 final class Combiner {
     private final Map<Bytes, CellLayout> layouts = new HashMap<>();
+    private final BodyMerger merger = new BodyMerger();
     private final IntArrayList scratch = new IntArrayList();
     private final byte[] keyScratch = new byte[Long.BYTES];
 
@@ -56,7 +58,7 @@ final class Combiner {
                 if (groups == null) {
                     groups = new Groups(layouts.computeIfAbsent(description, CellLayout::describedBy));
                 }
-                groups.addAll(in, 0, 0);
+                merger.merge(in, groups, 0, 0);
             }
         }
         return new PartialEntry(entries.get(0).queryId(), faults, groups == null ? Bytes.EMPTY : bodyOf(groups));
@@ -65,11 +67,13 @@ final class Combiner {
     private Bytes bodyOf(Groups groups) {
         CellLayout layout = groups.layout();
         Cells total = new Cells(layout.wordCount());
-        ByteWriter body = new ByteWriter().putBytes(layout.description());
+        ByteWriter keys = new ByteWriter();
+        groups.inAnyOrder().forEach(group -> keys.putBytes(group.key(keyScratch)));
+        ByteWriter body = new ByteWriter().putBytes(layout.description()).putBytes(keys.view());
         for (Group group : groups.inAnyOrder()) {
             total.clear(0, layout.wordCount());
             group.mergeSince(0, total, scratch);
-            layout.write(total, 0, body.putBytes(group.key(keyScratch)));
+            layout.write(total, 0, body);
         }
         return body.view();
     }

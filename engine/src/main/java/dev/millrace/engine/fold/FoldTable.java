@@ -1,5 +1,7 @@
 package dev.millrace.engine.fold;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import dev.millrace.engine.match.MatchSink;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.sharing.PartialEntry;
 import dev.millrace.records.ColumnVector;
@@ -13,6 +15,9 @@ import java.util.Arrays;
 /**
  * One template's share of an open partial. A fold gets an <em>entry</em> at its first match, so the cost of a partial
  * follows the folds that matched. Each entry becomes a {@link PartialEntry}.
+ *
+ * <p>A row that passes several rungs of a ladder is added only to the tightest. Each entry is linked to the next looser
+ * one, which takes a copy of its rows at the end.
  */
 abstract class FoldTable {
     private static final int NO_ENTRY = -1;
@@ -26,7 +31,17 @@ abstract class FoldTable {
     private int[] slots = IntArrays.EMPTY_ARRAY;
     private int[] partitions = IntArrays.EMPTY_ARRAY;
     private long[] queryIds = LongArrays.EMPTY_ARRAY;
-    private long[] faults = LongArrays.EMPTY_ARRAY;
+    private int[] looserEntries = IntArrays.EMPTY_ARRAY;
+    private final IntArrayList unopened = new IntArrayList();
+    private int ladderVersion;
+
+    /** Faults of the keys, arguments or outputs go down a ladder with their rows. Those of a filter do not. */
+    private long[] rowFaults = LongArrays.EMPTY_ARRAY;
+
+    private long[] filterFaults = LongArrays.EMPTY_ARRAY;
+
+    /** The entries before this one take no more rows. */
+    private int firstOpenEntry;
 
     FoldTable(Template template) {
         this.template = template;
@@ -37,6 +52,8 @@ abstract class FoldTable {
 
     /** Called once before the bodies are asked for. */
     abstract void seal();
+
+    abstract void copyRows(int fromEntry, int toEntry);
 
     /** Empty if the entry took no rows. It need only last until the next call. */
     abstract Bytes bodyOf(int entry, FoldWorkspace work);
@@ -56,26 +73,37 @@ abstract class FoldTable {
 
     final void addFaults(int slot, long acceptedAt, long count) {
         int entry = entriesOfSlots()[slot] != NO_ENTRY ? entryOfSlot[slot] : openEntry(slot, acceptedAt);
-        faults[entry] += count;
+        filterFaults[entry] += count;
     }
 
     /** The fold's later matches go to a new entry. */
     final void closeEntry(int slot) {
-        entriesOfSlots()[slot] = NO_ENTRY;
+        if (entriesOfSlots()[slot] != NO_ENTRY && template.isOnLadder(slot)) {
+            closeEveryEntry();
+        }
+        entryOfSlot[slot] = NO_ENTRY;
     }
 
     /** Writes each entry to its partition's partial, and is then as new. */
     final void drainTo(ByteWriter[] partials, FoldWorkspace work) {
+        closeEveryEntry();
         seal();
+        // An entry is opened after the looser one that it feeds.
+        for (int entry = entryCount - 1; entry >= 0; entry--) {
+            if (looserEntries[entry] != NO_ENTRY) {
+                copyRows(entry, looserEntries[entry]);
+                rowFaults[looserEntries[entry]] += rowFaults[entry];
+            }
+        }
         for (int entry = 0; entry < entryCount; entry++) {
-            entryOfSlot[slots[entry]] = NO_ENTRY;
             if (partitions[entry] != NOWHERE) {
-                new PartialEntry(queryIds[entry], faults[entry], bodyOf(entry, work))
+                new PartialEntry(queryIds[entry], rowFaults[entry] + filterFaults[entry], bodyOf(entry, work))
                         .write(partials[partitions[entry]]);
             }
         }
         clear();
         entryCount = 0;
+        firstOpenEntry = 0;
     }
 
     final int entryCount() {
@@ -84,10 +112,20 @@ abstract class FoldTable {
 
     /** Evaluates an expression for the rows, and charges its faults to their entries. */
     final ColumnVector evaluate(Expr expr, RowBlock block, int[] rows, int[] entries, int count, FoldWorkspace work) {
-        return work.evaluator.evaluate(expr, block.batch, rows, count, (at, found) -> faults[entries[at]] += found);
+        return work.evaluator.evaluate(expr, block.batch, rows, count, (at, found) -> rowFaults[entries[at]] += found);
+    }
+
+    private void closeEveryEntry() {
+        for (; firstOpenEntry < entryCount; firstOpenEntry++) {
+            entryOfSlot[slots[firstOpenEntry]] = NO_ENTRY;
+        }
     }
 
     private int[] entriesOfSlots() {
+        if (ladderVersion != template.ladderVersion()) {
+            ladderVersion = template.ladderVersion();
+            closeEveryEntry();
+        }
         int known = entryOfSlot.length;
         if (known < template.folds.limit()) {
             entryOfSlot = IntArrays.grow(entryOfSlot, template.folds.limit());
@@ -96,20 +134,35 @@ abstract class FoldTable {
         return entryOfSlot;
     }
 
+    /** Opens the fold's entry, after those of the looser rungs that have none yet. */
     private int openEntry(int slot, long acceptedAt) {
+        for (int rung = slot; rung != MatchSink.NO_SLOT && entryOfSlot[rung] == NO_ENTRY; rung = template.looserThan(rung)) {
+            unopened.add(rung);
+        }
+        while (!unopened.isEmpty()) {
+            appendEntry(unopened.popInt(), acceptedAt);
+        }
+        return entryOfSlot[slot];
+    }
+
+    private void appendEntry(int slot, long acceptedAt) {
         int entry = entryCount++;
         if (entry == slots.length) {
             slots = IntArrays.grow(slots, entryCount);
             partitions = Arrays.copyOf(partitions, slots.length);
             queryIds = Arrays.copyOf(queryIds, slots.length);
-            faults = Arrays.copyOf(faults, slots.length);
+            looserEntries = Arrays.copyOf(looserEntries, slots.length);
+            rowFaults = Arrays.copyOf(rowFaults, slots.length);
+            filterFaults = Arrays.copyOf(filterFaults, slots.length);
         }
         RegisteredQuery query = template.folds.get(slot).newestLiveAt(acceptedAt);
         slots[entry] = slot;
         partitions[entry] = query == null ? NOWHERE : query.partition();
         queryIds[entry] = query == null ? 0 : query.id();
-        faults[entry] = 0;
+        int looser = template.looserThan(slot);
+        looserEntries[entry] = looser == MatchSink.NO_SLOT ? NO_ENTRY : entryOfSlot[looser];
+        rowFaults[entry] = 0;
+        filterFaults[entry] = 0;
         entryOfSlot[slot] = entry;
-        return entry;
     }
 }

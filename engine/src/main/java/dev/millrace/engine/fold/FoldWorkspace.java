@@ -16,5 +16,6 @@ final class FoldWorkspace {
     final int[] cells = new int[Pairs.CAPACITY];
     final long[] longs = new long[Pairs.CAPACITY];
     final ByteWriter body = new ByteWriter();
+    final ByteWriter keys = new ByteWriter();
     final ByteWriter item = new ByteWriter();
 }

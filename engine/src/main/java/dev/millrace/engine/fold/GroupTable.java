@@ -23,10 +23,11 @@ final class GroupTable extends FoldTable {
     /** Without keys an entry is a group, but only once it has had a row and not just faults. */
     private boolean[] hasRows = new boolean[0];
 
-    /** Once sealed: the groups sorted by entry, and where each entry's end. */
-    private int[] groupsByEntry = IntArrays.EMPTY_ARRAY;
+    /** Once sealed, each entry's groups are a chain. A link is one more than a group's number, and 0 ends it. */
+    private int[] firstGroups = IntArrays.EMPTY_ARRAY;
 
-    private int[] entryEnds = IntArrays.EMPTY_ARRAY;
+    private int[] nextGroups = IntArrays.EMPTY_ARRAY;
+    private int chainedGroups;
 
     GroupTable(Template template) {
         super(template);
@@ -44,8 +45,11 @@ final class GroupTable extends FoldTable {
             keys[key].split(values, rows, groups, count, work.cells, work.longs);
             groups = work.cells;
         }
+        makeRoom();
         if (keys.length == 0) {
-            markHavingRows(entries, count);
+            for (int i = 0; i < count; i++) {
+                hasRows[entries[i]] = true;
+            }
         }
         int[] rowCells = locateCells(groups, count, work.cells);
         for (int state = 0; state < shape.states().size(); state++) {
@@ -60,41 +64,48 @@ final class GroupTable extends FoldTable {
         }
     }
 
-    /** A counting sort of the groups by entry. */
     @Override
     void seal() {
-        if (keys.length == 0) {
-            return;
+        firstGroups = new int[entryCount()];
+        chainedGroups = 0;
+        makeRoom();
+        for (int entry = 0; keys.length == 0 && entry < entryCount(); entry++) {
+            firstGroups[entry] = hasRows[entry] ? entry + 1 : 0;
         }
-        int groupCount = groupCount();
-        groupsByEntry = IntArrays.grow(groupsByEntry, groupCount, 0);
-        entryEnds = new int[entryCount() + 1];
-        for (int group = 0; group < groupCount; group++) {
-            entryEnds[entryOf(group) + 1]++;
+        chainNewGroups();
+    }
+
+    @Override
+    void copyRows(int fromEntry, int toEntry) {
+        int stride = layout.wordCount();
+        for (int link = firstGroups[fromEntry]; link != 0; link = nextGroups[link - 1]) {
+            int copy = sameKeysIn(toEntry, keys.length - 1, link - 1);
+            makeRoom();
+            layout.merge(cells, (link - 1) * stride, cells, copy * stride);
+            if (keys.length == 0) {
+                firstGroups[toEntry] = toEntry + 1;
+            }
         }
-        for (int entry = 0; entry < entryCount(); entry++) {
-            entryEnds[entry + 1] += entryEnds[entry];
-        }
-        for (int group = 0; group < groupCount; group++) {
-            groupsByEntry[entryEnds[entryOf(group)]++] = group;
-        }
+        chainNewGroups();
     }
 
     @Override
     Bytes bodyOf(int entry, FoldWorkspace work) {
-        ByteWriter body = work.body;
-        body.truncate(0);
-        int headerSize = body.putBytes(layout.description()).size();
-        if (keys.length > 0) {
-            for (int i = entry == 0 ? 0 : entryEnds[entry - 1]; i < entryEnds[entry]; i++) {
-                work.item.truncate(0);
-                writeKey(keys.length - 1, groupsByEntry[i], work.item);
-                layout.write(cells, groupsByEntry[i] * layout.wordCount(), body.putBytes(work.item.view()));
-            }
-        } else if (entry < hasRows.length && hasRows[entry]) {
-            layout.write(cells, entry * layout.wordCount(), body.putBytes(Bytes.EMPTY));
+        if (firstGroups[entry] == 0) {
+            return Bytes.EMPTY;
         }
-        return body.size() == headerSize ? Bytes.EMPTY : body.view();
+        work.keys.truncate(0);
+        for (int link = firstGroups[entry]; link != 0; link = nextGroups[link - 1]) {
+            work.item.truncate(0);
+            writeKey(keys.length - 1, link - 1, work.item);
+            work.keys.putBytes(work.item.view());
+        }
+        work.body.truncate(0);
+        work.body.putBytes(layout.description()).putBytes(work.keys.view());
+        for (int link = firstGroups[entry]; link != 0; link = nextGroups[link - 1]) {
+            layout.write(cells, (link - 1) * layout.wordCount(), work.body);
+        }
+        return work.body.view();
     }
 
     @Override
@@ -102,7 +113,7 @@ final class GroupTable extends FoldTable {
         int used = Math.min(groupCount() * layout.wordCount(), cells.capacity());
         if (KeyColumn.isMostlyUnused(used, cells.capacity())) {
             cells.resize(used);
-            groupsByEntry = IntArrays.EMPTY_ARRAY;
+            nextGroups = IntArrays.EMPTY_ARRAY;
         }
         cells.clear(0, used);
         Arrays.fill(hasRows, 0, Math.min(entryCount(), hasRows.length), false);
@@ -115,21 +126,33 @@ final class GroupTable extends FoldTable {
         return keys.length == 0 ? entryCount() : keys[keys.length - 1].size();
     }
 
-    private void markHavingRows(int[] entries, int count) {
-        if (hasRows.length < entryCount()) {
+    private void makeRoom() {
+        int needed = Math.multiplyExact(groupCount(), layout.wordCount());
+        if (needed > cells.capacity()) {
+            cells.resize(needed + needed / 2);
+        }
+        if (keys.length == 0 && hasRows.length < entryCount()) {
             hasRows = Arrays.copyOf(hasRows, 2 * entryCount());
         }
-        for (int i = 0; i < count; i++) {
-            hasRows[entries[i]] = true;
+    }
+
+    private void chainNewGroups() {
+        nextGroups = IntArrays.grow(nextGroups, groupCount());
+        for (; keys.length > 0 && chainedGroups < groupCount(); chainedGroups++) {
+            int entry = entryOf(chainedGroups);
+            nextGroups[chainedGroups] = firstGroups[entry];
+            firstGroups[entry] = chainedGroups + 1;
         }
+    }
+
+    private int sameKeysIn(int entry, int lastKey, int group) {
+        return lastKey < 0
+                ? entry
+                : keys[lastKey].sameValueIn(sameKeysIn(entry, lastKey - 1, keys[lastKey].parentOf(group)), group);
     }
 
     private int[] locateCells(int[] groups, int count, int[] into) {
         int stride = layout.wordCount();
-        int needed = Math.multiplyExact(groupCount(), stride);
-        if (needed > cells.capacity()) {
-            cells.resize(needed + needed / 2);
-        }
         for (int i = 0; i < count; i++) {
             into[i] = groups[i] * stride;
         }
@@ -145,9 +168,9 @@ final class GroupTable extends FoldTable {
     }
 
     private void writeKey(int lastKey, int group, ByteWriter out) {
-        if (lastKey > 0) {
+        if (lastKey >= 0) {
             writeKey(lastKey - 1, keys[lastKey].parentOf(group), out);
+            keys[lastKey].writeValue(group, out);
         }
-        keys[lastKey].writeValue(group, out);
     }
 }

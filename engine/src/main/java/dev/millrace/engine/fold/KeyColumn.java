@@ -28,6 +28,7 @@ final class KeyColumn {
     private long[] pairs = new long[LEAST_CAPACITY];
 
     private int size;
+    private final KeyShortcuts shortcuts = new KeyShortcuts();
     private final Object2IntOpenHashMap<String> textCodes = new Object2IntOpenHashMap<>(0, 0.5f);
     private final List<String> texts = new ArrayList<>();
 
@@ -42,21 +43,25 @@ final class KeyColumn {
 
     /** Sets each {@code groups[i]} for {@code parents[i]} and the value of {@code rows[i]}. They may be one array. */
     void split(ColumnVector values, int[] rows, int[] parents, int count, int[] groups, long[] scratch) {
-        if (2L * (size + count) > table.length) {
-            rebuild(size + count);
-        }
+        makeRoomFor(count);
         long[] codes = values.type == ColumnType.VARCHAR
                 ? numberTexts(values, rows, count, scratch)
                 : OrderedLongs.of(values, rows, count, scratch);
         if (values.mayHaveNulls) {
             for (int i = 0; i < count; i++) {
-                groups[i] = values.nulls[rows[i]] ? groupOf(~parents[i], 0) : groupOf(parents[i], codes[rows[i]]);
+                groups[i] = values.nulls[rows[i]] ? groupOf(~parents[i], 0) : find(parents[i], codes[rows[i]]);
             }
         } else {
             for (int i = 0; i < count; i++) {
-                groups[i] = groupOf(parents[i], codes[rows[i]]);
+                groups[i] = find(parents[i], codes[rows[i]]);
             }
         }
+    }
+
+    /** The group of another parent that has this group's value. */
+    int sameValueIn(int parent, int group) {
+        makeRoomFor(1);
+        return pairs[2 * group + 1] < 0 ? groupOf(~parent, 0) : find(parent, pairs[2 * group]);
     }
 
     int parentOf(int group) {
@@ -82,9 +87,25 @@ final class KeyColumn {
         } else {
             Arrays.fill(table, 0);
         }
+        shortcuts.clear();
         textCodes.clear();
         textCodes.trim(texts.size());
         texts.clear();
+    }
+
+    private void makeRoomFor(int count) {
+        if (2L * (size + count) > table.length) {
+            rebuild(size + count);
+        }
+    }
+
+    private int find(int parent, long value) {
+        int group = shortcuts.groupOf(parent, value);
+        if (group == KeyShortcuts.MISS) {
+            group = groupOf(parent, value);
+            shortcuts.learn(parent, value, group, size);
+        }
+        return group;
     }
 
     private int groupOf(int parent, long value) {

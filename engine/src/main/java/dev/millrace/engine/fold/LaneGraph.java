@@ -15,7 +15,7 @@ import java.util.Map;
 /** The folds of one stream and lane. */
 final class LaneGraph {
     private final Lane lane;
-    private final PredicateIndex index = new PredicateIndex();
+    private final PredicateIndex index;
     private final Slots<Template> templates = new Slots<>();
     private final Map<FoldShape, Template> templatesByShape = new HashMap<>();
 
@@ -24,6 +24,8 @@ final class LaneGraph {
 
     LaneGraph(Lane lane) {
         this.lane = lane;
+        // An alert writes each of its rows anyway, so a ladder would save it nothing.
+        index = new PredicateIndex(lane != Lane.ALERTS);
     }
 
     SharedFold add(FoldIdentity identity, Expr filter, FoldShape shape) {
@@ -46,6 +48,7 @@ final class LaneGraph {
         index.remove(fold.terms);
         countUses(fold.identity.example().plan().filter(), -1);
         template.folds.remove(fold.slot);
+        template.takeOffLadder(fold.slot);
         if (template.folds.isEmpty()) {
             templates.remove(template.id);
             templatesByShape.remove(template.shape);
@@ -68,6 +71,16 @@ final class LaneGraph {
             @Override
             public void matched(int template, int[] rows, int[] slots, int count) {
                 into.tableOf(templates.get(template)).add(block, rows, slots, count, work);
+            }
+
+            @Override
+            public void putOnLadder(int template, int slot, int looserSlot) {
+                templates.get(template).putOnLadder(slot, looserSlot);
+            }
+
+            @Override
+            public void takeOffLadder(int template, int slot) {
+                templates.get(template).takeOffLadder(slot);
             }
 
             @Override

@@ -1,5 +1,7 @@
 package dev.millrace.engine.fold;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import dev.millrace.engine.match.MatchSink;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.match.Slots;
 import dev.millrace.engine.sharing.FoldShape;
@@ -17,10 +19,40 @@ final class Template {
     private final Lane lane;
     private final List<FoldTable> spares = new ArrayList<>(0);
 
+    /** For each slot on a ladder, the next looser one's, or none for the loosest. */
+    private final Int2IntOpenHashMap rungs = new Int2IntOpenHashMap(0);
+
+    private int ladderVersion;
+
     Template(int id, Lane lane, FoldShape shape) {
         this.id = id;
         this.lane = lane;
         this.shape = shape;
+    }
+
+    boolean isOnLadder(int slot) {
+        return rungs.containsKey(slot);
+    }
+
+    int looserThan(int slot) {
+        return rungs.getOrDefault(slot, MatchSink.NO_SLOT);
+    }
+
+    /** Changes whenever any ladder does. */
+    int ladderVersion() {
+        return ladderVersion;
+    }
+
+    void putOnLadder(int slot, int looserSlot) {
+        rungs.put(slot, looserSlot);
+        ladderVersion++;
+    }
+
+    void takeOffLadder(int slot) {
+        if (isOnLadder(slot)) {
+            rungs.remove(slot);
+            ladderVersion++;
+        }
     }
 
     FoldTable takeTable() {

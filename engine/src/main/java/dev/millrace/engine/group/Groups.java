@@ -1,5 +1,6 @@
 package dev.millrace.engine.group;
 
+import org.jspecify.annotations.Nullable;
 import dev.millrace.engine.aggregate.CellLayout;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
@@ -16,6 +17,7 @@ public final class Groups {
     private final ArrayList<Group> all = new ArrayList<>(1);
     private final Long2ObjectOpenHashMap<Group> byShortKey = new Long2ObjectOpenHashMap<>(0);
     private final Map<Bytes, Group> byLongKey = new HashMap<>();
+    private @Nullable Group keyless;
     private boolean sorted = true;
 
     public Groups(CellLayout layout) {
@@ -26,24 +28,19 @@ public final class Groups {
         return layout;
     }
 
-    /** Merges the rest of the input, which is keys and cells, as {@link History#add} does. Returns the panes begun. */
-    public int addAll(ByteReader in, long time, long paneStart) {
-        int begun = 0;
-        while (in.remaining() > 0) {
-            begun += get(in.getBytes()).add(in, time, paneStart) ? 1 : 0;
-        }
-        return begun;
-    }
-
     /** The group with this key, which is added if need be. */
     public Group get(Bytes key) {
+        return get(GroupKeys.prefixOf(key), key.array(), key.offset(), key.length());
+    }
+
+    Group get(long prefix, byte[] key, int from, int length) {
         Group group;
-        if (key.length() == 0) {
-            group = all.isEmpty() ? null : all.get(0);
+        if (length == 0) {
+            group = keyless;
         } else {
-            group = Group.isShort(key) ? byShortKey.get(GroupKeys.prefixOf(key)) : byLongKey.get(key);
+            group = length <= Long.BYTES ? byShortKey.get(prefix) : byLongKey.get(new Bytes(key, from, length));
         }
-        return group != null ? group : add(key);
+        return group != null ? group : add(new Bytes(key, from, length));
     }
 
     /** Do not change the list. */
@@ -74,6 +71,7 @@ public final class Groups {
             }
         }
         all.removeIf(Group::isEmpty);
+        keyless = all.isEmpty() ? null : keyless;
         if (all.size() < before / 4) {
             all.trimToSize();
         }
@@ -85,6 +83,8 @@ public final class Groups {
             byLongKey.put(group.key(new byte[Long.BYTES]), group);
         } else if (key.length() > 0) {
             byShortKey.put(GroupKeys.prefixOf(key), group);
+        } else {
+            keyless = group;
         }
         all.add(group);
         sorted = all.size() == 1;

@@ -45,22 +45,23 @@ public class History extends Cells {
         return oldest < end && words[end - stride() + TIME] >= time;
     }
 
+    final int wordsInUse() {
+        return end - oldest;
+    }
+
     /**
-     * Merges a written cell of rows that count from {@code time}, which is no earlier than any time yet read up to.
+     * The cell for rows that count from {@code time}, which is no earlier than any time yet read up to.
      *
      * @param paneStart the latest window start at or before {@code time}
-     * @return whether that began a pane
      */
-    public final boolean add(ByteReader cell, long time, long paneStart) {
+    final int cellFor(long time, long paneStart) {
         int stride = stride();
         int after = end;
         while (after > oldest && words[after - stride + TIME] > time) {
             after -= stride;
         }
         boolean begins = after == oldest || words[after - stride + TIME] < paneStart;
-        int pane = begins ? insert(end - after, time) : after - stride;
-        layout.mergeWritten(cell, this, pane + CELL);
-        return begins;
+        return (begins ? insert(end - after, time) : after - stride) + CELL;
     }
 
     /** Merges all rows since {@code time}, of which there are some, into the first cell of {@code total}. */

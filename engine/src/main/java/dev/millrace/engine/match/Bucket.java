@@ -1,5 +1,6 @@
 package dev.millrace.engine.match;
 
+import dev.millrace.engine.aggregate.OrderedLongs;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -20,6 +21,14 @@ final class Bucket {
     private static final int HIGHEST_BELOW = 3;
     private static final int STRIDE = 4;
 
+    /** How the ranges nest, if the bucket is a ladder. */
+    private enum Ladder {
+        NONE,
+        LOWS_RISE,
+        HIGHS_FALL
+    }
+
+    private Ladder ladder = Ladder.NONE;
     private long[] entries = new long[STRIDE];
     private int size;
     private @Nullable IntSet removed;
@@ -47,6 +56,7 @@ final class Bucket {
     /** Readies it for the methods below, and returns the least range that holds every term's. */
     Range prepare() {
         purge();
+        ladder = Ladder.NONE;
         it.unimi.dsi.fastutil.Arrays.mergeSort(0, size, this::compare, this::swap);
         return new Range(entries[LOW], markHighest(0, size));
     }
@@ -59,9 +69,48 @@ final class Bucket {
         return (int) entries[index * STRIDE + TERM];
     }
 
-    /** Pairs the row with each term whose range holds the value. */
+    /** Succeeds if there are several ranges, and they differ only at one end. It lasts until the next change. */
+    boolean becomeLadder() {
+        boolean sameLows = true;
+        boolean sameHighs = true;
+        for (int at = STRIDE; at < size * STRIDE; at += STRIDE) {
+            sameLows &= entries[at + LOW] == entries[LOW];
+            sameHighs &= entries[at + HIGH] == entries[HIGH];
+        }
+        if (size > 1 && (sameLows || sameHighs)) {
+            ladder = sameHighs ? Ladder.LOWS_RISE : Ladder.HIGHS_FALL;
+        }
+        return ladder != Ladder.NONE;
+    }
+
+    /** Rung 0 is the loosest. */
+    int termOfRung(int rung) {
+        return term(ladder == Ladder.LOWS_RISE ? rung : size - 1 - rung);
+    }
+
+    /** Pairs the row with each term whose range holds the value, which is within the hull. A ladder gives only one. */
     void match(int row, long value, Dispatcher out) {
-        match(row, value, 0, size, out);
+        if (ladder == Ladder.NONE) {
+            match(row, value, 0, size, out);
+        } else {
+            Pairs pairs = out.withRoomFor(1);
+            pairs.rows[pairs.count] = row;
+            pairs.ids[pairs.count++] = termOfRung(tightestRung(value));
+        }
+    }
+
+    /** A binary search with no branch on the data, which would be mispredicted half the time. */
+    private int tightestRung(long value) {
+        boolean byLows = ladder == Ladder.LOWS_RISE;
+        int first = byLows ? LOW : (size - 1) * STRIDE + HIGH;
+        int step = byLows ? STRIDE : -STRIDE;
+        long flip = byLows ? 0 : -1;
+        int rung = 0;
+        for (int left = size; left > 1; left -= left / 2) {
+            int next = rung + left / 2;
+            rung += (left / 2) & ~OrderedLongs.maskIfLess(value ^ flip, entries[first + next * step] ^ flip);
+        }
+        return rung;
     }
 
     private void match(int row, long value, int from, int to, Dispatcher out) {
@@ -84,7 +133,7 @@ final class Bucket {
         for (int at = from * STRIDE; at < to * STRIDE; at += STRIDE) {
             pairs.rows[count] = row;
             pairs.ids[count] = (int) entries[at + TERM];
-            count += (entries[at + LOW] <= value ? 1 : 0) & (value <= entries[at + HIGH] ? 1 : 0);
+            count += OrderedLongs.oneIfWithin(value, entries[at + LOW], entries[at + HIGH]);
         }
         pairs.count = count;
     }

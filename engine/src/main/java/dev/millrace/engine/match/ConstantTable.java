@@ -83,9 +83,12 @@ final class ConstantTable {
             }
             return;
         }
+        // A value outside the array reads its last cell, which is always absent. That needs no branch.
+        long last = table.length - 1L;
         for (int i = 0; i < count; i++) {
             long cell = values[rows[i]] - base;
-            ids[i] = cell >= 0 && cell < table.length ? table[(int) cell] : ABSENT;
+            long outside = (cell | (last - cell)) >> 63;
+            ids[i] = table[(int) (cell ^ ((cell ^ last) & outside))];
         }
     }
 
@@ -97,7 +100,7 @@ final class ConstantTable {
 
     private boolean setDense(long number, int id) {
         long cell = number - denseBase;
-        boolean fits = cell >= 0 && cell < dense.length;
+        boolean fits = cell >= 0 && cell < dense.length - 1;
         if (fits) {
             dense[(int) cell] = id;
         }
@@ -109,7 +112,7 @@ final class ConstantTable {
         LongSummaryStatistics keys = numberIds.keySet().longStream().summaryStatistics();
         long span = keys.getMax() - keys.getMin();
         boolean compact = span >= 0 && span < DENSE_CELLS * (keys.getCount() + 64);
-        dense = new int[compact ? (int) span + 1 : 0];
+        dense = new int[compact ? (int) span + 2 : 0];
         denseBase = keys.getMin();
         Arrays.fill(dense, ABSENT);
         if (compact) {

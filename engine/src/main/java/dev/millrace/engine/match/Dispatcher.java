@@ -45,6 +45,23 @@ final class Dispatcher {
         pairs.count = 0;
     }
 
+    /** Makes a changed bucket a ladder if it can be one, and tells the sink. */
+    void arrangeLadder(Bucket bucket) {
+        int template = terms.templates[bucket.term(0)];
+        boolean alike = true;
+        for (int i = 0; i < bucket.size(); i++) {
+            int term = bucket.term(i);
+            sink.takeOffLadder(terms.templates[term], terms.slots[term]);
+            alike &= terms.possibleRungs.get(term) && terms.templates[term] == template;
+        }
+        if (alike && bucket.becomeLadder()) {
+            for (int rung = 0; rung < bucket.size(); rung++) {
+                int looser = rung == 0 ? MatchSink.NO_SLOT : terms.slots[bucket.termOfRung(rung - 1)];
+                sink.putOnLadder(template, terms.slots[bucket.termOfRung(rung)], looser);
+            }
+        }
+    }
+
     void faulted(int term, long faults) {
         sink.faulted(terms.templates[term], terms.slots[term], faults);
     }

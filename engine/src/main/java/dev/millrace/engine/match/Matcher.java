@@ -88,7 +88,7 @@ final class Matcher {
 
     void match(ColumnBatch batch, int[] rows, int count, MatchWorkspace work, Dispatcher out) {
         if (!changedBuckets.isEmpty()) {
-            prepareBuckets();
+            prepareBuckets(out);
         }
         equalities.lookUp(batch, rows, count, work, (position, faults) -> probeFaults += faults);
         Pairs candidates = work.candidates;
@@ -117,7 +117,7 @@ final class Matcher {
         return Objects.requireNonNull(buckets[id]);
     }
 
-    private void prepareBuckets() {
+    private void prepareBuckets(Dispatcher out) {
         firstTerms = IntArrays.grow(firstTerms, buckets.length);
         boolean ranged = key.route.ranged() != null;
         hulls = LongArrays.grow(hulls, ranged ? 2 * buckets.length : 0);
@@ -127,6 +127,7 @@ final class Matcher {
             if (ranged) {
                 hulls[2 * id] = hull.low();
                 hulls[2 * id + 1] = hull.high();
+                out.arrangeLadder(bucket(id));
             }
         }
         changedBuckets.clear();
@@ -151,7 +152,7 @@ final class Matcher {
             rows[kept] = row;
             ids[kept] = id;
             work.candidateValues[kept] = value;
-            kept += (hulls[2 * id] <= value ? 1 : 0) & (value <= hulls[2 * id + 1] ? 1 : 0);
+            kept += OrderedLongs.oneIfWithin(value, hulls[2 * id], hulls[2 * id + 1]);
         }
         candidates.count = kept;
         work.evaluator.release();

@@ -28,6 +28,12 @@ public final class PredicateIndex {
     private final Slots<Residual> residuals = new Slots<>();
     private final Terms terms = new Terms();
 
+    private final boolean usesLadders;
+
+    public PredicateIndex(boolean usesLadders) {
+        this.usesLadders = usesLadders;
+    }
+
     /** Returns what to {@link #remove} later, which is null for a filter that plainly nothing can pass. */
     public @Nullable Term add(Expr filter, int template, int slot) {
         List<Clause> clauses = FilterSplitter.ANY_EXPRESSION.split(filter);
@@ -41,7 +47,8 @@ public final class PredicateIndex {
                 int id = terms.all.next();
                 Matcher matcher = matcherFor(clause.route(), template);
                 chain = new Term(id, matcher, matcher.add(id, clause), useResidual(clause.residual()), chain);
-                terms.add(chain, template, slot);
+                boolean alone = clauses.size() == 1 && chain.buckets.length == 1 && chain.residual == null;
+                terms.add(chain, template, slot, usesLadders && alone);
             }
         }
         return chain;

@@ -1,5 +1,6 @@
 package dev.millrace.engine.match;
 
+import java.util.BitSet;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 
 /** An index's terms by id, with what inner loops need of them in arrays. */
@@ -11,8 +12,12 @@ final class Terms {
     /** One more than the residual's id, or 0 for none. */
     int[] residuals = IntArrays.EMPTY_ARRAY;
 
-    void add(Term term, int template, int slot) {
+    /** The terms that are their fold's whole filter, in one bucket. */
+    final BitSet possibleRungs = new BitSet();
+
+    void add(Term term, int template, int slot, boolean possibleRung) {
         int id = all.add(term);
+        possibleRungs.set(id, possibleRung);
         templates = IntArrays.grow(templates, id + 1);
         slots = IntArrays.grow(slots, id + 1);
         residuals = IntArrays.grow(residuals, id + 1);

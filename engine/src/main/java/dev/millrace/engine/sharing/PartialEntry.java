@@ -11,7 +11,8 @@ import dev.millrace.records.wire.Bytes;
  * <pre>
  * entry          query id, faults, body's length, body
  * alert body     for each row: offset, length, values as in a result
- * windowed body  length and description of the cell layout; for each group: key's length, key, cell
+ * windowed body  length and description of the cell layout; length of the keys; each group's key behind its length;
+ *                each group's cell
  * </pre>
  *
  * @param queryId the newest of the fold's queries that was live when the rows were accepted. That names the fold on

@@ -44,7 +44,7 @@ final class PaneState extends FoldState {
         ByteReader in = new ByteReader(body);
         Invariants.check(in.getCount() == layout.description().length(), "a partial has its fold's layout");
         in.getRaw(layout.description().length());
-        headroom -= groups().addAll(in, time, mergedPaneStart);
+        headroom -= writer.merger.merge(in, groups(), time, mergedPaneStart);
         return headroom < 0;
     }
 

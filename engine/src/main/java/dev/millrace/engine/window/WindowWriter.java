@@ -1,5 +1,6 @@
 package dev.millrace.engine.window;
 
+import dev.millrace.engine.group.BodyMerger;
 import dev.millrace.engine.expression.Evaluator;
 import dev.millrace.engine.group.Group;
 import dev.millrace.engine.group.Groups;
@@ -22,6 +23,7 @@ import java.util.stream.IntStream;
 /** Turns a window's groups into result rows, a block at a time. One serves a whole shard. */
 final class WindowWriter {
     final IntArrayList scratch = new IntArrayList();
+    final BodyMerger merger = new BodyMerger();
     private final Evaluator evaluator = new Evaluator();
     private final Map<GroupRows.Shape, GroupRows> groupRowsByShape = new HashMap<>();
     private final int[] everyRow = IntStream.range(0, GroupRows.CAPACITY).toArray();

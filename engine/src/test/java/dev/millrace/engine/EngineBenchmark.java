@@ -1,0 +1,179 @@
+package dev.millrace.engine;
+
+import dev.millrace.records.wire.Bytes;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The whole engine on one thread: decode, match, fold, merge and windows, with ten queries created and ten dropped each
+ * second. The arguments name workloads; with none, all run.
+ *
+ * <pre>
+ * mvn -q -Dquick -DskipTests package
+ * java -XX:+UseParallelGC -Xmx4g -cp cli/target/millrace.jar:engine/target/test-classes dev.millrace.engine.EngineBenchmark
+ * </pre>
+ */
+public final class EngineBenchmark {
+    private static final int PARTITIONS = 8;
+    private static final int TICK_MS = 20;
+    private static final int BATCH_ROWS = 4000;
+    private static final int DISTINCT_BATCHES = 1000;
+    private static final int WARMUP_SECONDS = Integer.getInteger("warmup", 62);
+    private static final int MEASURED_SECONDS = Integer.getInteger("seconds", 20);
+    private static final long START = 1_800_000_000_000L;
+
+    private final Workload workload;
+    private final TestStream stream;
+    private final Random random = new Random(1);
+    private final List<Bytes> batches = new ArrayList<>();
+    private final List<RegisteredQuery> queries = new ArrayList<>();
+    private final MegaGraph graph = Engine.newGraph(PARTITIONS);
+    private final Map<Lane, List<WindowShard>> shards = new EnumMap<>(Lane.class);
+    private final Map<Lane, MegaGraph.Fold> folds = new EnumMap<>(Lane.class);
+    private long now = START;
+    private long offset;
+    private int churned;
+    private Costs costs = new Costs();
+
+    /** Times are in nanoseconds. */
+    private static final class Costs {
+        long fold;
+        long finish;
+        long merge;
+        long windows;
+        long partialBytes;
+        long resultRows;
+        final List<Long> bursts = new ArrayList<>();
+    }
+
+    private EngineBenchmark(Workload workload) {
+        this.workload = workload;
+        stream = TestStream.of(0, workload.columns());
+        for (int i = 0; i < DISTINCT_BATCHES; i++) {
+            batches.add(stream.encode(Stream.generate(() -> workload.record().apply(random)).limit(BATCH_ROWS).toList()));
+        }
+        for (int i = 0; i < workload.queries(); i++) {
+            queries.add(stream.query(i, START, PARTITIONS, workload.select().apply(i, random)));
+        }
+        for (Lane lane : Lane.values()) {
+            shards.put(lane, Stream.generate(() -> Engine.newShard(lane)).limit(PARTITIONS).toList());
+        }
+    }
+
+    public static void main(String[] names) {
+        for (Workload workload : Workload.all()) {
+            if (names.length == 0 || List.of(names).contains(workload.name())) {
+                new EngineBenchmark(workload).run();
+            }
+        }
+    }
+
+    private void run() {
+        liveHeap();
+        long heapBefore = liveHeap();
+        long started = System.nanoTime();
+        queries.forEach(graph::add);
+        long addNanos = System.nanoTime() - started;
+        long graphBytes = liveHeap() - heapBefore;
+        queries.forEach(query -> shardOf(query).add(query));
+        runFor(WARMUP_SECONDS);
+        costs = new Costs();
+        started = System.nanoTime();
+        runFor(MEASURED_SECONDS);
+        double records = (double) workload.recordsPerSecond() * MEASURED_SECONDS;
+        double nanos = (double) (System.nanoTime() - started) / records;
+        Collections.sort(costs.bursts);
+        System.out.printf(
+                "%-16s %5.1fM/s %6.1f ns (fold %.1f, finish %.1f, merge %.1f, windows %.1f); %d rows/s; partials %.1f MB/s;"
+                        + " worst advance %.1f ms; add %d ms; graph %.1f MB; %s%n",
+                workload.name(), 1e3 / nanos, nanos, costs.fold / records, costs.finish / records, costs.merge / records,
+                costs.windows / records, costs.resultRows / MEASURED_SECONDS, costs.partialBytes / 1e6 / MEASURED_SECONDS,
+                costs.bursts.get(costs.bursts.size() - 1) / 1e6, addNanos / 1_000_000, graphBytes / 1e6, checkpointCost());
+    }
+
+    private void runFor(int seconds) {
+        for (long end = now + 1000L * seconds; now < end; ) {
+            if (now % 100 == 40 && workload.queries() > 1) {
+                replaceOneQuery();
+            }
+            now += TICK_MS;
+            foldTick();
+            for (Lane lane : Lane.values()) {
+                if (lane.epochEnd(now - 1) == now) {
+                    closeEpoch(lane);
+                }
+            }
+            graph.forgetEndedBy(now);
+        }
+    }
+
+    private void replaceOneQuery() {
+        RegisteredQuery old = queries.get(churned++);
+        graph.end(old.id(), now);
+        shardOf(old).end(old.id(), now);
+        RegisteredQuery query = new RegisteredQuery(queries.size(), 0, old.lane(), old.partition(), now, old.encodedPlan());
+        queries.add(query);
+        graph.add(query);
+        shardOf(query).add(query);
+    }
+
+    private void foldTick() {
+        long started = System.nanoTime();
+        List<MegaGraph.Fold> open = new ArrayList<>();
+        for (Lane lane : Lane.values()) {
+            open.add(folds.computeIfAbsent(lane, absent -> graph.open(lane, lane.epochEnd(now - 1))));
+        }
+        for (int rows = 0; rows < workload.recordsPerSecond() / 1000 * TICK_MS; rows += BATCH_ROWS) {
+            Bytes batch = batches.get((int) (offset / BATCH_ROWS % DISTINCT_BATCHES));
+            graph.fold(new LoggedRows(0, stream.schema(), now - 1, offset, batch, new int[0]), open);
+            offset += BATCH_ROWS;
+        }
+        costs.fold += System.nanoTime() - started;
+    }
+
+    private void closeEpoch(Lane lane) {
+        long started = System.nanoTime();
+        List<Bytes> partials = folds.remove(lane).finish();
+        costs.finish += System.nanoTime() - started;
+        for (int partition = 0; partition < PARTITIONS; partition++) {
+            WindowShard shard = shards.get(lane).get(partition);
+            started = System.nanoTime();
+            shard.merge(now, partials.get(partition));
+            long merged = System.nanoTime();
+            ResultBlock block = shard.advanceTo(now);
+            long burst = System.nanoTime() - merged;
+            costs.merge += merged - started;
+            costs.windows += burst;
+            costs.bursts.add(burst);
+            costs.partialBytes += partials.get(partition).length();
+            costs.resultRows += IntStream.of(block.rowCounts()).sum();
+        }
+    }
+
+    /** Of the first shard of long panes, once the code is compiled. */
+    private String checkpointCost() {
+        long least = Long.MAX_VALUE;
+        int bytes = 0;
+        for (int i = 0; i < 10; i++) {
+            long started = System.nanoTime();
+            bytes = shards.get(Lane.LONG_PANES).get(0).checkpoint().length();
+            least = Math.min(least, System.nanoTime() - started);
+        }
+        return "checkpoint %.1f ms, %.1f MB".formatted(least / 1e6, bytes / 1e6);
+    }
+
+    private WindowShard shardOf(RegisteredQuery query) {
+        return shards.get(query.lane()).get(query.partition());
+    }
+
+    private static long liveHeap() {
+        System.gc();
+        return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+    }
+}
