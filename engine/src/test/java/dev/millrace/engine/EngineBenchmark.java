@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -56,13 +57,19 @@ public final class EngineBenchmark {
         this.workload = workload;
         stream = TestStream.of(0, workload.columns());
         for (int i = 0; i < DISTINCT_BATCHES; i++) {
-            batches.add(stream.encode(Stream.generate(() -> workload.record().apply(random)).limit(BATCH_ROWS).toList()));
+            batches.add(stream.encode(Stream.generate(() -> workload.record().apply(random))
+                    .limit(BATCH_ROWS)
+                    .toList()));
         }
         for (int i = 0; i < workload.queries(); i++) {
             queries.add(stream.query(i, START, PARTITIONS, workload.select().apply(i, random)));
         }
         for (Lane lane : Lane.values()) {
-            shards.put(lane, Stream.generate(() -> Engine.newShard(lane)).limit(PARTITIONS).toList());
+            shards.put(
+                    lane,
+                    Stream.generate(() -> Engine.newShard(lane))
+                            .limit(PARTITIONS)
+                            .toList());
         }
     }
 
@@ -84,17 +91,32 @@ public final class EngineBenchmark {
         queries.forEach(query -> shardOf(query).add(query));
         runFor(WARMUP_SECONDS);
         costs = new Costs();
-        started = System.nanoTime();
-        runFor(MEASURED_SECONDS);
+        LongSummaryStatistics seconds = new LongSummaryStatistics();
+        for (int second = 0; second < MEASURED_SECONDS; second++) {
+            started = System.nanoTime();
+            runFor(1);
+            seconds.accept(System.nanoTime() - started);
+        }
         double records = (double) workload.recordsPerSecond() * MEASURED_SECONDS;
-        double nanos = (double) (System.nanoTime() - started) / records;
+        double nanos = seconds.getSum() / records;
         Collections.sort(costs.bursts);
         System.out.printf(
-                "%-16s %5.1fM/s %6.1f ns (fold %.1f, finish %.1f, merge %.1f, windows %.1f); %d rows/s; partials %.1f MB/s;"
+                "%-16s %5.1fM/s %6.1f ns (best second %.1f; fold %.1f, finish %.1f, merge %.1f, windows %.1f); %d rows/s; partials %.1f MB/s;"
                         + " worst advance %.1f ms; add %d ms; graph %.1f MB; %s%n",
-                workload.name(), 1e3 / nanos, nanos, costs.fold / records, costs.finish / records, costs.merge / records,
-                costs.windows / records, costs.resultRows / MEASURED_SECONDS, costs.partialBytes / 1e6 / MEASURED_SECONDS,
-                costs.bursts.get(costs.bursts.size() - 1) / 1e6, addNanos / 1_000_000, graphBytes / 1e6, checkpointCost());
+                workload.name(),
+                1e3 / nanos,
+                nanos,
+                (double) seconds.getMin() / workload.recordsPerSecond(),
+                costs.fold / records,
+                costs.finish / records,
+                costs.merge / records,
+                costs.windows / records,
+                costs.resultRows / MEASURED_SECONDS,
+                costs.partialBytes / 1e6 / MEASURED_SECONDS,
+                costs.bursts.get(costs.bursts.size() - 1) / 1e6,
+                addNanos / 1_000_000,
+                graphBytes / 1e6,
+                checkpointCost());
     }
 
     private void runFor(int seconds) {
@@ -117,7 +139,8 @@ public final class EngineBenchmark {
         RegisteredQuery old = queries.get(churned++);
         graph.end(old.id(), now);
         shardOf(old).end(old.id(), now);
-        RegisteredQuery query = new RegisteredQuery(queries.size(), 0, old.lane(), old.partition(), now, old.encodedPlan());
+        RegisteredQuery query =
+                new RegisteredQuery(queries.size(), 0, old.lane(), old.partition(), now, old.encodedPlan());
         queries.add(query);
         graph.add(query);
         shardOf(query).add(query);

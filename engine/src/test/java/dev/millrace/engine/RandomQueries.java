@@ -50,7 +50,8 @@ final class RandomQueries {
             String[] like = earlierFolds.get(random.nextInt(Math.min(2, earlierFolds.size())));
             earlierFolds.add(new String[] {filter(), like[1], like[2]});
         }
-        String[] fold = earlierFolds.get(random.nextBoolean() ? earlierFolds.size() - 1 : random.nextInt(earlierFolds.size()));
+        String[] fold =
+                earlierFolds.get(random.nextBoolean() ? earlierFolds.size() - 1 : random.nextInt(earlierFolds.size()));
         long[] window = WINDOWS[random.nextInt(WINDOWS.length)];
         return "SELECT window_start" + fold[1].replaceAll("@(\\w)", " AS $1") + fold[2]
                 + TestStream.hop(window[0], window[1])

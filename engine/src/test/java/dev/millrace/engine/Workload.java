@@ -1,8 +1,8 @@
 package dev.millrace.engine;
 
-import java.util.function.BiFunction;
 import java.util.List;
 import java.util.Random;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -30,33 +30,69 @@ record Workload(
         return List.of(
                 new Workload("storm-2M", READINGS, 40_000, RATE, Workload::stormQuery, Workload::stormReading),
                 new Workload("storm-10M", READINGS, 40_000, 5 * RATE, Workload::stormQuery, Workload::stormReading),
-                events("ranges", 10_000, (i, r) -> "SELECT AVG(b)" + SECOND + "WHERE a BETWEEN %s AND %s"
-                        .formatted(i / 1e4 + 0.001, i / 1e4 + 0.0013) + BY_END),
-                events("in-lists", 10_000, (i, r) -> "SELECT SUM(a)" + SECOND + "WHERE id IN ("
-                        + r.ints(100, 0, 1_000_000).mapToObj(String::valueOf).collect(Collectors.joining(",")) + ")" + BY_END),
-                events("or", 1_000, (i, r) -> "SELECT SUM(a)" + SECOND
-                        + "WHERE site = 'site-%d' OR id = %d".formatted(i, r.nextInt(1_000_000)) + BY_END),
-                events("like-prefix", 1_000, (i, r) ->
-                        "SELECT COUNT(*)" + SECOND + "WHERE path LIKE '/shop/" + i + "/%'" + BY_END),
-                events("like-inside", 1_000, (i, r) ->
-                        "SELECT COUNT(*)" + SECOND + "WHERE path LIKE '%/" + i + "/item%'" + BY_END),
-                events("residuals", 3_000, (i, r) -> "SELECT SUM(a)" + SECOND
-                        + "WHERE site = 'site-%d' AND a * %s > b".formatted(i % 1000, 1 + i / 1e3) + BY_END),
-                events("own-expressions", 1_000, (i, r) -> "SELECT SUM(a * %s)".formatted(1 + i / 1e3) + SECOND
-                        + "WHERE site = 'site-" + i + "'" + BY_END),
-                events("expression-keys", 1, (i, r) -> "SELECT SUM(a * b), MAX(ABS(a - b))" + SECOND + BY_END + ", id % 1000"),
+                new Workload("storm-30M", READINGS, 40_000, 15 * RATE, Workload::stormQuery, Workload::stormReading),
+                events(
+                        "ranges",
+                        10_000,
+                        (i, r) -> "SELECT AVG(b)" + SECOND
+                                + "WHERE a BETWEEN %s AND %s".formatted(i / 1e4 + 0.001, i / 1e4 + 0.0013) + BY_END),
+                events(
+                        "in-lists",
+                        10_000,
+                        (i, r) -> "SELECT SUM(a)" + SECOND + "WHERE id IN ("
+                                + r.ints(100, 0, 1_000_000)
+                                        .mapToObj(String::valueOf)
+                                        .collect(Collectors.joining(",")) + ")" + BY_END),
+                events(
+                        "or",
+                        1_000,
+                        (i, r) -> "SELECT SUM(a)" + SECOND
+                                + "WHERE site = 'site-%d' OR id = %d".formatted(i, r.nextInt(1_000_000)) + BY_END),
+                events(
+                        "like-prefix",
+                        1_000,
+                        (i, r) -> "SELECT COUNT(*)" + SECOND + "WHERE path LIKE '/shop/" + i + "/%'" + BY_END),
+                events(
+                        "like-inside",
+                        1_000,
+                        (i, r) -> "SELECT COUNT(*)" + SECOND + "WHERE path LIKE '%/" + i + "/item%'" + BY_END),
+                events(
+                        "residuals",
+                        3_000,
+                        (i, r) -> "SELECT SUM(a)" + SECOND
+                                + "WHERE site = 'site-%d' AND a * %s > b".formatted(i % 1000, 1 + i / 1e3) + BY_END),
+                events(
+                        "own-expressions",
+                        1_000,
+                        (i, r) -> "SELECT SUM(a * %s)".formatted(1 + i / 1e3) + SECOND + "WHERE site = 'site-" + i + "'"
+                                + BY_END),
+                events(
+                        "expression-keys",
+                        1,
+                        (i, r) -> "SELECT SUM(a * b), MAX(ABS(a - b))" + SECOND + BY_END + ", id % 1000"),
                 events("text-keys", 1, (i, r) -> "SELECT site, AVG(b), MIN(path)" + SECOND + BY_END + ", site"),
                 events("one-hot-key", 1, (i, r) -> "SELECT SUM(a), MAX(a), COUNT(*)" + SECOND + BY_END),
                 events("wide-doubles", 1, (i, r) -> "SELECT SUM(POWER(a, 20))" + SECOND + BY_END + ", id % 1000"),
-                events("million-groups", 1, (i, r) ->
-                        "SELECT id, SUM(a)" + TestStream.hop(5000, 5000) + BY_END + ", id HAVING SUM(a) > 9"),
-                events("10000-slides", 1, (i, r) -> "SELECT site, SUM(a), MAX(b)" + TestStream.hop(200, 2_000_000) + BY_END + ", site"),
-                events("many-slides", 1_000, (i, r) -> "SELECT AVG(a)" + TestStream.hop(10L + i, 5000)
-                        + "WHERE site = 'site-" + i + "'" + BY_END),
+                events(
+                        "million-groups",
+                        1,
+                        (i, r) -> "SELECT id, SUM(a)" + TestStream.hop(5000, 5000) + BY_END + ", id HAVING SUM(a) > 9"),
+                events(
+                        "10000-slides",
+                        1,
+                        (i, r) -> "SELECT site, SUM(a), MAX(b)" + TestStream.hop(200, 2_000_000) + BY_END + ", site"),
+                events(
+                        "many-slides",
+                        1_000,
+                        (i, r) -> "SELECT AVG(a)" + TestStream.hop(10L + i, 5000) + "WHERE site = 'site-" + i + "'"
+                                + BY_END),
                 events("all-alert", 1, (i, r) -> "SELECT id, a FROM s"),
-                events("idle-150000", 150_000, (i, r) -> i % 2 == 0
-                        ? "SELECT SUM(a)" + SECOND + "WHERE id = " + (1_000_000 + 977L * i) + BY_END
-                        : "SELECT id FROM s WHERE a > " + (2 + i)));
+                events(
+                        "idle-150000",
+                        150_000,
+                        (i, r) -> i % 2 == 0
+                                ? "SELECT SUM(a)" + SECOND + "WHERE id = " + (1_000_000 + 977L * i) + BY_END
+                                : "SELECT id FROM s WHERE a > " + (2 + i)));
     }
 
     private static Workload events(String name, int queries, BiFunction<Integer, Random, String> select) {
@@ -78,7 +114,8 @@ record Workload(
             return "SELECT AVG(" + (random.nextBoolean() ? "kw" : "voltage") + ")" + TestStream.hop(1000, size)
                     + "WHERE feeder_id = " + feeder + BY_END;
         } else if (position < 30_000) {
-            return "SELECT meter_id, voltage FROM s WHERE feeder_id = " + feeder + " AND voltage < " + (190 + random.nextInt(26));
+            return "SELECT meter_id, voltage FROM s WHERE feeder_id = " + feeder + " AND voltage < "
+                    + (190 + random.nextInt(26));
         } else if (position < 36_000) {
             long size = random.nextBoolean() ? 1000 : 5000;
             return "SELECT feeder_id, SUM(kw)" + TestStream.hop(size, size) + "WHERE substation_id = " + feeder / 5
@@ -87,8 +124,8 @@ record Workload(
             return "SELECT AVG(voltage)" + TestStream.hop(200, 2000) + "WHERE substation_id = " + feeder / 5 + BY_END
                     + " HAVING AVG(voltage) < " + (228 + random.nextInt(21) / 10.0);
         } else if (position < 39_996) {
-            return "SELECT feeder_id, COUNT(*), MAX(kw)" + TestStream.hop(1000, 10_000) + "WHERE region = " + position % 40
-                    + " AND kw > " + (1 + random.nextInt(401) / 100.0) + BY_END + ", feeder_id";
+            return "SELECT feeder_id, COUNT(*), MAX(kw)" + TestStream.hop(1000, 10_000) + "WHERE region = "
+                    + position % 40 + " AND kw > " + (1 + random.nextInt(401) / 100.0) + BY_END + ", feeder_id";
         }
         return "SELECT meter_id, SUM(kw)" + SECOND + "WHERE region = " + position % 4 + BY_END
                 + ", meter_id HAVING SUM(kw) > 1000";

@@ -1,9 +1,9 @@
 package dev.millrace.engine.fold;
 
-import dev.millrace.engine.group.BodyMerger;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.aggregate.CellLayout;
 import dev.millrace.engine.aggregate.Cells;
+import dev.millrace.engine.group.BodyMerger;
 import dev.millrace.engine.group.Group;
 import dev.millrace.engine.group.Groups;
 import dev.millrace.engine.sharing.PartialEntry;

@@ -1,13 +1,13 @@
 package dev.millrace.engine.fold;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import dev.millrace.engine.match.MatchSink;
 import dev.millrace.engine.RegisteredQuery;
+import dev.millrace.engine.match.MatchSink;
 import dev.millrace.engine.sharing.PartialEntry;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.Expr;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
@@ -136,7 +136,9 @@ abstract class FoldTable {
 
     /** Opens the fold's entry, after those of the looser rungs that have none yet. */
     private int openEntry(int slot, long acceptedAt) {
-        for (int rung = slot; rung != MatchSink.NO_SLOT && entryOfSlot[rung] == NO_ENTRY; rung = template.looserThan(rung)) {
+        for (int rung = slot;
+                rung != MatchSink.NO_SLOT && entryOfSlot[rung] == NO_ENTRY;
+                rung = template.looserThan(rung)) {
             unopened.add(rung);
         }
         while (!unopened.isEmpty()) {

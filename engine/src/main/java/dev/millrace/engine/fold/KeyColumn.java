@@ -101,10 +101,17 @@ final class KeyColumn {
 
     private int find(int parent, long value) {
         int group = shortcuts.groupOf(parent, value);
-        if (group == KeyShortcuts.MISS) {
-            group = groupOf(parent, value);
-            shortcuts.learn(parent, value, group, size);
+        return group >= 0 ? group : findOrAdd(parent, value, group == KeyShortcuts.NO_GROUP);
+    }
+
+    private int findOrAdd(int parent, long value, boolean inShortcutRange) {
+        if (inShortcutRange) {
+            shortcuts.put(parent, value, size);
+            return add(parent, value);
         }
+        int before = size;
+        int group = groupOf(parent, value);
+        shortcuts.missed(parent, value, group, size > before, size);
         return group;
     }
 
@@ -113,14 +120,18 @@ final class KeyColumn {
         for (int at = home(parent, value); ; at = (at + 1) & mask) {
             int group = table[at] - 1;
             if (group < 0) {
-                pairs[2 * size] = value;
-                pairs[2 * size + 1] = parent;
                 table[at] = size + 1;
-                return size++;
+                return add(parent, value);
             } else if (pairs[2 * group] == value && pairs[2 * group + 1] == parent) {
                 return group;
             }
         }
+    }
+
+    private int add(int parent, long value) {
+        pairs[2 * size] = value;
+        pairs[2 * size + 1] = parent;
+        return size++;
     }
 
     /** Fibonacci hashing, which spreads runs of consecutive ids with hardly a collision. */

@@ -1,10 +1,10 @@
 package dev.millrace.engine.fold;
 
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import dev.millrace.engine.match.MatchSink;
 import dev.millrace.engine.Lane;
+import dev.millrace.engine.match.MatchSink;
 import dev.millrace.engine.match.Slots;
 import dev.millrace.engine.sharing.FoldShape;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,8 +1,6 @@
 package dev.millrace.engine.group;
 
-import org.jspecify.annotations.Nullable;
 import dev.millrace.engine.aggregate.CellLayout;
-import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -10,6 +8,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The groups of one fold, by key. */
 public final class Groups {

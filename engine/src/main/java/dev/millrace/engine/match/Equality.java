@@ -3,10 +3,13 @@ package dev.millrace.engine.match;
 import dev.millrace.engine.aggregate.OrderedLongs;
 import dev.millrace.records.ColumnType;
 import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Operator;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +22,8 @@ record Equality(Probe probe, List<Object> constants, boolean exact) {
     /** Longer ends of a pattern are cut, since each length costs a pass over the rows. */
     private static final int LONGEST_PART = 24;
 
+    private static final Pattern WILDCARD = Pattern.compile("[%_]");
+
     /** Null unless it is {@code =}, IN, an OR of those on one expression, or LIKE with a fixed end. */
     static @Nullable Equality of(Expr condition) {
         if (!(condition instanceof Expr.Call call)) {
@@ -28,12 +33,25 @@ record Equality(Probe probe, List<Object> constants, boolean exact) {
         return switch (call.operator()) {
             case EQUAL, IN -> listed(operands.get(0), operands.subList(1, operands.size()));
             case OR -> anyOf(operands);
-            case LIKE ->
-                operands.size() == 2 && operands.get(1) instanceof Expr.TextLiteral pattern
-                        ? like(operands.get(0), pattern.value())
-                        : null;
+            case LIKE -> like(operands.get(0), patternOf(call));
             default -> null;
         };
+    }
+
+    /** Null unless it is LIKE with some fixed text. The longest such stretch is what is looked for. */
+    static @Nullable Equality ofSubstring(Expr condition) {
+        String pattern = patternOf(condition);
+        String fixed = pattern == null
+                ? ""
+                : WILDCARD.splitAsStream(pattern)
+                        .max(Comparator.comparingInt(String::length))
+                        .orElse("");
+        if (fixed.isEmpty()) {
+            return null;
+        }
+        int length = Math.min(fixed.length(), LONGEST_PART);
+        Probe probe = new Probe(((Expr.Call) condition).operands().get(0), Probe.Part.INSIDE, length);
+        return new Equality(probe, List.of(Substrings.hashOf(fixed.substring(0, length))), false);
     }
 
     /** The literal as an ordered long or a string, or null if it is no literal that is held as the value is. */
@@ -44,6 +62,16 @@ record Equality(Probe probe, List<Object> constants, boolean exact) {
             return OrderedLongs.of(number.value() + 0.0);
         }
         return literal instanceof Expr.TextLiteral text ? text.value() : null;
+    }
+
+    /** Null unless it is LIKE with a literal pattern and no escape. */
+    private static @Nullable String patternOf(Expr condition) {
+        return condition instanceof Expr.Call call
+                        && call.operator() == Operator.LIKE
+                        && call.operands().size() == 2
+                        && call.operands().get(1) instanceof Expr.TextLiteral pattern
+                ? pattern.value()
+                : null;
     }
 
     private static @Nullable Equality listed(Expr value, List<Expr> literals) {
@@ -72,7 +100,10 @@ record Equality(Probe probe, List<Object> constants, boolean exact) {
         return probe == null ? null : new Equality(probe, List.copyOf(constants), true);
     }
 
-    private static @Nullable Equality like(Expr value, String pattern) {
+    private static @Nullable Equality like(Expr value, @Nullable String pattern) {
+        if (pattern == null) {
+            return null;
+        }
         int lastWildcard = Math.max(pattern.lastIndexOf('%'), pattern.lastIndexOf('_'));
         if (lastWildcard < 0) {
             return new Equality(Probe.whole(value), List.of(pattern), true);

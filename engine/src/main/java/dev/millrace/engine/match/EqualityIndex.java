@@ -79,6 +79,11 @@ final class EqualityIndex {
         }
     }
 
+    /** Takes the place of {@link #lookUp} on a route that searches text. */
+    void search(ColumnVector values, int[] rows, int count, Substrings.Listener listener) {
+        Substrings.search(probes[0], constants[0], values, rows, count, listener);
+    }
+
     private void narrow(int level, ColumnVector values, int[] rows, MatchWorkspace work) {
         Pairs found = work.candidates;
         int count = found.count;

@@ -92,7 +92,22 @@ enum FilterSplitter {
         Expr ranged = narrowest(ranges);
         residual.removeIf(
                 conjunct -> rangeOf(conjunct) != null && subjectOf(conjunct).equals(ranged));
-        return new Clause(new Route(probes, ranged), constants, ranges.getOrDefault(ranged, Range.ALL), residual);
+        Clause clause =
+                new Clause(new Route(probes, ranged), constants, ranges.getOrDefault(ranged, Range.ALL), residual);
+        return clause.route().isIndexed() ? clause : bySubstring(clause);
+    }
+
+    /** Searching text costs more than a lookup, so it is the last resort. */
+    private Clause bySubstring(Clause unindexed) {
+        List<Expr> residual = unindexed.residual();
+        for (int i = 0; i < residual.size(); i++) {
+            Equality search = Equality.ofSubstring(residual.get(i));
+            if (search != null && mayIndex(search.probe().value(), i)) {
+                Route route = new Route(List.of(search.probe()), null);
+                return new Clause(route, List.of(search.constants()), Range.ALL, residual);
+            }
+        }
+        return unindexed;
     }
 
     /** An earlier condition may be a guard, as in {@code b <> 0 AND a / b > 1}. Going round it would count faults. */

@@ -19,6 +19,8 @@ final class Matcher {
     /** The template of a matcher whose terms may have any. */
     static final int MIXED = -1;
 
+    private static final int RETRY_BLOCKS = 64;
+
     record Key(Route route, int template) {}
 
     private final Key key;
@@ -32,6 +34,11 @@ final class Matcher {
     /** For each bucket of a route with a range, the lowest and highest value that any term wants. */
     private long[] hulls = LongArrays.EMPTY_ARRAY;
 
+    /** Holds every range that any term has had. Testing it first is kept up only while that drops most rows. */
+    private Range wholeHull = Range.NONE;
+
+    private boolean wholeHullPays = true;
+    private int blocks;
     private int bucketCount;
     private int placementCount;
     private int residualCount;
@@ -67,6 +74,7 @@ final class Matcher {
             bucket(id).add(term, clause.range());
             changedBuckets.set(id);
         }
+        wholeHull = wholeHull.span(clause.range());
         placementCount += ids.length;
         residualCount += clause.residual().isEmpty() ? 0 : 1;
         return ids;
@@ -90,7 +98,47 @@ final class Matcher {
         if (!changedBuckets.isEmpty()) {
             prepareBuckets(out);
         }
-        equalities.lookUp(batch, rows, count, work, (position, faults) -> probeFaults += faults);
+        if (key.route.searchesText()) {
+            ColumnVector texts =
+                    work.evaluator.evaluate(key.route.probes().get(0).value(), batch, rows, count, this::probeFaulted);
+            equalities.search(texts, rows, count, (row, id) -> bucket(id).match(row, 0, out));
+            work.evaluator.release();
+            out.dispatch(work.pending);
+        } else if (key.route.ranged() instanceof Expr.Input ranged && (wholeHullPays || ++blocks % RETRY_BLOCKS == 0)) {
+            int near = selectWithinWholeHull(batch.column(ranged.index()), rows, count, work);
+            wholeHullPays = near <= count / 8;
+            lookUp(batch, work.candidates.rows, near, work, out);
+        } else {
+            lookUp(batch, rows, count, work, out);
+        }
+        if (probeFaults > 0 || !rangeFaultsByBucket.isEmpty()) {
+            reportFaults(out);
+        }
+    }
+
+    /** Alerts mostly watch for rare values, so this one cheap pass usually leaves little to look up. */
+    private int selectWithinWholeHull(ColumnVector column, int[] rows, int count, MatchWorkspace work) {
+        long[] values = OrderedLongs.of(column, rows, count, work.longs);
+        int[] near = work.candidates.rows;
+        long low = wholeHull.low();
+        long high = wholeHull.high();
+        int kept = 0;
+        for (int i = 0; i < count; i++) {
+            int row = rows[i];
+            // A branch is right here: nearly every row goes the same way when this pass pays.
+            if (values[row] >= low && values[row] <= high) {
+                near[kept++] = row;
+            }
+        }
+        return kept;
+    }
+
+    private void probeFaulted(int unusedPosition, long faults) {
+        probeFaults += faults;
+    }
+
+    private void lookUp(ColumnBatch batch, int[] rows, int count, MatchWorkspace work, Dispatcher out) {
+        equalities.lookUp(batch, rows, count, work, this::probeFaulted);
         Pairs candidates = work.candidates;
         Expr ranged = key.route.ranged();
         if (ranged != null) {
@@ -107,9 +155,6 @@ final class Matcher {
                 bucket(candidates.ids[i]).match(candidates.rows[i], work.candidateValues[i], out);
             }
             out.dispatch(work.pending);
-        }
-        if (probeFaults > 0 || !rangeFaultsByBucket.isEmpty()) {
-            reportFaults(out);
         }
     }
 

@@ -25,6 +25,15 @@ public final class Pairs {
 
     /** Becomes those of the given rows whose id, already in place, is not negative. They may be its own. */
     void selectFound(int[] fromRows, int fromCount) {
+        int signs = 0;
+        for (int i = 0; i < fromCount; i++) {
+            signs |= ids[i];
+        }
+        if (signs >= 0) {
+            System.arraycopy(fromRows, 0, rows, 0, fromCount);
+            count = fromCount;
+            return;
+        }
         int kept = 0;
         for (int i = 0; i < fromCount; i++) {
             int id = ids[i];

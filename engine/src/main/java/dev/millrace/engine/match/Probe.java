@@ -2,12 +2,15 @@ package dev.millrace.engine.match;
 
 import dev.millrace.sql.plan.Expr;
 
-/** What is looked up for a row: an expression's value, or so many chars from one end of its text. */
+/** What is looked up for a row: an expression's value, or so many chars of its text. */
 record Probe(Expr value, Part part, int length) {
     enum Part {
         WHOLE,
         PREFIX,
-        SUFFIX
+        SUFFIX,
+
+        /** Found by {@link Substrings}. It is the only probe of its route. */
+        INSIDE
     }
 
     static Probe whole(Expr value) {

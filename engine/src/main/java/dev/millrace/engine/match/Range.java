@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** A closed range of ordered longs. */
 record Range(long low, long high) {
     static final Range ALL = new Range(Long.MIN_VALUE, Long.MAX_VALUE);
-    private static final Range NONE = new Range(Long.MAX_VALUE, Long.MIN_VALUE);
+    static final Range NONE = new Range(Long.MAX_VALUE, Long.MIN_VALUE);
 
     /** Where a comparison with this bound holds, or null if that is not one range of more than a point. */
     static @Nullable Range of(Operator comparison, long bound) {
@@ -21,6 +21,10 @@ record Range(long low, long high) {
 
     Range intersect(Range other) {
         return new Range(Math.max(low, other.low), Math.min(high, other.high));
+    }
+
+    Range span(Range other) {
+        return new Range(Math.min(low, other.low), Math.max(high, other.high));
     }
 
     boolean isEmpty() {

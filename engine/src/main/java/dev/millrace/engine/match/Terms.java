@@ -1,7 +1,7 @@
 package dev.millrace.engine.match;
 
-import java.util.BitSet;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.BitSet;
 
 /** An index's terms by id, with what inner loops need of them in arrays. */
 final class Terms {

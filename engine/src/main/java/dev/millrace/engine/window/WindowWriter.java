@@ -1,7 +1,7 @@
 package dev.millrace.engine.window;
 
-import dev.millrace.engine.group.BodyMerger;
 import dev.millrace.engine.expression.Evaluator;
+import dev.millrace.engine.group.BodyMerger;
 import dev.millrace.engine.group.Group;
 import dev.millrace.engine.group.Groups;
 import dev.millrace.engine.sharing.FoldShape;
