@@ -2,10 +2,13 @@ package dev.millrace.cli.local;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 @Command(
         name = "cluster",
@@ -21,6 +24,9 @@ public final class ClusterCommand {
                 "  MILLRACE_NODE_OPTS=-Xmx2g millrace cluster start --dir /tmp/grid --cpus 0-7"
             })
     static final class Start implements Runnable {
+        @Spec
+        private @Nullable CommandSpec spec;
+
         @Option(
                 names = "--dir",
                 required = true,
@@ -48,23 +54,33 @@ public final class ClusterCommand {
             LocalCluster cluster = new LocalCluster(dir, nodes, port, cpus, flags.toArguments(), racks);
             cluster.start();
             List<LocalNode> all = cluster.nodes();
-            System.out.println(
-                    nodes == 1
-                            ? "1 node is ready at " + all.get(0).url()
-                            : nodes + " nodes are ready, from " + all.get(0).url() + " to "
-                                    + all.get(nodes - 1).url());
+            Objects.requireNonNull(spec)
+                    .commandLine()
+                    .getOut()
+                    .println(
+                            nodes == 1
+                                    ? "1 node is ready at " + all.get(0).url()
+                                    : nodes + " nodes are ready, from "
+                                            + all.get(0).url() + " to "
+                                            + all.get(nodes - 1).url());
         }
     }
 
     @Command(name = "stop", description = "Stops the nodes, paused ones too, and keeps their data.")
     static final class Stop implements Runnable {
+        @Spec
+        private @Nullable CommandSpec spec;
+
         @Option(names = "--dir", required = true, paramLabel = "DIR", description = "As it was given to start.")
         private Path dir = Path.of("");
 
         @Override
         public void run() {
             int stopped = LocalCluster.stop(dir);
-            System.out.println(stopped == 1 ? "Stopped 1 node" : "Stopped " + stopped + " nodes");
+            Objects.requireNonNull(spec)
+                    .commandLine()
+                    .getOut()
+                    .println(stopped == 1 ? "Stopped 1 node" : "Stopped " + stopped + " nodes");
         }
     }
 }

@@ -23,8 +23,6 @@ public final class StatusService {
     private static final int MOST_FAULTY_QUERIES = 100;
     private static final long HOLDING_BACK_MS = 60_000;
 
-    
-
     record StatusRequest(String askedOf) {}
 
     private final Messenger messenger;

@@ -31,7 +31,7 @@ public final class ClusterView {
     private Change.Cut cut = new Change.Cut(0, 1);
     private boolean overloaded;
     private long layoutVersion;
-private long standingsSinceTick;
+    private long standingsSinceTick;
     private final Roles roles = new Roles(this);
 
     /** 0 before the first tick. */

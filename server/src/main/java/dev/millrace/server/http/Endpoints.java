@@ -4,6 +4,7 @@ import dev.millrace.cluster.NodeApi;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.records.Ack;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
@@ -19,9 +20,11 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** What each method and path means. Results are rendered on the connection's thread, never on the node's loop. */
 final class Endpoints {
@@ -81,10 +84,15 @@ final class Endpoints {
         ProducerNumber number = Requests.producerNumber(headers);
         return new Call(
                 Limits.INGEST_BODY_BYTES,
-                body -> node.ingest(stream, format, body, number)
-                        .thenApplyAsync(
-                                ack -> new Reply.Whole(200, Json.toBytes(ack), Map.of(BACKLOG_MS, node.backlogMs())),
-                                thread));
+                body -> node.ingest(stream, format, body, number).handleAsync(this::acknowledgment, thread));
+    }
+
+    /** Refusals carry the backlog too, since they are when a client most needs to choose another node. */
+    private Reply acknowledgment(Ack ack, @Nullable Throwable failure) {
+        Reply.Whole reply = failure == null
+                ? Reply.ok(ack)
+                : Reply.error(Reply.refusalIn(failure).orElseThrow(() -> new CompletionException(failure)));
+        return reply.with(BACKLOG_MS, node.backlogMs());
     }
 
     private Call readBack(String name, QueryStringDecoder url) {

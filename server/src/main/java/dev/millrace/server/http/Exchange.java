@@ -15,7 +15,6 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /** One request and its reply. A refusal may give it a reply while its body is still coming. */
@@ -29,10 +28,6 @@ final class Exchange {
     Exchange(HttpRequest request) {
         this.request = request;
         keepsConnection = HttpUtil.isKeepAlive(request);
-    }
-
-    static Throwable causeOf(Throwable failure) {
-        return failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
     }
 
     void admit(Call admitted, BodyBudget budget) {

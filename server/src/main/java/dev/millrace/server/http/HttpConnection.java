@@ -181,10 +181,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         exchange.releaseBody();
         if (failure == null) {
             exchange.answer(reply);
-        } else if (Exchange.causeOf(failure) instanceof MillraceException error) {
-            exchange.answer(Reply.error(error));
         } else {
-            channel.pipeline().fireExceptionCaught(failure);
+            Reply.refusalIn(failure)
+                    .map(Reply::error)
+                    .ifPresentOrElse(exchange::answer, () -> channel.pipeline().fireExceptionCaught(failure));
         }
         if (channel.isActive()) {
             writeReplies();

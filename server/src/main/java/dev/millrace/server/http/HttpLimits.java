@@ -5,7 +5,7 @@ package dev.millrace.server.http;
  *
  * @param bodyBytes the memory for all request bodies together
  * @param bodyMs the time for a body to come, before what its bytes earn
- * @param idleMs how long a connection may go with no request under way, or with a reply that it does not read
+ * @param idleMs how long a connection may go with no request under way
  */
 public record HttpLimits(long bodyBytes, long bodyMs, long idleMs) {
     /** A body earns one more millisecond for this many bytes, so only one slower than 32 kB/s runs out of time. */

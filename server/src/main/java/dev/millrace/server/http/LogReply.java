@@ -3,7 +3,6 @@ package dev.millrace.server.http;
 import dev.millrace.cluster.NodeApi;
 import dev.millrace.cluster.log.LogPage;
 import dev.millrace.cluster.view.StreamInfo;
-import dev.millrace.records.MillraceException;
 
 /** Streams a log page by page, up to where it ended when the request came. One page is held at a time. */
 final class LogReply implements Reply.Streamed {
@@ -46,10 +45,8 @@ final class LogReply implements Reply.Streamed {
                             if (failure == null) {
                                 turnTo(page);
                                 sendPage(out);
-                            } else if (Exchange.causeOf(failure) instanceof MillraceException error) {
-                                out.breakOff(error);
                             } else {
-                                out.fail(failure);
+                                Reply.refusalIn(failure).ifPresentOrElse(out::breakOff, () -> out.fail(failure));
                             }
                         },
                         out.thread());

@@ -1,0 +1,96 @@
+package dev.millrace.cli;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+
+/** The rules that keep the modules apart, and the core fit for the simulator. */
+class ArchitectureTest {
+    private static final JavaClasses PRODUCT = new ClassFileImporter()
+            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .importPackages("dev.millrace");
+    private static final List<String> LAYERS =
+            List.of("records", "sql", "engine", "cluster", "server", "client", "bench", "cli", "simulator");
+    private static final String[] CORE = packagesOf(List.of("engine", "cluster"));
+
+    @Test
+    void eachModuleUsesOnlyThoseBeforeIt() {
+        for (int index = 0; index < LAYERS.size() - 1; index++) {
+            forbid(LAYERS.get(index), LAYERS.subList(index + 1, LAYERS.size()));
+        }
+    }
+
+    @Test
+    void theClientAndTheSerialReferenceShareNoCodeWithTheEngine() {
+        forbid("client", List.of("sql", "engine", "cluster", "server"));
+        forbid("bench", List.of("sql", "engine", "cluster", "server"));
+    }
+
+    @Test
+    void theCoreStartsNoThreads() {
+        forbidInCore("java.lang.Thread.(<init>|sleep|start)\\(.*");
+        forbidInCore("java.util.Timer\\..*|java.util.concurrent.(Executors|ForkJoinPool|\\w*ThreadPoolExecutor)\\..*");
+        forbidInCore("java.*\\.parallel\\w*\\(.*");
+        forbidInCore(
+                "java.util.concurrent.CompletableFuture.(\\w+Async\\((?!.*Executor)|orTimeout|completeOnTimeout|delayedExecutor).*");
+    }
+
+    @Test
+    void theCoreReadsNoRealClock() {
+        forbidInCore("java.lang.System.(currentTimeMillis|nanoTime)\\(\\)|java.util.Date.<init>\\(\\)");
+        forbidInCore("java.time.\\w+.now\\(\\)|java.time.Clock.system.*");
+    }
+
+    @Test
+    void theCoreDrawsNoUnseededRandomNumbers() {
+        forbidInCore(
+                "java.util.(Splittable)?Random.<init>\\(\\)|java.lang.(Strict)?Math.random\\(\\)|java.util.UUID.randomUUID\\(\\)");
+        forbidInCore("java.util.Collections.shuffle\\(java.util.List\\)|.*\\.(ThreadLocalRandom|SecureRandom)\\..*");
+    }
+
+    @Test
+    void theCoreTouchesNoRealFileOrSocket() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(CORE)
+                .should()
+                .dependOnClassesThat()
+                .haveNameMatching(
+                        "(java.nio.file|java.nio.channels|java.net|io.netty)\\..*|java.io.(RandomAccess)?File.*")
+                .check(PRODUCT);
+    }
+
+    private static void forbid(String module, List<String> others) {
+        noClasses()
+                .that()
+                .resideInAnyPackage(packagesOf(List.of(module)))
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(packagesOf(others))
+                .check(PRODUCT);
+    }
+
+    private static void forbidInCore(String signatures) {
+        Pattern pattern = Pattern.compile(signatures);
+        DescribedPredicate<JavaAccess<?>> matches = DescribedPredicate.describe(
+                "it matches " + signatures.replace("%", "%%"),
+                access -> pattern.matcher(access.getTarget().getFullName()).matches());
+        noClasses()
+                .that()
+                .resideInAnyPackage(CORE)
+                .should()
+                .accessTargetWhere(matches)
+                .check(PRODUCT);
+    }
+
+    private static String[] packagesOf(List<String> modules) {
+        return modules.stream().map(module -> "dev.millrace." + module + "..").toArray(String[]::new);
+    }
+}

@@ -1,0 +1,138 @@
+package dev.millrace.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.cli.local.LocalCluster;
+import dev.millrace.cli.local.LocalNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands as a user runs them, against real node processes. */
+@Timeout(300)
+class CommandsTest {
+    @TempDir
+    Path dir;
+
+    private record Outcome(int code, String out, String err) {}
+
+    @AfterEach
+    void stopNodes() {
+        run("cluster", "stop", "--dir", dir.toString());
+    }
+
+    @Test
+    void aClusterTakesRecordsAndKeepsThemThroughAKillAndAStop() throws Exception {
+        int port = freePorts(6);
+        String url = "--url=http://127.0.0.1:" + port;
+        LocalCluster cluster = new LocalCluster(dir, 3, port, null, List.of());
+        assertThat(succeed("cluster", "start", "--dir=" + dir, "--port=" + port))
+                .contains("3 nodes are ready");
+        assertThat(succeed(
+                        "sql",
+                        url,
+                        "CREATE STREAM s (k INT, note VARCHAR); CREATE QUERY big AS SELECT k, note FROM s WHERE k > 1"))
+                .contains("s: stream is ready", "big: query starts at");
+        String good = Files.writeString(dir.resolve("good.csv"), "k,note\n1,a\n2,\"é\nx\"\n3,\n")
+                .toString();
+        assertThat(succeed("ingest", url, "s", good, "--producer-id=p")).contains("Accepted 3 records");
+        String bad = Files.writeString(dir.resolve("bad.ndjson"), "{\"k\":5}\n{\"k\":[]}\n")
+                .toString();
+        assertFails(run("ingest", url, "s", bad), 1, "line 2");
+        assertFails(run("sql", url, "CREATE QUERY q AS SELECT nope FROM s"), 1, "nope");
+        assertFails(run("tail", url, "nope"), 1, "nope");
+
+        List<LocalNode> before = cluster.nodes();
+        ProcessHandle victim = ProcessHandle.of(before.get(0).pid()).orElseThrow();
+        victim.destroyForcibly();
+        victim.onExit().join();
+        cluster.start();
+        assertThat(cluster.nodes().get(0).pid()).isNotEqualTo(victim.pid());
+        assertThat(cluster.nodes().subList(1, 3)).isEqualTo(before.subList(1, 3));
+        assertThat(succeed("ingest", url, "s", good, "--producer-id=p")).contains("3 had been sent before");
+        assertThat(succeed("status", url))
+                .contains("Ready", "ROUTED ON", before.get(2).address());
+
+        assertThat(succeed("cluster", "stop", "--dir=" + dir)).contains("Stopped 3 nodes");
+        assertFails(run("status", url, "--timeout=1"), Millrace.EXIT_UNAVAILABLE, "127.0.0.1");
+        assertFails(run("cluster", "start", "--dir=" + dir, "--port=" + (port + 2)), 1, "--port " + port);
+        cluster.start();
+        assertThat(succeed("tail", url, "big", "--from-start", "-n1"))
+                .hasLineCount(2)
+                .contains("big  k=2  note=\"é\\nx\"", "k=3  note=null");
+        succeed("sql", url, "DROP QUERY big");
+        assertThat(succeed("tail", url, "big", "--after=0", "--json"))
+                .hasLineCount(1)
+                .contains("{\"k\":3,\"note\":null}]}");
+    }
+
+    @Test
+    void aStartThatCannotWorkSaysWhyInOneLine() throws IOException {
+        try (ServerSocket taken = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            assertFails(
+                    run("cluster", "start", "--dir=" + dir, "--nodes=1", "--port=" + taken.getLocalPort()),
+                    1,
+                    "is in use");
+        }
+        Files.writeString(dir.resolve("node-0"), "");
+        assertFails(
+                run("cluster", "start", "--dir=" + dir, "--nodes=1", "--port=" + freePorts(2)),
+                1,
+                "node 0 exited: cannot write to the data folder");
+        assertFails(run("cluster", "start", "--dir=" + dir, "--router=nope"), 1, "nope");
+    }
+
+    @Test
+    void badUsageGetsOneLine() {
+        assertFails(run("frobnicate"), 2, "frobnicate");
+        assertFails(run("node", "--data-dir=" + dir, "--address=7400"), 2, "host:port");
+        assertFails(run("status", "--url=ftp://x"), 2, "http://host:port");
+        assertFails(run("tail"), 2, "QUERY");
+        assertThat(succeed("ingest", "--help")).contains("Examples:");
+    }
+
+    private static void assertFails(Outcome outcome, int code, String text) {
+        assertThat(outcome.err()).startsWith("millrace: ").contains(text).hasLineCount(1);
+        assertThat(outcome.code()).isEqualTo(code);
+    }
+
+    private static String succeed(String... arguments) {
+        Outcome outcome = run(arguments);
+        assertThat(outcome.code()).as(outcome.toString()).isZero();
+        return outcome.out();
+    }
+
+    private static Outcome run(String... arguments) {
+        StringWriter out = new StringWriter();
+        StringWriter err = new StringWriter();
+        int code = Millrace.run(new PrintWriter(out, true), new PrintWriter(err, true), arguments);
+        return new Outcome(code, out.toString(), err.toString());
+    }
+
+    /** Looks below the range that the system hands out, where no outgoing connection takes a stopped node's port. */
+    private static int freePorts(int count) {
+        int from = 20_000 + 10 * (int) (ProcessHandle.current().pid() % 1000);
+        return IntStream.iterate(from, first -> first + count)
+                .filter(first -> IntStream.range(first, first + count).allMatch(CommandsTest::isFree))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static boolean isFree(int port) {
+        try (ServerSocket probe = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            return probe.isBound();
+        } catch (IOException e) {
+            return false;
+        }
+    }
+}

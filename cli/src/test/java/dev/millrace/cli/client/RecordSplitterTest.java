@@ -1,0 +1,98 @@
+package dev.millrace.cli.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.records.Column;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.Name;
+import dev.millrace.records.Schema;
+import dev.millrace.records.text.RecordFormat;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.PipedInputStream;
+import java.io.PipedOutputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class RecordSplitterTest {
+    private static final Schema SCHEMA = new Schema(
+            List.of(
+                    new Column(Name.unquoted("k"), ColumnType.INT),
+                    new Column(Name.unquoted("note"), ColumnType.VARCHAR)),
+            false);
+
+    @Test
+    void cutsCsvOnlyBetweenRecordsAtEveryPieceSize() throws IOException {
+        String header = "k,\"note\"\r\n";
+        String records = "1,\"two\nlines\"\r\n2,\"a \"\"quoted\"\"\n,word\"\n3,\"\"\n4,last";
+        for (int pieceBytes = 1; pieceBytes < 70; pieceBytes++) {
+            StringBuilder joined = new StringBuilder();
+            int rows = 0;
+            for (RecordSplitter.Piece piece : split(header + records, RecordFormat.CSV, pieceBytes)) {
+                assertThat(text(piece)).startsWith(header);
+                joined.append(text(piece).substring(header.length()));
+                rows += RecordFormat.CSV.parse(SCHEMA, piece.body()).rowCount();
+            }
+            assertThat(joined).hasToString(records);
+            assertThat(rows).isEqualTo(4);
+        }
+    }
+
+    @Test
+    void errorsNameTheLineOfTheInput() throws IOException {
+        assertThat(firstError("k,note\n" + "1,\"a\nb\"\n".repeat(50) + "x,c\n1,d\n", RecordFormat.CSV))
+                .startsWith("line 102,");
+        assertThat(firstError("k,nope\n1,a\n", RecordFormat.CSV)).startsWith("line 1");
+        assertThat(firstError("{\"k\":1}\n\n".repeat(50) + "{\"k\":\"x\"}\n", RecordFormat.NDJSON))
+                .startsWith("line 101,");
+    }
+
+    @Test
+    void sendsWhatAPausedPipeHasGiven() throws IOException {
+        try (PipedOutputStream writer = new PipedOutputStream()) {
+            RecordSplitter splitter = new RecordSplitter(new PipedInputStream(writer), RecordFormat.NDJSON, true, 1000);
+            writer.write("{}\n{\"k\"".getBytes(StandardCharsets.UTF_8));
+            assertThat(text(splitter.next())).isEqualTo("{}\n");
+            writer.write(":1}\n".getBytes(StandardCharsets.UTF_8));
+            assertThat(text(splitter.next())).isEqualTo("{\"k\":1}\n");
+        }
+    }
+
+    @Test
+    void refusesARecordThatNeverEnds() {
+        assertThatThrownBy(() -> split("{}\n" + "x".repeat(20 << 20), RecordFormat.NDJSON, 1 << 20))
+                .hasMessageStartingWith("line 2: a record is over");
+    }
+
+    private static String firstError(String input, RecordFormat format) throws IOException {
+        for (RecordSplitter.Piece piece : split(input, format, 64)) {
+            try {
+                format.parse(SCHEMA, piece.body());
+            } catch (MillraceException e) {
+                return piece.locate(e.getMessage());
+            }
+        }
+        return "no error";
+    }
+
+    private static List<RecordSplitter.Piece> split(String input, RecordFormat format, int pieceBytes)
+            throws IOException {
+        RecordSplitter splitter = new RecordSplitter(
+                new ByteArrayInputStream(input.getBytes(StandardCharsets.UTF_8)), format, false, pieceBytes);
+        List<RecordSplitter.Piece> pieces = new ArrayList<>();
+        for (RecordSplitter.Piece piece = splitter.next(); piece != null; piece = splitter.next()) {
+            pieces.add(piece);
+        }
+        return pieces;
+    }
+
+    private static String text(RecordSplitter.Piece piece) {
+        return new String(piece.body().toArray(), StandardCharsets.UTF_8);
+    }
+}

@@ -1,0 +1,44 @@
+package dev.millrace.cli.local;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class JvmProfileTest {
+    private static final long GIB = 1L << 30;
+
+    @Test
+    void aFewNodesShareHalfOfTheMemory() {
+        assertThat(JvmProfile.choose(4, 2, 8 * GIB, List.of()).flags())
+                .contains("-Xmx1024m")
+                .doesNotContain("-XX:+UseSerialGC");
+    }
+
+    @Test
+    void manyNodesOrLittleMemoryGiveTheSmallProfile() {
+        assertThat(JvmProfile.choose(100, 32, 128 * GIB, List.of()).flags()).contains("-XX:+UseSerialGC");
+        assertThat(JvmProfile.choose(3, 32, GIB, List.of()).flags()).contains("-XX:+UseSerialGC");
+    }
+
+    @Test
+    void theUsersCollectorReplacesOurs() {
+        assertThat(JvmProfile.choose(3, 8, 64 * GIB, List.of("-XX:+UseParallelGC"))
+                        .flags())
+                .filteredOn(flag -> flag.matches("-XX:\\+Use.*GC"))
+                .containsExactly("-XX:+UseParallelGC");
+    }
+
+    @Test
+    void refusesMoreNodesThanTheMachineHolds() {
+        JvmProfile profile = JvmProfile.choose(1000, 2, GIB, List.of());
+        assertThatThrownBy(() -> Machine.checkRoomFor(10_000_000, profile)).hasMessageContaining("MiB of memory");
+    }
+
+    @Test
+    void countsTheCoresOfAList() {
+        assertThat(Machine.cores("0-3,2,8")).isEqualTo(5);
+        assertThatThrownBy(() -> Machine.cores("all")).hasMessageContaining("--cpus");
+    }
+}

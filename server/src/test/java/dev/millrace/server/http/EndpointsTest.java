@@ -1,0 +1,110 @@
+package dev.millrace.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.text.RecordFormat;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class EndpointsTest extends HttpFixture {
+    @Test
+    void ingestPassesEverythingOnAndGivesTheAck() throws Exception {
+        client.request(
+                "POST /v1/streams/a%2Fb+%C3%A9/records",
+                "k\n1\n", CSV + "; charset=utf-8", "Producer-Id: p", "Producer-Seq: 7");
+        FakeNode.Ingest ingest = node.ingests.take();
+        assertThat(ingest.stream()).isEqualTo("a/b+é");
+        assertThat(ingest.format()).isEqualTo(RecordFormat.CSV);
+        assertThat(ingest.number()).isEqualTo(new ProducerNumber("p", 7));
+        assertThat(ingest.body().toArray()).asString().isEqualTo("k\n1\n");
+        ingest.ack().complete(ACK);
+        RawClient.Response response = client.read();
+        assertThat(response.body())
+                .isEqualTo(json("{'accepted':2,'accepted_at':99,'first_offset':40,'duplicate':false}"));
+        assertThat(response.headers()).containsEntry("backlog-ms", "12");
+    }
+
+    @Test
+    void aRefusalSaysWhenToRetry() throws Exception {
+        client.request(INGEST, "", CSV);
+        node.ingests.take().ack().completeExceptionally(new MillraceException(ErrorCode.OVERLOADED, "busy", 1200));
+        RawClient.Response response = client.read();
+        assertThat(response.status()).isEqualTo(429);
+        assertThat(response.headers()).containsEntry("retry-after", "2").containsEntry("backlog-ms", "12");
+        assertThat(response.body())
+                .isEqualTo(json(
+                        "{'error':{'code':'overloaded','message':'busy','retryable':true,'retry_after_ms':1200}}"));
+    }
+
+    @Test
+    void badHeadsAreRefusedOnAConnectionThatStaysUsable() throws IOException {
+        assertError(client.request(INGEST, "x"), 400, "Content-Type");
+        assertError(client.request(INGEST, "x", CSV, "Producer-Id: p"), 400, "together");
+        assertError(client.request(INGEST, "x", CSV, "Producer-Id: p", "Producer-Seq: -1"), 400, "Producer-Seq");
+        assertError(
+                client.request(INGEST, "x", CSV, "Producer-Id: " + "p".repeat(257), "Producer-Seq: 1"),
+                413,
+                "Producer-Id");
+        assertError(client.request(INGEST, "x", CSV, "Content-Encoding: br"), 400, "Content-Encoding");
+        assertError(client.sendHead("GET /v1/streams/%zz"), 400, "escape");
+        assertError(client.sendHead("GET /v1/streams/s/records?form=1"), 400, "form");
+        assertError(client.sendHead("GET /v1/streams/s/records?from=x"), 400, "from");
+        assertError(client.sendHead("GET /v1/streams/other"), 404, "unknown_stream");
+        assertError(client.sendHead("GET /v1/sql"), 404, "GET /v1/sql");
+        assertError(client.sendHead("GET /"), 404, "unknown_path");
+        assertThat(node.ingests).isEmpty();
+    }
+
+    @Test
+    void sqlTakesOnlyValidUtf8() throws IOException {
+        assertError(client.request("POST /v1/sql", new byte[] {'a', '\n', (byte) 0xC3}), 400, "line 2");
+        assertThat(client.request("POST /v1/sql", "é").read().body())
+                .isEqualTo(json("{'results':[{'name':'s'},{'name':'q','starts_at':5},{'name':'p','ends_at':9}]}"));
+        assertThat(node.calls).containsExactly("é");
+    }
+
+    @Test
+    void describesStreamsAndTheCluster() throws IOException {
+        assertThat(client.sendHead("GET /v1/streams/s").read().body())
+                .isEqualTo(
+                        json(
+                                "{'name':'S','columns':[{'name':'k','type':'BIGINT'},{'name':'Note','type':'VARCHAR'}],'unknown_fields':'reject','retention_ms':1000}"));
+        assertThat(client.sendHead("GET /v1/status").read().body())
+                .contains(
+                        json("'ready':true"),
+                        json("'shards':[{'shard':'x','replicas':['a:1'],'lag_ms':3}],'arithmetic_faults':[]"));
+        assertThat(client.sendHead("GET /v1/ready").read().status()).isEqualTo(200);
+        node.ready = false;
+        assertError(client.sendHead("GET /v1/ready"), 503, "catching up");
+    }
+
+    @Test
+    void changesANodesStanding() throws IOException {
+        for (String path : List.of("a:1/drain", "a%3A1/lost", "a:1/activate")) {
+            assertThat(client.sendHead("POST /v1/nodes/" + path).read().status())
+                    .isEqualTo(200);
+        }
+        assertThat(node.calls).containsExactly("a:1 DRAINING", "a:1 LOST", "a:1 ACTIVE");
+    }
+
+    @Test
+    void refusesForeignHostsAndOrigins() throws IOException {
+        for (String host : List.of("localhost:9", "127.0.0.1", "[::1]:80")) {
+            assertThat(client.sendHead("GET /v1/ready", "Host: " + host, "Origin: http://" + host)
+                            .read()
+                            .status())
+                    .isEqualTo(200);
+        }
+        for (String host : List.of("site.invalid", "127.0.0.1.site.invalid:80", "localhost.invalid")) {
+            assertError(client.request("POST /v1/sql", "x", "Host: " + host), 403, "Host");
+        }
+        for (String origin : List.of("http://site.invalid", "null", "http://localhost:3000")) {
+            assertError(client.request("POST /v1/sql", "x", "Host: localhost:9", "Origin: " + origin), 403, "Origin");
+        }
+        assertThat(node.calls).isEmpty();
+    }
+}

@@ -1,0 +1,134 @@
+package dev.millrace.server.http;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.millrace.cluster.NodeApi;
+import dev.millrace.cluster.delivery.Cursor;
+import dev.millrace.cluster.delivery.Subscriber;
+import dev.millrace.cluster.delivery.Subscription;
+import dev.millrace.cluster.log.LogPage;
+import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.StatementResult;
+import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.records.Ack;
+import dev.millrace.records.Column;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.Name;
+import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.Schema;
+import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.Bytes;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+
+/** A node with one stream, which records what it is asked and lets the test choose when and how it answers. */
+final class FakeNode implements NodeApi {
+    static final Schema SCHEMA = new Schema(
+            List.of(
+                    new Column(Name.unquoted("k"), ColumnType.BIGINT),
+                    new Column(Name.unquoted("Note"), ColumnType.VARCHAR)),
+            false);
+
+    record Ingest(String stream, RecordFormat format, Bytes body, ProducerNumber number, CompletableFuture<Ack> ack) {}
+
+    record Feed(List<Cursor> cursors, Subscriber subscriber, CountDownLatch started, CountDownLatch cancelled)
+            implements Subscription {
+        @Override
+        public void start() {
+            started.countDown();
+        }
+
+        @Override
+        public void cancel() {
+            cancelled.countDown();
+        }
+    }
+
+    final BlockingQueue<Ingest> ingests = new LinkedBlockingQueue<>();
+    final BlockingQueue<Feed> feeds = new LinkedBlockingQueue<>();
+    final Queue<String> calls = new ConcurrentLinkedQueue<>();
+
+    /** By the offset that is asked for. Any other is past retention. */
+    final Map<Long, LogPage> pages = new ConcurrentHashMap<>();
+
+    volatile boolean ready = true;
+
+    @Override
+    public CompletableFuture<List<StatementResult>> sql(String statements, ProducerNumber number) {
+        calls.add(statements);
+        return completedFuture(List.of(
+                new StatementResult("s", null, null),
+                new StatementResult("q", 5L, null),
+                new StatementResult("p", null, 9L)));
+    }
+
+    @Override
+    public CompletableFuture<StreamInfo> stream(String name) {
+        return name.equals("s")
+                ? completedFuture(new StreamInfo(1, Name.unquoted("S"), SCHEMA, 0, 1000))
+                : failedFuture(new MillraceException(ErrorCode.UNKNOWN_STREAM, "no stream " + name));
+    }
+
+    @Override
+    public CompletableFuture<Ack> ingest(String stream, RecordFormat format, Bytes body, ProducerNumber number) {
+        CompletableFuture<Ack> ack = new CompletableFuture<>();
+        ingests.add(new Ingest(stream, format, body, number, ack));
+        return ack;
+    }
+
+    @Override
+    public CompletableFuture<LogPage> read(StreamInfo stream, long fromOffset) {
+        return pages.containsKey(fromOffset)
+                ? completedFuture(pages.get(fromOffset))
+                : failedFuture(new MillraceException(ErrorCode.PAST_RETENTION, "gone"));
+    }
+
+    @Override
+    public CompletableFuture<Subscription> subscribe(List<Cursor> cursors, Subscriber subscriber) {
+        Feed feed = new Feed(cursors, subscriber, new CountDownLatch(1), new CountDownLatch(1));
+        feeds.add(feed);
+        return completedFuture(feed);
+    }
+
+    @Override
+    public CompletableFuture<ClusterStatus> status() {
+        return completedFuture(new ClusterStatus(
+                "a:1",
+                "b:1",
+                true,
+                7,
+                1,
+                2,
+                List.of(),
+                List.of(new ClusterStatus.ShardStatus("x", List.of("a:1"), 3)),
+                List.of(),
+                List.of("p")));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> isReady() {
+        return completedFuture(ready);
+    }
+
+    @Override
+    public CompletableFuture<Void> setStanding(String address, Member.Standing standing) {
+        calls.add(address + " " + standing);
+        return completedFuture(null);
+    }
+
+    @Override
+    public long backlogMs() {
+        return 12;
+    }
+}

@@ -1,0 +1,67 @@
+package dev.millrace.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.records.Ack;
+import dev.millrace.server.FreePorts;
+import dev.millrace.server.runtime.Address;
+import dev.millrace.server.runtime.Sockets;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+
+/** A real HTTP server on loopback in front of a {@link FakeNode}, and one connection to it. */
+@Timeout(60)
+abstract class HttpFixture {
+    static final String INGEST = "POST /v1/streams/s/records";
+    static final String CSV = "Content-Type: text/csv";
+    static final Ack ACK = new Ack(2, 99, 40, false);
+
+    final FakeNode node = new FakeNode();
+    RawClient client;
+
+    private final EventLoopGroup threads = Sockets.newLoops("http", 1);
+    private final List<RawClient> clients = new ArrayList<>();
+    private Address address;
+
+    @BeforeEach
+    void serveWithUsualLimits() throws IOException {
+        serve(HttpLimits.forMemory(64 << 20));
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        for (RawClient open : clients) {
+            open.close();
+        }
+        threads.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+
+    void serve(HttpLimits limits) throws IOException {
+        address = FreePorts.address();
+        new HttpServer(address, threads, limits).serve(node);
+        client = connect();
+    }
+
+    RawClient connect() throws IOException {
+        RawClient connection = new RawClient(address);
+        clients.add(connection);
+        return connection;
+    }
+
+    static void assertError(RawClient from, int status, String text) throws IOException {
+        RawClient.Response response = from.read();
+        assertThat(response.body()).startsWith("{\"error\":{\"code\":").contains(text);
+        assertThat(response.status()).isEqualTo(status);
+    }
+
+    /** JSON written with single quotes. */
+    static String json(String text) {
+        return text.replace('\'', '"');
+    }
+}

@@ -1,0 +1,107 @@
+package dev.millrace.server.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.server.runtime.Address;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import java.net.ProtocolException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class FrameCodingTest {
+    private static final Address SENDER = Address.parse("127.0.0.1:7400");
+
+    private final List<Bytes> received = new ArrayList<>();
+    private final FrameReader reader = new FrameReader((from, frame) -> {
+        assertThat(from).isEqualTo(SENDER.toString());
+        received.add(frame);
+    });
+
+    @Test
+    void framesSurviveBeingCutAnywhere() throws ProtocolException {
+        Random random = new Random(2);
+        List<Bytes> frames = new ArrayList<>();
+        for (int index = 0; index < 3000; index++) {
+            byte[] frame =
+                    new byte[index % 500 == 7 ? random.nextInt(3 << 20) : random.nextInt(3) * random.nextInt(400)];
+            random.nextBytes(frame);
+            frames.add(Bytes.of(frame));
+        }
+        ByteBuf stream = encode(frames);
+        while (stream.isReadable()) {
+            reader.read(stream.readSlice(
+                    Math.min(stream.readableBytes(), 1 + random.nextInt(random.nextBoolean() ? 9 : 5000))));
+        }
+        assertThat(received).isEqualTo(frames);
+    }
+
+    @Test
+    void aChangedFrameIsNeverDelivered() {
+        ByteBuf stream = encode(List.of(Bytes.of(new byte[100])));
+        stream.setByte(stream.writerIndex() - 1, 1);
+        assertThatThrownBy(() -> reader.read(stream))
+                .isInstanceOf(ProtocolException.class)
+                .hasMessageContaining("checksum");
+        assertThat(received).isEmpty();
+    }
+
+    @Test
+    void refusesOtherProtocolsVersionsAndImpossibleLengths() {
+        Map.of(
+                        "not a Millrace node", Unpooled.copiedBuffer("GET / HTTP/1.1\r\n", StandardCharsets.US_ASCII),
+                        "speaks protocol 999", Wire.greeting(SENDER).setShort(4, 999),
+                        "too long", Wire.greeting(SENDER).setShort(6, 60_000),
+                        "no address", Wire.greeting(SENDER).setByte(9, ' '),
+                        "impossible length",
+                                Wire.greeting(SENDER)
+                                        .writeInt(Integer.MAX_VALUE)
+                                        .writeInt(0))
+                .forEach(
+                        (message, stream) -> assertThatThrownBy(() -> new FrameReader((from, frame) -> {}).read(stream))
+                                .isInstanceOf(ProtocolException.class)
+                                .hasMessageContaining(message));
+    }
+
+    @Test
+    void stuckPeersShareOneLimitAndDoNotShutOutOthers() {
+        SendBudget budget = new SendBudget(64 << 20);
+        Bytes frame = Bytes.of(new byte[100_000]);
+        List<FrameQueue> stuck =
+                Stream.generate(() -> new FrameQueue(budget)).limit(10).toList();
+        stuck.forEach(queue -> IntStream.range(0, 1000).forEach(count -> queue.offer(frame)));
+        FrameQueue healthy = new FrameQueue(budget);
+        healthy.offer(Bytes.of(new byte[20 << 20]));
+
+        assertThat(drain(healthy).readableBytes()).isEqualTo(Wire.HEADER_BYTES + (20 << 20));
+        List<Integer> held =
+                stuck.stream().map(queue -> drain(queue).readableBytes()).toList();
+        assertThat(held.get(0)).isBetween(7 << 20, 9 << 20);
+        assertThat(held.stream().mapToInt(bytes -> bytes).sum()).isLessThan(18 << 20);
+    }
+
+    private static ByteBuf encode(List<Bytes> frames) {
+        FrameQueue queue = new FrameQueue(new SendBudget(1L << 30));
+        frames.forEach(queue::offer);
+        return Wire.greeting(SENDER).writeBytes(drain(queue));
+    }
+
+    private static ByteBuf drain(FrameQueue queue) {
+        ByteBuf stream = Unpooled.buffer();
+        while (!queue.isEmpty()) {
+            ByteBuf chunk = queue.takeChunk(ByteBufAllocator.DEFAULT);
+            stream.writeBytes(chunk);
+            chunk.release();
+        }
+        return stream;
+    }
+}

@@ -1,0 +1,160 @@
+package dev.millrace.server.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.server.FreePorts;
+import dev.millrace.server.runtime.Address;
+import dev.millrace.server.runtime.NettyLoop;
+import dev.millrace.server.runtime.Sockets;
+import dev.millrace.server.runtime.StartFailure;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class PeerNetworkTest {
+    private final List<Peer> peers = new ArrayList<>();
+    private final Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
+
+    private record Arrival(String from, Bytes frame) {}
+
+    private final class Peer {
+        final EventLoopGroup threads = Sockets.newLoops("peer", 1);
+        final NettyLoop loop = new NettyLoop(threads.next(), failures::add);
+        final BlockingQueue<Arrival> arrivals = new LinkedBlockingQueue<>();
+        final Address address;
+        final PeerNetwork network;
+
+        Peer(Address address) {
+            this.address = address;
+            peers.add(this);
+            network = new PeerNetwork(address, loop, 64 << 20);
+            loop.execute(() -> network.listen((from, frame) -> arrivals.add(new Arrival(from, frame))));
+        }
+
+        void send(Address to, Bytes frame) {
+            loop.execute(() -> network.send(to.toString(), frame));
+        }
+
+        void sendUntilHeard(Peer to) throws InterruptedException {
+            do {
+                send(to.address, frame(1, 10));
+            } while (to.arrivals.poll(20, TimeUnit.MILLISECONDS) == null);
+        }
+
+        void stop() {
+            threads.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+        }
+    }
+
+    @AfterEach
+    void stopAll() {
+        peers.forEach(Peer::stop);
+        assertThat(failures).isEmpty();
+    }
+
+    @Test
+    void carriesSmallFramesInOrderAndOneLargerThanTheQueue() throws Exception {
+        Peer sender = new Peer(FreePorts.address());
+        Peer receiver = new Peer(new Address("localhost", FreePorts.address().port()));
+        List<Bytes> frames = IntStream.rangeClosed(0, 2000)
+                .mapToObj(seed -> frame(seed, seed == 2000 ? 40 << 20 : seed))
+                .toList();
+        frames.forEach(frame -> sender.send(receiver.address, frame));
+        for (Bytes frame : frames) {
+            assertThat(receiver.arrivals.take()).isEqualTo(new Arrival(sender.address.toString(), frame));
+        }
+    }
+
+    @Test
+    void reachesAPeerThatStartsLateAndThenRestarts() throws Exception {
+        Peer sender = new Peer(FreePorts.address());
+        Address address = FreePorts.address();
+        sender.send(address, frame(0, 10));
+        for (int life = 0; life < 3; life++) {
+            Peer receiver = new Peer(address);
+            sender.sendUntilHeard(receiver);
+            receiver.stop();
+        }
+    }
+
+    @Test
+    void dropsWhatAPausedPeerCannotTakeAndThenCarriesOn() throws Exception {
+        Peer sender = new Peer(FreePorts.address());
+        Peer receiver = new Peer(FreePorts.address());
+        sender.sendUntilHeard(receiver);
+        CompletableFuture<Void> resume = new CompletableFuture<>();
+        receiver.loop.execute(resume::join);
+        Bytes megabyte = frame(3, 1 << 20);
+        IntStream.range(0, 2000).forEach(count -> sender.send(receiver.address, megabyte));
+        sender.loop.execute(() -> resume.complete(null));
+
+        Bytes last = frame(4, 5);
+        int arrived = 0;
+        for (Arrival next = null;
+                next == null || !next.frame().equals(last);
+                next = receiver.arrivals.poll(20, TimeUnit.MILLISECONDS)) {
+            sender.send(receiver.address, last);
+            arrived += next == null ? 0 : 1;
+        }
+        assertThat(arrived).isLessThan(200);
+    }
+
+    @Test
+    void closesAnIdleLink() throws Exception {
+        Peer sender = new Peer(FreePorts.address());
+        Address address = FreePorts.address();
+        try (ServerSocket listener = new ServerSocket(address.port() + 1, 1, InetAddress.getLoopbackAddress())) {
+            sender.send(address, frame(5, 10));
+            try (Socket link = listener.accept()) {
+                link.getInputStream()
+                        .skipNBytes(Wire.greeting(sender.address).readableBytes() + Wire.HEADER_BYTES + 10);
+                sender.loop.execute(sender.network::sweep);
+                sender.loop.execute(sender.network::sweep);
+                assertThat(link.getInputStream().read()).isEqualTo(-1);
+            }
+        }
+    }
+
+    @Test
+    void hangsUpOnAStrangerAndKeepsServing() throws Exception {
+        Peer receiver = new Peer(FreePorts.address());
+        try (Socket stranger = new Socket(InetAddress.getLoopbackAddress(), receiver.address.port() + 1)) {
+            stranger.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+            assertThat(stranger.getInputStream().read()).isEqualTo(-1);
+        }
+        new Peer(FreePorts.address()).sendUntilHeard(receiver);
+    }
+
+    @Test
+    void namesAPortThatIsInUse() throws IOException {
+        Address address = new Peer(FreePorts.address()).address;
+        assertThatThrownBy(() -> new Peer(address))
+                .isInstanceOf(StartFailure.class)
+                .hasMessageStartingWith("cannot listen on 127.0.0.1:" + (address.port() + 1));
+    }
+
+    private static Bytes frame(int seed, int length) {
+        byte[] bytes = new byte[length];
+        new SplittableRandom(seed).nextBytes(bytes);
+        return Bytes.of(bytes);
+    }
+}

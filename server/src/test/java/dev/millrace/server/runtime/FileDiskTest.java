@@ -1,0 +1,84 @@
+package dev.millrace.server.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.cluster.runtime.Disk;
+import dev.millrace.records.wire.Bytes;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FileDiskTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void readsBackPartsOfEverySizeAfterReopening() throws IOException {
+        byte[] all = new byte[3_000_000];
+        new Random(1).nextBytes(all);
+        Bytes bytes = Bytes.of(all);
+        try (FileDisk disk = FileDisk.lock(folder);
+                Disk.File file = disk.open("a/b/log")) {
+            file.append(bytes.slice(0, 5), Bytes.EMPTY, bytes.slice(5, 700_000), bytes.slice(700_005, 3));
+            file.append(bytes.slice(700_008, all.length - 700_008));
+            file.sync();
+        }
+        try (FileDisk disk = FileDisk.lock(folder);
+                Disk.File file = disk.open("a/b/log")) {
+            assertThat(file.size()).isEqualTo(all.length);
+            assertThat(Bytes.of(file.read(3, 1_000_000))).isEqualTo(bytes.slice(3, 1_000_000));
+            assertThat(Bytes.of(file.read(0, Integer.MAX_VALUE))).isEqualTo(bytes);
+            assertThat(file.read(all.length + 9, 4)).isEmpty();
+        }
+    }
+
+    @Test
+    void appendsAtTheCutAfterTruncating() throws IOException {
+        try (FileDisk disk = FileDisk.lock(folder);
+                Disk.File file = disk.open("log")) {
+            file.append(Bytes.of(new byte[] {1, 2, 3, 4}));
+            file.truncate(2);
+            file.append(Bytes.of(new byte[] {9}));
+            assertThat(file.read(0, 10)).containsExactly(1, 2, 9);
+        }
+    }
+
+    @Test
+    void listsRenamesAndDeletes() throws IOException {
+        try (FileDisk disk = FileDisk.lock(folder)) {
+            for (String path : List.of("f/b", "f/c", "f/a", "top")) {
+                disk.open(path).close();
+            }
+            disk.rename("f/c", "f/a");
+            disk.rename("f/b", "g/moved");
+            disk.delete("top");
+            disk.delete("never/there");
+            assertThat(disk.list("f")).containsExactly("a");
+            assertThat(disk.list("g")).containsExactly("moved");
+            assertThat(disk.list("")).isEmpty();
+            assertThat(disk.list("missing")).isEmpty();
+            assertThat(disk.freeBytes()).isPositive();
+            assertThatThrownBy(() -> disk.rename("f/b", "f/d"))
+                    .isInstanceOf(UncheckedIOException.class)
+                    .hasMessageContaining("f/b");
+        }
+    }
+
+    @Test
+    void refusesAFolderThatIsInUseOrUnwritable() throws IOException {
+        try (FileDisk disk = FileDisk.lock(folder)) {
+            disk.open("file").close();
+            assertThatThrownBy(() -> FileDisk.lock(folder))
+                    .isInstanceOf(StartFailure.class)
+                    .hasMessageContaining("another node");
+            assertThatThrownBy(() -> FileDisk.lock(folder.resolve("file/data")))
+                    .isInstanceOf(StartFailure.class)
+                    .hasMessageContaining("cannot write");
+        }
+    }
+}
