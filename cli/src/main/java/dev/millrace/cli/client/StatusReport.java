@@ -3,6 +3,7 @@ package dev.millrace.cli.client;
 import dev.millrace.client.transport.Json;
 import java.io.PrintWriter;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.stream.Collectors;
 
 /** The reply of {@code GET /v1/status}, laid out for people. */
 record StatusReport(Map<String, Object> status, PrintWriter out) {
+    private static final int SHARDS_SHOWN = 5;
     private static final List<String> STEP_COUNTS = List.of("ran_here", "routed_on", "ran_for_others");
 
     void print() {
@@ -21,9 +23,7 @@ record StatusReport(Map<String, Object> status, PrintWriter out) {
                 List.of("NODE", "STATE", "ROLES", "RACK", "BACKLOG MS", "COPIES SHORT", "RECORDS IN", "REFUSED"),
                 Json.objects(status, "nodes", StatusReport::nodeRow));
         section(List.of("STEP", "NODE", "RAN WHERE IT ARRIVED", "ROUTED ON", "RAN FOR OTHERS"), stepRows());
-        section(
-                List.of("SHARD", "LAG MS", "REPLICAS"),
-                Json.objects(status, "shards", shard -> cells(shard, "shard", "lag_ms", "replicas")));
+        section(List.of("SLOWEST SHARDS", "LAG MS", "REPLICAS"), slowestShards());
         section(
                 List.of("QUERY", "ARITHMETIC FAULTS"),
                 Json.objects(status, "arithmetic_faults", query -> cells(query, "query", "count")));
@@ -53,6 +53,13 @@ record StatusReport(Map<String, Object> status, PrintWriter out) {
             row.set(3, "-");
         }
         return row;
+    }
+
+    private List<List<Object>> slowestShards() {
+        return Json.objects(status, "shards", shard -> cells(shard, "shard", "lag_ms", "replicas")).stream()
+                .sorted(Comparator.comparingLong(row -> -(Long) row.get(1)))
+                .limit(SHARDS_SHOWN)
+                .toList();
     }
 
     /** For each step, the sum over the cluster and then each node. */

@@ -42,6 +42,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private @Nullable Exchange receiving;
 
     private boolean owesContinue;
+    private boolean inputEnded;
     private boolean streaming;
     private boolean takesRequests = true;
     private long deadlineMs;
@@ -87,10 +88,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         paceReading();
     }
 
-    /** A client may close its side once it has sent everything, and still wait for the replies. */
+    /**
+     * A client may close its side once it has sent everything, and still wait for the replies. Netty's epoll transport
+     * can then watch the socket no more, so a reply that outgrows the socket's buffer is cut off.
+     */
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent) {
+            inputEnded = true;
             stopReceiving("the connection closed before the body was whole");
             writeReplies();
         }
@@ -250,7 +255,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     /** A client that sends faster than it reads its replies is made to wait. */
     private void paceReading() {
-        channel.config().setAutoRead(unanswered.size() < HttpLimits.PIPELINED_REQUESTS && channel.isWritable());
+        if (!inputEnded) {
+            channel.config().setAutoRead(unanswered.size() < HttpLimits.PIPELINED_REQUESTS && channel.isWritable());
+        }
     }
 
     private void allow(long spanMs) {
