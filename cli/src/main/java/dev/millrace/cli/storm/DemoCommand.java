@@ -28,7 +28,8 @@ public final class DemoCommand implements Callable<Integer> {
                         + " seconds,%nall of the extra from one region, and moves on to another.%n%n",
                 size.warmup(), Load.STORM_FACTOR, size.seconds());
         Report report;
-        try (Testbed testbed = new Testbed(null, false, new LiveView(System.out))) {
+        LiveView view = new LiveView(System.out);
+        try (Testbed testbed = new Testbed(null, false, view)) {
             testbed.startCluster(size.nodes(), null, null, List.of());
             report = testbed.run(settings);
         }

@@ -70,7 +70,7 @@ final class LiveView implements Observer {
         for (int column = 0; column < window.columnCount(); column++) {
             Object value = window.get(0, column);
             row.add(window.columns().get(column) + "="
-                    + (value instanceof Double ? String.format(Locale.ROOT, "%.2f", value) : value));
+                    + (value instanceof Double number ? String.format(Locale.ROOT, "%.2f", number) : value));
         }
         return row + (window.rowCount() > 1 ? " (1 of " + window.rowCount() + " rows)" : "");
     }
