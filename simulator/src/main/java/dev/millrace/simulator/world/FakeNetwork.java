@@ -83,6 +83,14 @@ public final class FakeNetwork {
         cutLinks.clear();
     }
 
+    /** Whether every link to this machine is cut. */
+    public boolean isDeaf(String address) {
+        return !cutLinks.isEmpty()
+                && world.machines().stream()
+                        .map(Machine::address)
+                        .allMatch(from -> from.equals(address) || cutLinks.contains(new Link(from, address)));
+    }
+
     public long framesSent() {
         return framesSent;
     }

@@ -1,0 +1,79 @@
+package dev.millrace.simulator;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Runs a range of seeds on several threads. */
+@Command(name = "simulator/run", mixinStandardHelpOptions = true, description = "Runs simulated clusters from seeds.")
+public final class Seeds implements Callable<Integer> {
+    private static final int LONGEST_MESSAGE = 400;
+
+    @Parameters(index = "0", description = "The first seed.")
+    private long first;
+
+    @Parameters(index = "1", defaultValue = "1", description = "How many seeds to run. Default: 1.")
+    private int count;
+
+    @Option(names = "--threads", description = "Default: one for each processor.")
+    private int threads = Runtime.getRuntime().availableProcessors();
+
+    @Option(names = "--fail-fast", description = "Stop at the lowest seed that fails.")
+    private boolean failFast;
+
+    @Option(names = "--trace", description = "Print the faults, the statements, the nodes' logs and stack traces.")
+    private boolean trace;
+
+    public static void main(String[] args) {
+        System.exit(new CommandLine(new Seeds()).execute(args));
+    }
+
+    @Override
+    public Integer call() throws InterruptedException {
+        System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", trace ? "info" : "off");
+        long startedNanos = System.nanoTime();
+        ExecutorService pool = Executors.newFixedThreadPool(threads);
+        List<Future<Simulation.Summary>> runs = LongStream.range(first, first + count)
+                .mapToObj(seed -> pool.submit(() -> Simulation.run(seed, trace ? System.out::println : line -> {})))
+                .toList();
+        List<Simulation.Summary> passed = new ArrayList<>();
+        int ran = 0;
+        for (; ran < count && !(failFast && passed.size() < ran); ran++) {
+            try {
+                passed.add(runs.get(ran).get());
+            } catch (ExecutionException e) {
+                report(first + ran, Objects.requireNonNull(e.getCause()));
+            }
+        }
+        pool.shutdownNow();
+        System.out.printf(
+                "%d of %d seeds passed in %d s: %d virtual seconds, %d requests acknowledged, %d windows checked%n",
+                passed.size(),
+                ran,
+                TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startedNanos),
+                passed.stream().mapToLong(Simulation.Summary::virtualMs).sum() / 1000,
+                passed.stream().mapToLong(Simulation.Summary::acknowledged).sum(),
+                passed.stream().mapToLong(Simulation.Summary::windows).sum());
+        return passed.size() == ran ? 0 : 1;
+    }
+
+    private void report(long seed, Throwable failure) {
+        String message = failure instanceof AssertionError ? String.valueOf(failure.getMessage()) : failure.toString();
+        System.out.println("FAILED simulator/run " + seed + " --trace  # "
+                + message.substring(0, Math.min(message.length(), LONGEST_MESSAGE)));
+        if (trace) {
+            failure.printStackTrace(System.out);
+        }
+    }
+}

@@ -1,0 +1,105 @@
+package dev.millrace.simulator;
+
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.simulator.check.Promise;
+import dev.millrace.simulator.check.Violation;
+import dev.millrace.simulator.fault.Nemesis;
+import dev.millrace.simulator.fleet.Dice;
+import dev.millrace.simulator.fleet.Fleet;
+import dev.millrace.simulator.fleet.Operator;
+import dev.millrace.simulator.fleet.Shape;
+import dev.millrace.simulator.history.History;
+import dev.millrace.simulator.history.Request;
+import dev.millrace.simulator.workload.Workload;
+import dev.millrace.simulator.world.World;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** One run: faults under load, recovery, a calm spell under load, a reading back of everything, and the checks. */
+public final class Simulation {
+    /** Each step of recovery must be done within this, which leaves room for a 20 s wait to replace a node. */
+    private static final long CONVERGE_WITHIN_MS = 60_000;
+
+    private static final long CALM_MS = 1500;
+    private static final long POLL_MS = 100;
+
+    /** What a run that passed amounted to. Two runs of one seed give equal summaries. */
+    public record Summary(long virtualMs, long acknowledged, long windows, long fingerprint) {}
+
+    private final World world;
+    private final History history = new History();
+    private final Fleet fleet;
+    private final Operator operator;
+    private final Workload workload;
+    private final Nemesis nemesis;
+
+    private Simulation(long seed, Consumer<String> trace) {
+        world = new World(seed);
+        Shape shape = Shape.draw(new Dice(world.random()));
+        fleet = new Fleet(world, shape, trace);
+        fleet.note(shape.toString());
+        operator = new Operator(fleet);
+        workload = new Workload(fleet, history);
+        nemesis = new Nemesis(fleet, operator, history);
+    }
+
+    /** Throws an {@link AssertionError} if a promise or one of a node's own invariants is broken. */
+    public static Summary run(long seed, Consumer<String> trace) {
+        return new Simulation(seed, trace).run();
+    }
+
+    private Summary run() {
+        world.runFor(fleet.dice().between(15_000, 36_000));
+        nemesis.heal();
+        workload.stopChangingQueries();
+        recover();
+        fleet.note("all is calm");
+        history.calmFrom = world.wallMs();
+        world.runFor(CALM_MS);
+        workload.stopProducing();
+        long callsMade = fleet.callsMade();
+        await("every call is answered", () -> fleet.unanswered(callsMade));
+        await("the producers finish", () -> workload.behind(0));
+        workload.readEverythingBack();
+        long end = world.wallMs();
+        await("everything is read back", () -> workload.behind(end));
+        Promise.checkAll(history);
+        return summary();
+    }
+
+    private void recover() {
+        await("the cluster mends", () -> nemesis.isMended() ? List.of() : List.of("a lost disk or node"));
+        AtomicBoolean ready = new AtomicBoolean();
+        operator.whenReady(() -> operator.whenStatus(this::keepsTime, () -> ready.set(true)));
+        await("the cluster is ready", () -> ready.get() ? List.of() : List.of("the status"));
+        long readyAt = world.wallMs();
+        await("the clients catch up", () -> workload.behind(readyAt));
+    }
+
+    private boolean keepsTime(ClusterStatus status) {
+        return status.ready() && Math.abs(status.time() - world.wallMs()) < 100;
+    }
+
+    private void await(String goal, Supplier<List<String>> outstanding) {
+        for (long waitedMs = 0; !outstanding.get().isEmpty(); waitedMs += POLL_MS) {
+            if (waitedMs >= CONVERGE_WITHIN_MS) {
+                fleet.note("the last status: " + operator.status());
+                throw new Violation("Converges", "waited in vain until " + goal + ", for " + outstanding.get());
+            }
+            world.runFor(POLL_MS);
+        }
+    }
+
+    private Summary summary() {
+        long acknowledged =
+                history.requests.stream().filter(Request::isAcknowledged).count();
+        long windows = history.sessions.stream()
+                .flatMap(session -> session.lines.stream())
+                .filter(heard -> heard.line() instanceof ResultLine.Window)
+                .count();
+        return new Summary(world.nowMs(), acknowledged, windows, world.fingerprint());
+    }
+}

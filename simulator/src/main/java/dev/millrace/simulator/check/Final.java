@@ -1,0 +1,112 @@
+package dev.millrace.simulator.check;
+
+import dev.millrace.cluster.delivery.Cursor;
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.ResultValues;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.simulator.history.History;
+import dev.millrace.simulator.history.Life;
+import dev.millrace.simulator.history.Session;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Each subscription gets the reference's windows after its cursor: in order, once each, bit for bit, and none skipped. */
+final class Final implements Promise {
+    @Override
+    public void check(History history, Reference reference) {
+        for (Session session : history.sessions) {
+            if (!session.lines.isEmpty()) {
+                session.cursors.forEach(cursor -> checkName(session, cursor, history, reference));
+            }
+        }
+        for (History.Refusal refusal : history.refusals) {
+            if (refusal.asked() instanceof History.Asked.Results asked
+                    && refusal.error().code() != ErrorCode.UNKNOWN_QUERY) {
+                long time = refusal.heardAt() + history.clockLeadMs;
+                require(
+                        refusal.error().code() == ErrorCode.PAST_RETENTION
+                                && asked.cursors().stream()
+                                        .anyMatch(cursor -> hasExpiredResults(cursor, time, reference)),
+                        () -> "results were withheld: " + refusal);
+            }
+        }
+    }
+
+    private static boolean hasExpiredResults(Cursor cursor, long time, Reference reference) {
+        long after = Objects.requireNonNullElse(cursor.after(), Long.MAX_VALUE);
+        return reference.results(cursor.name()).stream()
+                .anyMatch(result -> result.end() > after
+                        && result.end() <= time - result.life().spec().retentionMs());
+    }
+
+    private void checkName(Session session, Cursor cursor, History history, Reference reference) {
+        long after = cursor.after() != null ? cursor.after() : openingProgress(session);
+        String where = cursor.name() + " after " + after + " in " + session;
+        Deque<Reference.Result> due = new ArrayDeque<>(reference.results(cursor.name()));
+        due.removeIf(result -> result.end() <= after);
+        List<Life> lives = history.livesOf(cursor.name());
+        List<Life> unended = new ArrayList<>(lives);
+        for (Session.Heard heard : session.lines) {
+            Reference.Result next = due.peek();
+            ResultLine line = heard.line();
+            if (line instanceof ResultLine.Window window && isOf(window.query(), cursor)) {
+                checkWindow(window, due.poll(), where);
+            } else if (line instanceof ResultLine.Progress progress) {
+                require(next == null || next.end() > progress.time(), () -> where + ": " + progress + " skips " + next);
+            } else if (line instanceof ResultLine.Ended ended && isOf(ended.query(), cursor)) {
+                long endsAt = ended.query().endsAt();
+                require(
+                        unended.removeIf(life -> life.endsAt() == endsAt),
+                        () -> where + ": a false or repeated end at " + endsAt);
+                require(next == null || next.end() > endsAt, () -> where + ": the end at " + endsAt + " skips " + next);
+            } else if (line instanceof ResultLine.Stopped stopped) {
+                throw new Violation("Final", where + ": " + stopped.message());
+            }
+        }
+        checkEndsWereTold(session, after, unended, where);
+    }
+
+    /** Progress may run a little ahead of the line that says so, but not for good. */
+    private void checkEndsWereTold(Session session, long after, List<Life> unended, String where) {
+        for (Life life : unended) {
+            long beatsPastEnd = session.lines.stream()
+                    .filter(heard ->
+                            heard.line() instanceof ResultLine.Progress progress && progress.time() > life.endsAt())
+                    .count();
+            require(
+                    life.endsAt() <= after || beatsPastEnd <= 1,
+                    () -> where + ": no word of the end at " + life.endsAt());
+        }
+    }
+
+    private void checkWindow(ResultLine.Window window, Reference.@Nullable Result expected, String where) {
+        List<@Nullable Object> values = new ArrayList<>();
+        for (ByteReader in = new ByteReader(window.rows()); in.remaining() > 0; ) {
+            values.add(ResultValues.read(in));
+        }
+        require(
+                expected != null
+                        && window.end() == expected.end()
+                        && window.query().startsAt() == expected.life().startsAt()
+                        && window.rowCount() == expected.rowCount()
+                        && values.equals(expected.values()),
+                () -> where + ": the window ending at " + window.end() + " has " + values + ", but the next is "
+                        + expected);
+    }
+
+    private long openingProgress(Session session) {
+        ResultLine first = session.lines.get(0).line();
+        require(first instanceof ResultLine.Progress, () -> session + " is from now, and opens with " + first);
+        return ((ResultLine.Progress) first).time();
+    }
+
+    private static boolean isOf(QueryInfo query, Cursor cursor) {
+        return query.name().written().equals(cursor.name());
+    }
+}

@@ -1,0 +1,31 @@
+package dev.millrace.simulator.check;
+
+import dev.millrace.simulator.history.History;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** A check of one finished run. */
+public interface Promise {
+    /** Throws {@link Violation} if the promise was broken. */
+    void check(History history, Reference reference);
+
+    /** Those about the log come first, because the reference's results are worked out from it. */
+    static void checkAll(History history) {
+        Reference reference = new Reference(history);
+        List.of(
+                        new Saved(),
+                        new RefusedNotDropped(),
+                        new NoAmnesia(),
+                        new Seen(),
+                        new Final(),
+                        new NeverSilentlyStale(),
+                        new Prompt())
+                .forEach(promise -> promise.check(history, reference));
+    }
+
+    default void require(boolean kept, Supplier<String> evidence) {
+        if (!kept) {
+            throw new Violation(getClass().getSimpleName(), evidence.get());
+        }
+    }
+}

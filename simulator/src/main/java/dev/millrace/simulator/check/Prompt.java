@@ -1,0 +1,41 @@
+package dev.millrace.simulator.check;
+
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.simulator.history.History;
+import dev.millrace.simulator.history.Request;
+import dev.millrace.simulator.history.Session;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Once every node is healthy again, results come within 300 ms and {@code accepted_at} is close to the true time. */
+final class Prompt implements Promise {
+    private static final long P99_DELAY_MS = 300;
+    private static final long ACCEPTED_AT_WITHIN_MS = 100;
+
+    @Override
+    public void check(History history, Reference reference) {
+        List<Long> delays = new ArrayList<>();
+        for (Session session : history.sessions) {
+            for (Session.Heard heard : session.lines) {
+                if (heard.line() instanceof ResultLine.Window window
+                        && window.end() > Math.max(history.calmFrom, session.askedAt)) {
+                    delays.add(heard.at() - window.end());
+                }
+            }
+        }
+        Collections.sort(delays);
+        require(
+                delays.isEmpty() || delays.get(delays.size() * 99 / 100) < P99_DELAY_MS,
+                () -> "the delays from " + History.sinceStart(history.calmFrom) + " were " + delays);
+        for (Request request : history.requests) {
+            if (request.firstSentAt > history.calmFrom && request.isAcknowledged()) {
+                long acceptedAt = request.reply().ack().acceptedAt();
+                require(
+                        acceptedAt >= request.firstSentAt - ACCEPTED_AT_WITHIN_MS
+                                && acceptedAt <= request.reply().heardAt() + ACCEPTED_AT_WITHIN_MS,
+                        () -> request + " was sent at " + request.firstSentAt + " and got " + request.reply());
+            }
+        }
+    }
+}

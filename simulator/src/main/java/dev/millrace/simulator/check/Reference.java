@@ -1,0 +1,134 @@
+package dev.millrace.simulator.check;
+
+import dev.millrace.records.Ack;
+import dev.millrace.records.ResultValues;
+import dev.millrace.simulator.history.History;
+import dev.millrace.simulator.history.Life;
+import dev.millrace.simulator.history.Logged;
+import dev.millrace.simulator.history.QuerySpec;
+import dev.millrace.simulator.history.Request;
+import dev.millrace.simulator.history.Row;
+import dev.millrace.simulator.history.StreamSpec;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The log as the clients came to know it, and a serial run over it. It shares no code with the engine. */
+public final class Reference {
+    /** The values are as {@link ResultValues} reads them, row after row. */
+    record Result(Life life, long end, int rowCount, List<@Nullable Object> values) {}
+
+    private final History history;
+    private final Map<StreamSpec, TreeMap<Long, Logged>> logs = new HashMap<>();
+    private final Map<String, List<Result>> results = new HashMap<>();
+
+    /** Where two sources differ, the first is kept, and {@link Saved} finds the other. */
+    Reference(History history) {
+        this.history = history;
+        for (Request request : history.requests) {
+            if (request.isAcknowledged()) {
+                placesOf(request, request.reply().ack())
+                        .forEach(record -> log(request.stream).putIfAbsent(record.offset(), record));
+            }
+        }
+        for (History.Read read : history.reads) {
+            read.records().forEach(record -> log(read.stream()).putIfAbsent(record.offset(), record));
+        }
+    }
+
+    static List<Logged> placesOf(Request request, Ack ack) {
+        return IntStream.range(0, request.rows.size())
+                .mapToObj(i -> new Logged(ack.firstOffset() + i, ack.acceptedAt(), request.rows.get(i)))
+                .toList();
+    }
+
+    /** By offset. */
+    TreeMap<Long, Logged> log(StreamSpec stream) {
+        return logs.computeIfAbsent(stream, unused -> new TreeMap<>());
+    }
+
+    /** Every window that the name's lives will ever give, in order. */
+    List<Result> results(String name) {
+        return results.computeIfAbsent(
+                name,
+                unused -> history.livesOf(name).stream()
+                        .flatMap(life -> run(life).stream())
+                        .toList());
+    }
+
+    private List<Result> run(Life life) {
+        QuerySpec.Window window = life.spec().window();
+        long slideMs = window == null ? 1 : window.slideMs();
+        long sizeMs = window == null ? 1 : window.sizeMs();
+        Map<Long, List<Row>> rowsByEnd = new TreeMap<>();
+        for (Logged record : log(life.spec().stream()).values()) {
+            long time = record.acceptedAt();
+            if (time >= life.startsAt() && life.spec().filter().test().test(record.row())) {
+                for (long end = (time / slideMs + 1) * slideMs;
+                        end - sizeMs <= time && end <= life.endsAt();
+                        end += slideMs) {
+                    rowsByEnd.computeIfAbsent(end, unused -> new ArrayList<>()).add(record.row());
+                }
+            }
+        }
+        List<Result> windows = new ArrayList<>();
+        rowsByEnd.forEach((end, rows) -> {
+            List<List<@Nullable Object>> output = window == null ? alert(rows) : aggregate(rows, window);
+            List<@Nullable Object> values = new ArrayList<>();
+            output.forEach(values::addAll);
+            if (!output.isEmpty()) {
+                windows.add(new Result(life, end, output.size(), values));
+            }
+        });
+        return windows;
+    }
+
+    private static List<List<@Nullable Object>> alert(List<Row> rows) {
+        List<List<@Nullable Object>> output = new ArrayList<>();
+        rows.forEach(row -> output.add(Arrays.<@Nullable Object>asList(row.id(), row.v(), row.tag())));
+        return output;
+    }
+
+    private static List<List<@Nullable Object>> aggregate(List<Row> rows, QuerySpec.Window window) {
+        Map<Long, List<Row>> groups = rows.stream()
+                .collect(Collectors.groupingBy(
+                        row -> rankOf(row, window.grouping()), TreeMap::new, Collectors.toList()));
+        List<List<@Nullable Object>> output = new ArrayList<>();
+        for (List<Row> group : groups.values()) {
+            if (group.size() >= window.leastCount()) {
+                output.add(summarise(group, window.grouping()));
+            }
+        }
+        return output;
+    }
+
+    private static long rankOf(Row row, QuerySpec.Grouping grouping) {
+        return switch (grouping) {
+            case NONE -> 0;
+            case BY_K -> row.k();
+            case BY_TAG -> row.tag() == null ? -1 : Row.TAGS.indexOf(row.tag());
+        };
+    }
+
+    private static List<@Nullable Object> summarise(List<Row> group, QuerySpec.Grouping grouping) {
+        List<@Nullable Object> values = new ArrayList<>();
+        switch (grouping) {
+            case BY_K -> values.add(group.get(0).k());
+            case BY_TAG -> values.add(group.get(0).tag());
+            case NONE -> {}
+        }
+        LongSummaryStatistics units = group.stream().mapToLong(Row::units).summaryStatistics();
+        LongSummaryStatistics ids = group.stream().mapToLong(Row::id).summaryStatistics();
+        double sum = Row.valueOf(units.getSum());
+        values.addAll(List.of(
+                units.getCount(), sum, sum / group.size(), Row.valueOf(units.getMin()), ids.getMax(), ids.getSum()));
+        return values;
+    }
+}

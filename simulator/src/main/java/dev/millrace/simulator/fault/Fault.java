@@ -1,0 +1,25 @@
+package dev.millrace.simulator.fault;
+
+/** The kinds of fault. Each run draws some of them, so that the rare ones also get runs to themselves. */
+public enum Fault {
+    CRASH,
+    POWER_CUT,
+    POWER_CUT_EVERYWHERE,
+    PAUSE,
+    PARTITION,
+    ONE_WAY_PARTITION,
+    CUT_LINK,
+    BAD_NETWORK,
+    SLOW_LINKS,
+    CLOCK_JUMP,
+    SLOW_CPU,
+    SLOW_DISK,
+    FULL_DISK,
+    FAILING_DISK,
+    CORRUPT_DISK,
+    EMPTY_DISK,
+    OLD_DISK,
+    JOIN,
+    DRAIN,
+    DEATH
+}

@@ -1,0 +1,145 @@
+package dev.millrace.simulator.fault;
+
+import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Member;
+import dev.millrace.simulator.fleet.Dice;
+import dev.millrace.simulator.fleet.Fleet;
+import dev.millrace.simulator.fleet.Host;
+import dev.millrace.simulator.fleet.Operator;
+import dev.millrace.simulator.world.FakeDisk;
+
+/**
+ * Faults that lose stored data, and changes of membership. The contract covers the loss of one disk, so after each of
+ * these the next waits until the cluster says that it is ready.
+ */
+final class Losses {
+    private final Fleet fleet;
+    private final Dice dice;
+    private final Spells spells;
+    private final Operator operator;
+    private boolean mended;
+    private boolean hadSpareCopies;
+    private boolean allowed = true;
+    private boolean corrupted;
+    private int joins;
+
+    Losses(Fleet fleet, Spells spells, Operator operator) {
+        this.fleet = fleet;
+        this.spells = spells;
+        this.operator = operator;
+        dice = fleet.dice();
+        awaitMending();
+    }
+
+    void stop() {
+        allowed = false;
+    }
+
+    boolean isMended() {
+        return mended;
+    }
+
+    /** Flipped bits can lie unnoticed while the cluster is ready, so only one disk in a run gets any. */
+    void corruptDisk(Host victim) {
+        if (corrupted || !mayDamage()) {
+            return;
+        }
+        corrupted = true;
+        FakeDisk disk = victim.machine().disk();
+        Runnable flipBits = () -> {
+            for (long flips = dice.anyScale(1, 40); flips > 0 && !disk.paths().isEmpty(); flips--) {
+                String path = dice.oneOf(disk.paths());
+                fleet.note("corrupt " + path + " on " + victim);
+                disk.corrupt(path);
+            }
+        };
+        if (dice.chance(0.3)) {
+            mended = false;
+            flipBits.run();
+            awaitMending();
+        } else {
+            replaceContents(victim, "corrupt", flipBits);
+        }
+    }
+
+    void emptyDisk(Host victim) {
+        replaceContents(victim, "empty", victim.machine().disk()::wipe);
+    }
+
+    void oldDisk(Host victim) {
+        FakeDisk disk = victim.machine().disk();
+        FakeDisk.Image image = disk.copy();
+        long ageMs = dice.anyScale(50, 15_000);
+        fleet.world().after(ageMs, () -> replaceContents(victim, ageMs + " ms old", () -> disk.restore(image)));
+    }
+
+    void join() {
+        if (joins++ < 3) {
+            fleet.note(fleet.addHost() + " joins");
+        }
+    }
+
+    /** Once the status calls it drained, it is switched off for good. */
+    void drain(Host victim) {
+        if (!mayDamage() || fleet.hosts().size() <= ClusterView.COPIES || !isMember(victim)) {
+            return;
+        }
+        mended = false;
+        fleet.note("drain " + victim);
+        operator.setStanding(
+                victim,
+                Member.Standing.DRAINING,
+                () -> operator.whenStatus(
+                        status -> Operator.stateOf(victim, status).equals("drained"), () -> {
+                            fleet.note(victim + " is drained, and is switched off");
+                            fleet.takeAway(victim);
+                            awaitMending();
+                        }));
+    }
+
+    /** The operator declares it lost, sooner or later than the cluster would move its work by itself. */
+    void kill(Host victim) {
+        if (!mayDamage() || !isMember(victim)) {
+            return;
+        }
+        mended = false;
+        long waitMs = dice.chance(0.3) ? 24_000 : dice.anyScale(100, 10_000);
+        fleet.note(victim + " dies for good, and is declared lost in " + waitMs + " ms");
+        fleet.takeAway(victim);
+        if (fleet.hosts().size() < ClusterView.COPIES) {
+            fleet.note(fleet.addHost() + " takes its place");
+        }
+        fleet.world().after(waitMs, () -> operator.setStanding(victim, Member.Standing.LOST, this::awaitMending));
+    }
+
+    private void replaceContents(Host victim, String how, Runnable damage) {
+        if (!mayDamage() || !fleet.hosts().contains(victim)) {
+            return;
+        }
+        mended = false;
+        spells.knockOut(victim, "to change its disk", () -> {});
+        fleet.note("the disk of " + victim + " is now " + how);
+        victim.machine().kill();
+        damage.run();
+        awaitMending();
+    }
+
+    private boolean mayDamage() {
+        return allowed && mended && hadSpareCopies;
+    }
+
+    private boolean isMember(Host host) {
+        ClusterStatus status = operator.status();
+        return status != null && !Operator.stateOf(host, status).equals("unknown");
+    }
+
+    private void awaitMending() {
+        boolean enoughHosts = fleet.hosts().size() >= ClusterView.COPIES;
+        operator.whenReady(() -> {
+            fleet.note("the cluster is ready");
+            hadSpareCopies = enoughHosts;
+            mended = true;
+        });
+    }
+}

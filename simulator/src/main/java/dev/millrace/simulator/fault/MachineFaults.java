@@ -1,0 +1,95 @@
+package dev.millrace.simulator.fault;
+
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.simulator.fleet.Dice;
+import dev.millrace.simulator.fleet.Fleet;
+import dev.millrace.simulator.fleet.Host;
+import dev.millrace.simulator.history.History;
+import dev.millrace.simulator.world.FakeDisk;
+import dev.millrace.simulator.world.Machine;
+
+/** What can happen to a machine without harm to anything that it has synced. */
+final class MachineFaults {
+    private static final long LONE_CLOCK_ERROR_MS = 3000;
+
+    private final Fleet fleet;
+    private final Dice dice;
+    private final Spells spells;
+    private final History history;
+
+    MachineFaults(Fleet fleet, Spells spells, History history) {
+        this.fleet = fleet;
+        this.spells = spells;
+        this.history = history;
+        dice = fleet.dice();
+    }
+
+    void crash(Host victim) {
+        Machine machine = victim.machine();
+        spells.knockOut(victim, "by a crash", dice.chance(0.5) ? machine::kill : machine::killMidWrite);
+    }
+
+    void cutPower(Host victim) {
+        Machine machine = victim.machine();
+        spells.knockOut(victim, "by a power cut", dice.chance(0.5) ? machine::cutPower : machine::cutPowerMidWrite);
+    }
+
+    void cutPowerEverywhere() {
+        for (Host host : fleet.hosts()) {
+            spells.knockOut(host, "by a power cut everywhere", () -> {});
+            host.machine().cutPower();
+        }
+    }
+
+    void pause(Host victim) {
+        spells.cast("pause " + victim, "", victim.machine()::pause, victim.machine()::resume);
+    }
+
+    /** One clock at a time may be far out. A node that is alone has no other to go by, so its jumps are small. */
+    void jumpClock(Host victim) {
+        boolean alone = fleet.hosts().size() < ClusterView.COPIES;
+        long errorMs = dice.anyScale(20, alone ? LONE_CLOCK_ERROR_MS : 100_000_000) * (dice.chance(0.5) ? 1 : -1);
+        // The agreed clock trusts a leader's own within a tolerance.
+        history.clockLeadMs = Math.max(history.clockLeadMs, alone ? LONE_CLOCK_ERROR_MS : 100);
+        spells.cast(
+                "wrong clock",
+                "on " + victim + " by " + errorMs + " ms",
+                () -> victim.machine().setClockErrorMs(errorMs),
+                () -> victim.machine().setClockErrorMs(0));
+    }
+
+    void slowCpu(Host victim) {
+        long micros = dice.anyScale(500, 30_000);
+        spells.cast(
+                "slow CPU " + victim,
+                "at " + micros + " us a task",
+                () -> victim.machine().setCpuTaskMicros(micros),
+                () -> victim.machine().setCpuTaskMicros(20));
+    }
+
+    void slowDisk(Host victim) {
+        long syncMicros = dice.anyScale(5000, 800_000);
+        FakeDisk disk = victim.machine().disk();
+        spells.cast(
+                "slow disk " + victim,
+                "at " + syncMicros + " us a sync",
+                () -> disk.setLatencyMicros(syncMicros, syncMicros / 25),
+                () -> disk.setLatencyMicros(500, 20));
+    }
+
+    /** With room left the node should refuse records. With none it stops, again and again. */
+    void fillDisk(Host victim) {
+        long roomBytes = dice.anyScale(1000, 4 << 20);
+        FakeDisk disk = victim.machine().disk();
+        spells.cast(
+                "full disk " + victim,
+                "with " + roomBytes + " bytes left",
+                () -> disk.setCapacityBytes(disk.usedBytes() + roomBytes),
+                () -> disk.setCapacityBytes(1L << 40));
+    }
+
+    void failDisk(Host victim) {
+        FakeDisk disk = victim.machine().disk();
+        spells.cast("failing disk " + victim, "", () -> disk.setBroken(true), () -> disk.setBroken(false));
+    }
+}

@@ -1,0 +1,99 @@
+package dev.millrace.simulator.fault;
+
+import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.simulator.fleet.Dice;
+import dev.millrace.simulator.fleet.Fleet;
+import dev.millrace.simulator.fleet.Host;
+import dev.millrace.simulator.fleet.Operator;
+import dev.millrace.simulator.history.History;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Draws which faults a run has and how often, and aims them. */
+public final class Nemesis {
+    private final Fleet fleet;
+    private final Dice dice;
+    private final Operator operator;
+    private final Spells spells;
+    private final MachineFaults machines;
+    private final NetworkFaults network;
+    private final Losses losses;
+    private final List<Fault> kinds;
+    private final long meanGapMs;
+    private @Nullable Host lastVictim;
+    private boolean stopped;
+
+    public Nemesis(Fleet fleet, Operator operator, History history) {
+        this.fleet = fleet;
+        this.operator = operator;
+        dice = fleet.dice();
+        spells = new Spells(fleet);
+        machines = new MachineFaults(fleet, spells, history);
+        network = new NetworkFaults(fleet, spells);
+        losses = new Losses(fleet, spells, operator);
+        kinds = dice.someOf(List.of(Fault.values()), dice.anyScale(15, 90) / 100.0);
+        meanGapMs = dice.anyScale(600, 5000);
+        fleet.note("about every " + meanGapMs + " ms, one of " + kinds);
+        fleet.world().after(dice.chance(0.15) ? 0 : dice.between(2000, 4000), this::strikeAgainAndAgain);
+    }
+
+    /** Ends every fault that can be ended. */
+    public void heal() {
+        stopped = true;
+        losses.stop();
+        spells.endAll();
+        fleet.note("all faults end");
+    }
+
+    /** Whether the cluster has got over its last damaged disk or lost node. */
+    public boolean isMended() {
+        return losses.isMended();
+    }
+
+    /** Some gaps are short, so that a second fault lands while the cluster is recovering from the first. */
+    private void strikeAgainAndAgain() {
+        if (!stopped) {
+            strike(dice.oneOf(kinds), chooseVictim());
+            long gapMs = dice.chance(0.3) ? dice.anyScale(5, 600) : dice.between(0, (int) (2 * meanGapMs));
+            fleet.world().after(gapMs, this::strikeAgainAndAgain);
+        }
+    }
+
+    private Host chooseVictim() {
+        ClusterStatus status = operator.status();
+        String wanted = dice.chance(0.35) && status != null
+                ? status.leader()
+                : dice.chance(0.2) && lastVictim != null ? lastVictim.address() : "";
+        Host victim = fleet.hosts().stream()
+                .filter(host -> host.address().equals(wanted))
+                .findAny()
+                .orElseGet(fleet::anyHost);
+        lastVictim = victim;
+        return victim;
+    }
+
+    private void strike(Fault fault, Host victim) {
+        switch (fault) {
+            case CRASH -> machines.crash(victim);
+            case POWER_CUT -> machines.cutPower(victim);
+            case POWER_CUT_EVERYWHERE -> machines.cutPowerEverywhere();
+            case PAUSE -> machines.pause(victim);
+            case PARTITION -> network.partition(victim, true);
+            case ONE_WAY_PARTITION -> network.partition(victim, false);
+            case CUT_LINK -> network.cutLink(victim);
+            case BAD_NETWORK -> network.spoil();
+            case SLOW_LINKS -> network.slowDown(victim);
+            case CLOCK_JUMP -> machines.jumpClock(victim);
+            case SLOW_CPU -> machines.slowCpu(victim);
+            case SLOW_DISK -> machines.slowDisk(victim);
+            case FULL_DISK -> machines.fillDisk(victim);
+            case FAILING_DISK -> machines.failDisk(victim);
+            case CORRUPT_DISK -> losses.corruptDisk(victim);
+            case EMPTY_DISK -> losses.emptyDisk(victim);
+            case OLD_DISK -> losses.oldDisk(victim);
+            case JOIN -> losses.join();
+            case DRAIN -> losses.drain(victim);
+            case DEATH -> losses.kill(victim);
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package dev.millrace.simulator.fleet;
+
+import dev.millrace.cluster.Node;
+import dev.millrace.cluster.NodeApi;
+import dev.millrace.cluster.NodeOptions;
+import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.simulator.world.Machine;
+import org.jspecify.annotations.Nullable;
+
+/** One machine and the node on it, which is started again whenever it is down and no fault is holding it so. */
+public final class Host {
+    private final Machine machine;
+    private final NodeOptions options;
+    private @Nullable NodeApi node;
+    private int holds;
+
+    Host(Machine machine, NodeOptions options) {
+        this.machine = machine;
+        this.options = options;
+    }
+
+    public String address() {
+        return machine.address();
+    }
+
+    public Machine machine() {
+        return machine;
+    }
+
+    /** Null while it is down. Each start gives another object. */
+    public @Nullable NodeApi node() {
+        return machine.isUp() ? node : null;
+    }
+
+    /** Once it goes down, it stays down until as many calls of {@link #release}. */
+    public void hold() {
+        holds++;
+    }
+
+    public void release() {
+        holds--;
+        startIfDue();
+    }
+
+    void startIfDue() {
+        if (holds == 0 && !machine.isUp()) {
+            node = null;
+            Environment environment = machine.start();
+            machine.execute(() -> node = new Node(environment, options));
+        }
+    }
+
+    @Override
+    public String toString() {
+        return address();
+    }
+}

@@ -1,0 +1,24 @@
+package dev.millrace.simulator.fleet;
+
+/**
+ * What a cluster is made of.
+ *
+ * @param racks 0 if every node is a failure domain of its own
+ */
+public record Shape(int nodes, int racks, int mostCpus, long memoryBytes) {
+    /** Mostly small, since those runs are quick. Combiners appear from 9 nodes, and relays from 17. */
+    public static Shape draw(Dice dice) {
+        int roll = dice.between(1, 100);
+        int nodes = roll <= 8
+                ? 1
+                : roll <= 50
+                        ? 3
+                        : roll <= 55 ? 4 : roll <= 82 ? 5 : roll <= 93 ? 7 : roll <= 97 ? 12 : dice.between(20, 24);
+        int racks = dice.chance(0.3) ? dice.between(2, 4) : 0;
+        return new Shape(nodes, racks, dice.between(1, 4), dice.anyScale(8 << 20, 1 << 30));
+    }
+
+    public static Shape ofNodes(int nodes) {
+        return new Shape(nodes, 0, 1, 256 << 20);
+    }
+}

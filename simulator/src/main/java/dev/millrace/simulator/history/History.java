@@ -1,0 +1,66 @@
+package dev.millrace.simulator.history;
+
+import dev.millrace.cluster.delivery.Cursor;
+import dev.millrace.cluster.view.StatementResult;
+import dev.millrace.records.MillraceException;
+import dev.millrace.simulator.world.World;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Everything that the clients of one run saw. */
+public final class History {
+    /** A page of the log. */
+    public record Read(String node, StreamSpec stream, long from, long askedAt, List<Logged> records, long endOffset) {}
+
+    /** What a client asked for. */
+    public sealed interface Asked {
+        /** It is {@code stale} if, by the time of the reply, 64 higher numbers had been sent. */
+        record Ingest(Request request, boolean stale) implements Asked {}
+
+        record Sql(String text, boolean numbered) implements Asked {}
+
+        record Records(StreamSpec stream, long from) implements Asked {}
+
+        record Results(List<Cursor> cursors) implements Asked {}
+    }
+
+    /** An error that is not retryable. Each needs a good reason. */
+    public record Refusal(String node, Asked asked, MillraceException error, long heardAt) {}
+
+    /** Two replies to the same statement. */
+    public record Repeat(String sql, StatementResult first, StatementResult again) {}
+
+    public final List<StreamSpec> streams = new ArrayList<>();
+    public final List<Request> requests = new ArrayList<>();
+
+    /** By name, oldest first. */
+    public final Map<String, List<Life>> lives = new LinkedHashMap<>();
+
+    public final List<Repeat> repeats = new ArrayList<>();
+    public final List<Session> sessions = new ArrayList<>();
+    public final List<Read> reads = new ArrayList<>();
+    public final List<Refusal> refusals = new ArrayList<>();
+
+    /** How far ahead of the true time the cluster's may have been, because its only clock was. */
+    public long clockLeadMs;
+
+    /** From then on, every node was healthy. */
+    public long calmFrom = Long.MAX_VALUE;
+
+    public void noteFailure(String node, Asked asked, @Nullable MillraceException error, long heardAt) {
+        if (error != null && !error.code().retryable()) {
+            refusals.add(new Refusal(node, asked, error, heardAt));
+        }
+    }
+
+    public List<Life> livesOf(String name) {
+        return lives.getOrDefault(name, List.of());
+    }
+
+    public static String sinceStart(long time) {
+        return (time - World.START_WALL_MS) + " ms";
+    }
+}

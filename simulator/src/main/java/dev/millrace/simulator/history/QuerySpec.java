@@ -1,0 +1,55 @@
+package dev.millrace.simulator.history;
+
+import java.math.BigDecimal;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A query, in a form that gives both its SQL and its meaning.
+ *
+ * @param window null for an alert
+ */
+public record QuerySpec(
+        String name,
+        StreamSpec stream,
+        Filter filter,
+        @Nullable Window window,
+        long retentionMs) {
+    public record Filter(String sql, Predicate<Row> test) {}
+
+    /** Each group gives its key, if any, and then COUNT(*), SUM(v), AVG(v), MIN(v), MAX(id) and SUM(id). */
+    public record Window(long slideMs, long sizeMs, Grouping grouping, int leastCount) {}
+
+    public enum Grouping {
+        NONE(""),
+        BY_K("k, "),
+        BY_TAG("tag, ");
+
+        private final String keys;
+
+        Grouping(String keys) {
+            this.keys = keys;
+        }
+    }
+
+    public String sql() {
+        String head = "CREATE QUERY " + name + StreamSpec.optionsFor(retentionMs) + " AS SELECT ";
+        if (window == null) {
+            return head + "id, v, tag FROM " + stream.name() + " WHERE " + filter.sql();
+        }
+        String keys = window.grouping().keys;
+        return head + keys + "COUNT(*) AS n, SUM(v) AS s, AVG(v) AS a, MIN(v) AS lo, MAX(id) AS hi, SUM(id) AS ids"
+                + " FROM TABLE(HOP(TABLE " + stream.name() + ", DESCRIPTOR(accepted_at), "
+                + interval(window.slideMs()) + ", " + interval(window.sizeMs()) + ")) WHERE " + filter.sql()
+                + " GROUP BY " + keys + "window_start, window_end"
+                + (window.leastCount() > 1 ? " HAVING COUNT(*) >= " + window.leastCount() : "");
+    }
+
+    public boolean expires() {
+        return retentionMs != StreamSpec.DEFAULT_RETENTION_MS;
+    }
+
+    private static String interval(long ms) {
+        return "INTERVAL '" + BigDecimal.valueOf(ms, 3).toPlainString() + "' SECOND";
+    }
+}

@@ -1,0 +1,43 @@
+package dev.millrace.simulator.workload;
+
+import dev.millrace.simulator.fleet.Dice;
+import dev.millrace.simulator.history.QuerySpec;
+import dev.millrace.simulator.history.StreamSpec;
+import java.util.List;
+
+/** Draws queries of every lane. The choices are few, so that queries often share their folds. */
+final class QueryMaker {
+    private final Dice dice;
+    private final List<StreamSpec> streams;
+
+    QueryMaker(Dice dice, List<StreamSpec> streams) {
+        this.dice = dice;
+        this.streams = streams;
+    }
+
+    QuerySpec draw(String name, long retentionMs) {
+        return new QuerySpec(name, dice.oneOf(streams), filter(), dice.chance(0.3) ? null : window(), retentionMs);
+    }
+
+    private QuerySpec.Filter filter() {
+        int key = dice.between(1, 3);
+        return switch (dice.between(0, 5)) {
+            case 0 -> new QuerySpec.Filter("k = " + key, row -> row.k() == key);
+            case 1 -> new QuerySpec.Filter("k >= " + key, row -> row.k() >= key);
+            case 2 ->
+                new QuerySpec.Filter(
+                        "tag <> 'a' AND v > 0",
+                        row -> row.tag() != null && !row.tag().equals("a") && row.units() > 0);
+            case 3 -> new QuerySpec.Filter("id % 7 = 0", row -> row.id() % 7 == 0);
+            default -> new QuerySpec.Filter("id >= 0", row -> true);
+        };
+    }
+
+    private QuerySpec.Window window() {
+        long slideMs =
+                dice.oneOf(dice.chance(0.7) ? List.of(200L, 400L, 1000L, 3000L) : List.of(70L, 130L, 250L, 1500L));
+        long sizeMs = slideMs * dice.anyScale(1, 15) + (dice.chance(0.15) ? 200 : 0);
+        int leastCount = dice.chance(0.3) ? dice.between(2, 6) : 1;
+        return new QuerySpec.Window(slideMs, sizeMs, dice.oneOf(List.of(QuerySpec.Grouping.values())), leastCount);
+    }
+}

@@ -1,0 +1,170 @@
+package dev.millrace.simulator.workload;
+
+import dev.millrace.simulator.fleet.Dice;
+import dev.millrace.simulator.fleet.Fleet;
+import dev.millrace.simulator.fleet.Host;
+import dev.millrace.simulator.history.History;
+import dev.millrace.simulator.history.Life;
+import dev.millrace.simulator.history.Request;
+import dev.millrace.simulator.history.StreamSpec;
+import dev.millrace.simulator.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** All the clients of a run, drawn from its seed. */
+public final class Workload {
+    private final Fleet fleet;
+    private final World world;
+    private final Dice dice;
+    private final History history;
+    private final RowCodec codec = new RowCodec();
+    private final Definer definer;
+    private final LogReader logReader;
+    private final QueryMaker queries;
+    private final List<Producer> producers = new ArrayList<>();
+    private final List<Follower> followers = new ArrayList<>();
+
+    /** The names that are dropped and created again, and whose results never expire. */
+    private final List<String> lastingNames = new ArrayList<>();
+
+    private boolean defined;
+    private boolean changingQueries = true;
+    private boolean producing = true;
+    private int briefQueries;
+    private int readsUnderWay;
+
+    public Workload(Fleet fleet, History history) {
+        this.fleet = fleet;
+        this.history = history;
+        world = fleet.world();
+        dice = fleet.dice();
+        definer = new Definer(fleet, history);
+        logReader = new LogReader(fleet, history, codec);
+        boolean expires = dice.chance(0.4);
+        for (int i = dice.between(1, 2); i > 0; i--) {
+            long retentionMs = expires && dice.chance(0.8) ? drawShortRetentionMs() : StreamSpec.DEFAULT_RETENTION_MS;
+            history.streams.add(new StreamSpec("s" + i, retentionMs));
+        }
+        queries = new QueryMaker(dice, history.streams);
+        definer.createStreams(history.streams, this::begin);
+    }
+
+    public void stopChangingQueries() {
+        changingQueries = false;
+    }
+
+    public void stopProducing() {
+        producing = false;
+    }
+
+    /** What is still awaited before every statement is answered and every follower has got this far. */
+    public List<String> behind(long time) {
+        List<String> behind = new ArrayList<>();
+        if (!defined || !definer.isSettled()) {
+            behind.add("a statement");
+        }
+        if (!producing && !producers.stream().allMatch(Producer::isSettled)) {
+            behind.add("a producer");
+        }
+        if (readsUnderWay > 0) {
+            behind.add("a read of the log");
+        }
+        followers.stream()
+                .filter(follower -> !follower.hasReached(time))
+                .forEach(follower -> behind.add(follower.toString()));
+        return behind;
+    }
+
+    /** Has every node give all results from the start, and a few the whole log. */
+    public void readEverythingBack() {
+        followers.forEach(Follower::stop);
+        for (Host host : fleet.hosts()) {
+            Follower.Habits habits = new Follower.Habits(false, false, false, host);
+            followers.add(new Follower(fleet, history, List.copyOf(lastingNames), habits));
+        }
+        for (StreamSpec stream : history.streams) {
+            for (Host host : dice.someOf(fleet.hosts(), 2.0 / fleet.hosts().size())) {
+                readsUnderWay++;
+                logReader.readToEnd(host, stream, 0, () -> readsUnderWay--);
+            }
+        }
+    }
+
+    private void begin() {
+        defined = true;
+        for (int i = dice.between(2, 7); i > 0; i--) {
+            String name = "q" + i;
+            definer.create(queries.draw(name, StreamSpec.DEFAULT_RETENTION_MS), () -> onNewName(name));
+        }
+        for (int i = dice.between(2, 4); i > 0; i--) {
+            StreamSpec stream = dice.oneOf(history.streams);
+            // Whether an unnumbered request was applied can be learnt only from a log that is still there.
+            boolean numbered = stream.expires() || dice.chance(0.7);
+            Producer producer = new Producer(fleet, history, codec, stream, numbered ? "p" + i : null);
+            producers.add(producer);
+            repeat(dice.anyScale(60, 1200), () -> producing, () -> sendBurst(producer));
+        }
+        repeat(dice.anyScale(1000, 15_000), () -> changingQueries, this::changeQueries);
+        repeat(dice.anyScale(500, 4000), () -> changingQueries, this::sampleLog);
+    }
+
+    private void sendBurst(Producer producer) {
+        for (int i = dice.chance(0.1) ? dice.between(2, 8) : 1; i > 0; i--) {
+            producer.sendMore();
+        }
+    }
+
+    private void onNewName(String name) {
+        lastingNames.add(name);
+        if (followers.isEmpty() || dice.chance(0.5)) {
+            follow(dice.someOf(lastingNames, 0.7));
+        }
+    }
+
+    private void follow(List<String> names) {
+        Follower.Habits habits = new Follower.Habits(dice.chance(0.25), dice.chance(0.25), dice.chance(0.5), null);
+        followers.add(new Follower(fleet, history, names, habits));
+    }
+
+    private void changeQueries() {
+        if (history.lives.isEmpty() || dice.chance(0.2)) {
+            String name = "brief" + briefQueries++;
+            definer.create(queries.draw(name, drawShortRetentionMs()), () -> follow(List.of(name)));
+            return;
+        }
+        String name = dice.oneOf(List.copyOf(history.lives.keySet()));
+        List<Life> lives = history.livesOf(name);
+        if (definer.isBusyWith(name)) {
+            return;
+        }
+        if (!lives.get(lives.size() - 1).isDropped()) {
+            definer.drop(name);
+        } else if (lastingNames.contains(name)) {
+            definer.create(queries.draw(name, StreamSpec.DEFAULT_RETENTION_MS), () -> {});
+        }
+    }
+
+    /** Mostly near the end, where a node that has forgotten something would show it. */
+    private void sampleLog() {
+        if (!history.requests.isEmpty()) {
+            int back = (int) dice.anyScale(1, history.requests.size());
+            Request request = history.requests.get(history.requests.size() - back);
+            long from = request.isAcknowledged() ? request.reply().ack().firstOffset() : Long.MAX_VALUE;
+            logReader.readPage(fleet.anyHost(), request.stream, from);
+        }
+    }
+
+    private long drawShortRetentionMs() {
+        return dice.between(1, 12) * 1000L;
+    }
+
+    private void repeat(long meanGapMs, BooleanSupplier wanted, Runnable step) {
+        world.after(dice.between(1, (int) (2 * meanGapMs)), () -> {
+            if (wanted.getAsBoolean()) {
+                step.run();
+                repeat(meanGapMs, wanted, step);
+            }
+        });
+    }
+}
