@@ -86,7 +86,7 @@ public final class Simulation {
     private void await(String goal, Supplier<List<String>> outstanding) {
         for (long waitedMs = 0; !outstanding.get().isEmpty(); waitedMs += POLL_MS) {
             if (waitedMs >= CONVERGE_WITHIN_MS) {
-                fleet.note("the last status: " + operator.status());
+                operator.noteStatus();
                 throw new Violation("Converges", "waited in vain until " + goal + ", for " + outstanding.get());
             }
             world.runFor(POLL_MS);

@@ -17,6 +17,9 @@ public final class WorkQueue {
     /** Guarded by itself. The first task is the one that is running. */
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
 
+    /** Always the same object, by which a simulated executor knows that its runs must not overlap. */
+    private final Runnable runner = this::runFirst;
+
     private int unfinished;
 
     WorkQueue(Executor executor, Loop loop) {
@@ -52,7 +55,7 @@ public final class WorkQueue {
                 return;
             }
         }
-        executor.execute(this::runFirst);
+        executor.execute(runner);
     }
 
     /** How many tasks have yet to give their result. */
@@ -73,6 +76,6 @@ public final class WorkQueue {
                 return;
             }
         }
-        executor.execute(this::runFirst);
+        executor.execute(runner);
     }
 }

@@ -184,8 +184,9 @@ final class SequencerState {
             admit(admit);
         } else if (decision instanceof Decision.Presence presence) {
             Member member = view.member(presence.memberId());
-            make(new Change.MemberChanged(
-                    member.with(presence.up() ? returned(member) : member.standing(), presence.up())));
+            if (member.standing() != Member.Standing.LOST) {
+                make(new Change.MemberChanged(member.with(member.standing(), presence.up())));
+            }
         } else if (decision instanceof Decision.GiveUpOn lost) {
             make(new Change.MemberChanged(view.member(lost.memberId()).with(Member.Standing.LOST, false)));
         } else if (decision instanceof Decision.ShardsSaved saved) {
@@ -202,6 +203,9 @@ final class SequencerState {
     private void admit(Decision.Admit admit) {
         Member previous = view.member(admit.address());
         if (previous != null && previous.startId() == admit.startId()) {
+            if (previous.standing() == Member.Standing.LOST) {
+                make(new Change.MemberChanged(previous.with(Member.Standing.ACTIVE, true)));
+            }
             return;
         }
         int id = previous == null ? view.members().size() : previous.id();

@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * What a node tells the leader a few times a second.
  *
- * @param joining it asks to be admitted under this start id
+ * @param joining it asks to be admitted under this start id, because it is new or finds itself declared lost
  * @param historySynced see {@link TickHistory#syncedThrough}
  */
 public record NodeReport(

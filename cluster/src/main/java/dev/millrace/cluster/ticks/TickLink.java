@@ -253,7 +253,8 @@ public final class TickLink implements Ticks {
         if (rewind) {
             rewoundAtMs = nowMs;
         }
-        NodeReport report = reporter.report(startId, self() == null);
+        Member self = self();
+        NodeReport report = reporter.report(startId, self == null || self.standing() == Member.Standing.LOST);
         messenger.send(parent, new FollowTicks(view.tickIndex() + 1, rewind, eager, report));
     }
 

@@ -18,7 +18,8 @@ final class Prompt implements Promise {
         List<Long> delays = new ArrayList<>();
         for (Session session : history.sessions) {
             for (Session.Heard heard : session.lines) {
-                if (heard.line() instanceof ResultLine.Window window
+                if (!session.slow
+                        && heard.line() instanceof ResultLine.Window window
                         && window.end() > Math.max(history.calmFrom, session.askedAt)) {
                     delays.add(heard.at() - window.end());
                 }

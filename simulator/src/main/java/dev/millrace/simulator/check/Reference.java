@@ -26,7 +26,7 @@ public final class Reference {
     record Result(Life life, long end, int rowCount, List<@Nullable Object> values) {}
 
     private final History history;
-    private final Map<StreamSpec, TreeMap<Long, Logged>> logs = new HashMap<>();
+    private final Map<StreamSpec, Map<Long, Logged>> logs = new HashMap<>();
     private final Map<String, List<Result>> results = new HashMap<>();
 
     /** Where two sources differ, the first is kept, and {@link Saved} finds the other. */
@@ -49,8 +49,8 @@ public final class Reference {
                 .toList();
     }
 
-    /** By offset. */
-    TreeMap<Long, Logged> log(StreamSpec stream) {
+    /** In order of offset. */
+    Map<Long, Logged> log(StreamSpec stream) {
         return logs.computeIfAbsent(stream, unused -> new TreeMap<>());
     }
 

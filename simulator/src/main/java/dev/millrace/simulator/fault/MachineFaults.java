@@ -12,10 +12,14 @@ import dev.millrace.simulator.world.Machine;
 final class MachineFaults {
     private static final long LONE_CLOCK_ERROR_MS = 3000;
 
+    /** The leader knows clocks by readings a few seconds old, so two that go wrong within this are wrong together. */
+    private static final long BETWEEN_WRONG_CLOCKS_MS = 5000;
+
     private final Fleet fleet;
     private final Dice dice;
     private final Spells spells;
     private final History history;
+    private long nextClockJumpMs;
 
     MachineFaults(Fleet fleet, Spells spells, History history) {
         this.fleet = fleet;
@@ -47,6 +51,10 @@ final class MachineFaults {
 
     /** One clock at a time may be far out. A node that is alone has no other to go by, so its jumps are small. */
     void jumpClock(Host victim) {
+        if (fleet.world().nowMs() < nextClockJumpMs) {
+            return;
+        }
+        nextClockJumpMs = Long.MAX_VALUE;
         boolean alone = fleet.hosts().size() < ClusterView.COPIES;
         long errorMs = dice.anyScale(20, alone ? LONE_CLOCK_ERROR_MS : 100_000_000) * (dice.chance(0.5) ? 1 : -1);
         // The agreed clock trusts a leader's own within a tolerance.
@@ -55,7 +63,10 @@ final class MachineFaults {
                 "wrong clock",
                 "on " + victim + " by " + errorMs + " ms",
                 () -> victim.machine().setClockErrorMs(errorMs),
-                () -> victim.machine().setClockErrorMs(0));
+                () -> {
+                    victim.machine().setClockErrorMs(0);
+                    nextClockJumpMs = fleet.world().nowMs() + BETWEEN_WRONG_CLOCKS_MS;
+                });
     }
 
     void slowCpu(Host victim) {

@@ -55,6 +55,18 @@ public final class Operator {
                 error -> fleet.world().after(LOOK_GAP_MS, () -> setStanding(host, standing, then)));
     }
 
+    /** Puts the last status in the run's story. */
+    public void noteStatus() {
+        if (status != null) {
+            fleet.note("at " + status.time() + " the leader was " + status.leader() + ", with the problems "
+                    + status.problems());
+            status.nodes()
+                    .forEach(node -> fleet.note(node.address() + " was " + node.state() + " as " + node.roles()
+                            + ", short of " + node.copiesShort() + " copies"));
+            status.shards().stream().filter(shard -> shard.lagMs() != 0).forEach(shard -> fleet.note(shard.toString()));
+        }
+    }
+
     public static String stateOf(Host host, ClusterStatus status) {
         return status.nodes().stream()
                 .filter(node -> node.address().equals(host.address()))

@@ -7,6 +7,9 @@ import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Network;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
@@ -168,6 +171,7 @@ final class NodeProcess implements Loop, Clock, Network {
 
     private final class Pool implements Executor {
         private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
+        private final List<Runnable> running = new ArrayList<>();
         private final LongSupplier taskNanos;
         private int idleThreads;
 
@@ -185,22 +189,37 @@ final class NodeProcess implements Loop, Clock, Network {
         }
 
         private void runNext() {
-            if (idleThreads == 0 || waiting.isEmpty()) {
+            Runnable task = idleThreads == 0 ? null : takeFirstNotRunning();
+            if (task == null) {
                 return;
             }
             idleThreads--;
+            running.add(task);
             runningPool = this;
             try {
                 spend(taskNanos.getAsLong());
-                waiting.remove().run();
+                task.run();
                 post(0, () -> {
                     idleThreads++;
+                    running.remove(task);
                     runNext();
                 });
             } finally {
                 runningPool = null;
                 billNanos = 0;
             }
+        }
+
+        /** A work queue looks idle as soon as its task has run, so its next must wait here until the bill is paid. */
+        private @Nullable Runnable takeFirstNotRunning() {
+            for (Iterator<Runnable> tasks = waiting.iterator(); tasks.hasNext(); ) {
+                Runnable task = tasks.next();
+                if (!running.contains(task)) {
+                    tasks.remove();
+                    return task;
+                }
+            }
+            return null;
         }
     }
 
