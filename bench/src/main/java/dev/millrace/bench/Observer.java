@@ -13,19 +13,19 @@ public interface Observer {
      * @param stormRegion or {@link Schedule#NO_REGION} in the calm
      * @param records accepted in this second
      * @param resultRows received in this second
-     * @param behindMs the age of the slowest subscriber's progress
+     * @param slowestMs the longest from a window's end to its result, among those received
      */
-    record Pulse(long second, int stormRegion, long records, long resultRows, long behindMs) {
+    record Pulse(long second, int stormRegion, long records, long resultRows, long slowestMs) {
         public String describe() {
             String weather = stormRegion == Schedule.NO_REGION ? "calm" : "storm in region " + stormRegion;
             return String.format(
                     Locale.ROOT,
-                    "%4d s  %-18s %,11d records/s in %,8d rows/s out, progress %,d ms old",
+                    "%4d s  %-18s %,11d records/s in %,8d rows/s out, the slowest after %,d ms",
                     second,
                     weather,
                     records,
                     resultRows,
-                    behindMs);
+                    slowestMs);
         }
     }
 

@@ -61,7 +61,7 @@ public final class ReportText {
                 report.checked(), report.driver().checkMs(), report.resultRows(), report.wrong(), report.missing());
         if (report.engineCores() > 0) {
             line(
-                    "Nodes     %.2f cores in the storm; %,d MB each on average, %,d MB at most",
+                    "Nodes     %.2f cores in the storm; %,d MB each after it, %,d MB at most",
                     report.engineCores(),
                     report.nodes().meanMemoryMb(),
                     report.nodes().largestMemoryMb());

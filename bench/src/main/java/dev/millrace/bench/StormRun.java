@@ -100,6 +100,7 @@ public final class StormRun {
             CompletableFuture<Void> sideWork = offerLoad(queries.size(), clock);
             horizon = awaitAnswers(clock, sideWork);
             failure = session.failure();
+            nodeMeter.sampleMemory();
             if (failure.isEmpty()) {
                 standing.drop();
             }
@@ -138,18 +139,18 @@ public final class StormRun {
         long rows = 0;
         for (long timeMs = 0; timeMs <= load.durationMs() && session.failure().isEmpty(); timeMs += 1000) {
             clock.sleepUntil(timeMs);
-            long behindMs = System.currentTimeMillis() - standing.progress();
+            long slowestMs = ledger.takeSlowestResultMs();
             long newRecords = ledger.acceptedRows() - records;
             long newRows = ledger.resultRows() - rows;
             records += newRecords;
             rows += newRows;
             if (timeMs >= load.warmupMs()) {
-                nodeMeter.sample();
-                driverMeter.sample();
+                nodeMeter.sampleCpu();
+                driverMeter.sampleCpu();
             }
             if (timeMs > 0) {
                 int region = workload.schedule().stormRegionAt(timeMs - 1);
-                observer.onPulse(new Observer.Pulse(timeMs / 1000, region, newRecords, newRows, behindMs));
+                observer.onPulse(new Observer.Pulse(timeMs / 1000, region, newRecords, newRows, slowestMs));
             }
             ledger.flush();
         }

@@ -29,6 +29,7 @@ public final class Ledger {
     private final Map<Integer, LiveQuery> queries = new ConcurrentHashMap<>();
     private final LongAdder acceptedRows = new LongAdder();
     private final LongAdder resultRows = new LongAdder();
+    private final LongAccumulator slowestResultMs = new LongAccumulator(Math::max, 0);
     private final LongAccumulator latestAcceptedAt = new LongAccumulator(Math::max, 0);
 
     /** Keeps its files in an existing folder, which the caller deletes. */
@@ -56,6 +57,7 @@ public final class Ledger {
     public void addWindow(StormQuery query, long end, long digest, int rows, long decodedAt) {
         windows.append(query.region(), end, query.id(), digest, rows, decodedAt);
         resultRows.add(rows);
+        slowestResultMs.accumulate(decodedAt - end);
     }
 
     /** Moves what has been added to disk. Calling it every second or so is what bounds the memory. */
@@ -74,6 +76,11 @@ public final class Ledger {
 
     public long resultRows() {
         return resultRows.sum();
+    }
+
+    /** The longest from a window's end to its result since the last call. For showing progress only. */
+    public long takeSlowestResultMs() {
+        return slowestResultMs.getThenReset();
     }
 
     public long latestAcceptedAt() {

@@ -6,39 +6,37 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.Supplier;
 
-/** The CPU and memory that some processes use between the first sample and the last. They may come and go. */
+/** The CPU that some processes use between the first sample and the last, and their memory. They may come and go. */
 public final class ProcessMeter {
     /**
      * What the processes used.
      *
      * @param cores CPU seconds a second, user and system, all processes together
-     * @param meanMemoryMb each process's resident memory, at the sample where the total was highest; 0 off Linux
+     * @param meanMemoryMb each one's proportional set size, which counts a shared page once; 0 off Linux
      */
     public record Usage(double cores, long meanMemoryMb, long largestMemoryMb) {}
 
     private final Supplier<List<Long>> pids;
     private final Map<Long, Duration> cpuSoFar = new HashMap<>();
+    private final LongSummaryStatistics memoryMb = new LongSummaryStatistics();
     private Duration cpuUsed = Duration.ZERO;
     private int samples;
     private long firstNanos;
     private long lastNanos;
-    private long meanMemoryKb;
-    private long largestMemoryKb;
 
     public ProcessMeter(Supplier<List<Long>> pids) {
         this.pids = pids;
     }
 
-    public synchronized void sample() {
+    public void sampleCpu() {
         boolean first = samples++ == 0;
         lastNanos = System.nanoTime();
         firstNanos = first ? lastNanos : firstNanos;
-        List<Long> current = pids.get();
-        long totalKb = 0;
-        for (long pid : current) {
+        for (long pid : pids.get()) {
             ProcessHandle.of(pid)
                     .flatMap(process -> process.info().totalCpuDuration())
                     .ifPresent(cpu -> {
@@ -46,26 +44,29 @@ public final class ProcessMeter {
                         cpuUsed = cpuUsed.plus(cpu.minus(before));
                         cpuSoFar.put(pid, cpu);
                     });
-            long residentKb = residentKb(pid);
-            totalKb += residentKb;
-            largestMemoryKb = Math.max(largestMemoryKb, residentKb);
         }
-        meanMemoryKb = Math.max(meanMemoryKb, totalKb / Math.max(1, current.size()));
     }
 
-    public synchronized Usage usage() {
+    /** This walks each process's page tables under their lock, so do it only when nothing is being timed. */
+    public void sampleMemory() {
+        pids.get().forEach(pid -> memoryMb.accept(proportionalKb(pid) / 1024));
+    }
+
+    public Usage usage() {
         double cores = lastNanos == firstNanos ? 0 : (double) cpuUsed.toNanos() / (lastNanos - firstNanos);
-        return new Usage(Math.round(cores * 100) / 100.0, meanMemoryKb / 1024, largestMemoryKb / 1024);
+        return new Usage(
+                Math.round(cores * 100) / 100.0, Math.round(memoryMb.getAverage()), Math.max(0, memoryMb.getMax()));
     }
 
-    private static long residentKb(long pid) {
+    /** Resident size would count ZGC's heap up to three times, once for each of its mappings. */
+    private static long proportionalKb(long pid) {
         try {
-            return Files.readAllLines(Path.of("/proc", Long.toString(pid), "status")).stream()
-                    .filter(line -> line.startsWith("VmRSS:"))
+            return Files.readAllLines(Path.of("/proc", Long.toString(pid), "smaps_rollup")).stream()
+                    .filter(line -> line.startsWith("Pss:"))
                     .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
                     .sum();
         } catch (IOException e) {
-            return 0; // The process was killed, or there is no /proc.
+            return 0; // The process has gone, or there is no /proc.
         }
     }
 }

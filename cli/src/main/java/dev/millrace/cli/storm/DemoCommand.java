@@ -20,7 +20,7 @@ public final class DemoCommand implements Callable<Integer> {
     public Integer call() {
         Scenario scenario = new DemoStorm();
         Scenario.Defaults size = scenario.defaults();
-        Load load = new Load(size.rate(), 1000L * size.warmup(), 1000L * size.seconds(), size.producers(), 50, 100);
+        Load load = new Load(size.rate(), 1000L * size.warmup(), 1000L * size.seconds(), size.producers(), 200, 200);
         Settings settings = new Settings(
                 scenario, SEED, load, size.queries(), CHURN_PER_SECOND, size.subscribers(), RecordFormat.BINARY, null);
         System.out.printf(

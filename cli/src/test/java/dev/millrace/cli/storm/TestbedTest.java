@@ -1,0 +1,43 @@
+package dev.millrace.cli.storm;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.millrace.bench.Report;
+import dev.millrace.bench.Settings;
+import dev.millrace.bench.scenario.DemoStorm;
+import dev.millrace.bench.workload.Load;
+import dev.millrace.records.text.RecordFormat;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TestbedTest {
+    @Test
+    void aRealNodeAgreesWithTheReferenceAndLeavesNothingBehind(@TempDir Path dir) throws IOException {
+        Load load = new Load(50_000, 1000, 2000, 40, 200, 200);
+        Settings settings = new Settings(new DemoStorm(), 3, load, 4000, 5, 4, RecordFormat.BINARY, null);
+        Report report;
+
+        try (Testbed testbed =
+                new Testbed(dir, false, new LiveView(new PrintStream(OutputStream.nullOutputStream())))) {
+            testbed.startCluster(1, null, null, List.of());
+            report = testbed.run(settings);
+        }
+
+        assertThat(report.failures()).isEmpty();
+        assertThat(report.accepted()).isEqualTo(110_000);
+        assertThat(report.checked()).isGreaterThan(1000);
+        assertThat(dir).isEmptyDirectory();
+        JsonNode json = new ObjectMapper().readTree(report.toJson());
+        assertThat(json.fieldNames())
+                .toIterable()
+                .contains("offered", "accepted", "checked", "wrong", "missing", "engine_cores", "passed");
+        assertThat(json.get("p99_ms").fieldNames()).toIterable().contains("hot", "cold", "alerts", "worst_5s", "ack");
+    }
+}
