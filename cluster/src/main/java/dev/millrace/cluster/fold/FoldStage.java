@@ -28,7 +28,7 @@ public final class FoldStage {
     private static final int ROWS_PER_JOB = 2000;
 
     private static final int MOST_FOLDERS = 6;
-    private static final double BACKLOG_PER_FOLDER_MS = 3;
+    private static final double BACKLOG_PER_FOLDER_MS = 10;
 
     /** A spare job has lanes of its own, and its result goes to its caller. */
     private record Job(
@@ -182,7 +182,7 @@ public final class FoldStage {
         for (int index = 0; index < folders.size(); index++) {
             Folder folder = folders.get(index);
             boolean needed = index * BACKLOG_PER_FOLDER_MS <= unfinishedWork * nanosPerRow / 1e6
-                    || (index == 1 && oldestWaitMs() > 10);
+                    || (index == 1 && oldestWaitMs() > BACKLOG_PER_FOLDER_MS);
             if (folder.isIdle() && needed) {
                 Job job = takeNext();
                 if (job != null) {
