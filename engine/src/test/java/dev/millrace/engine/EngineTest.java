@@ -2,6 +2,7 @@ package dev.millrace.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.records.Limits;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.QueryPlan;
 import java.util.Arrays;
@@ -98,6 +99,17 @@ class EngineTest {
                     + i);
         }
         assertThat(send(START + 200, row(1, 1, 1)).length()).isEqualTo(alone);
+    }
+
+    @Test
+    void theDeepestExpressionsAreSharedAndEvaluated() {
+        String deep = "n" + " + k".repeat(Limits.EXPRESSION_DEPTH - 10);
+        String select = "SELECT SUM(%s)%%sWHERE k = 1 AND %s <> 0 GROUP BY window_end".formatted(deep, deep);
+        add(select.formatted(TestStream.hop(1000, 2000)));
+        long query = add(select.formatted(SECOND));
+        send(START, row(1, 10, 0));
+        advanceTo(START + 1000);
+        assertThat(windows.get(query).get(0).rows()).containsExactly(List.of((long) Limits.EXPRESSION_DEPTH));
     }
 
     @Test

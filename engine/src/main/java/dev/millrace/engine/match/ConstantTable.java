@@ -1,5 +1,6 @@
 package dev.millrace.engine.match;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -26,6 +27,11 @@ final class ConstantTable {
     private long denseBase;
     private boolean denseIsStale;
 
+    /** A one-hash Bloom filter of the longs. Most lookups find nothing, and it tells so without probing the map. */
+    private long[] sieve = new long[1];
+
+    private int sievedCount;
+
     ConstantTable() {
         numberIds.defaultReturnValue(ABSENT);
         textIds.defaultReturnValue(ABSENT);
@@ -40,6 +46,7 @@ final class ConstantTable {
                 numbers = LongArrays.grow(numbers, id + 1);
                 numbers[id] = number;
                 numberIds.put(numbers[id], id);
+                addToSieve(number);
                 denseIsStale |= !setDense(number, id);
             } else {
                 textIds.put((String) constant, id);
@@ -67,7 +74,8 @@ final class ConstantTable {
     }
 
     int idOf(long number) {
-        return numberIds.get(number);
+        long bit = sieveBit(number);
+        return (sieve[(int) (bit >>> 6)] & (1L << bit)) == 0 ? ABSENT : numberIds.get(number);
     }
 
     /** Sets each {@code ids[i]} for the value of {@code rows[i]}. */
@@ -79,7 +87,7 @@ final class ConstantTable {
         long base = denseBase;
         if (table.length == 0) {
             for (int i = 0; i < count; i++) {
-                ids[i] = numberIds.get(values[rows[i]]);
+                ids[i] = idOf(values[rows[i]]);
             }
             return;
         }
@@ -96,6 +104,25 @@ final class ConstantTable {
         for (int i = 0; i < count; i++) {
             ids[i] = textIds.getInt(probe.partOf(values[rows[i]]));
         }
+    }
+
+    private long sieveBit(long number) {
+        return HashCommon.mix(number) & ((long) sieve.length * Long.SIZE - 1);
+    }
+
+    /** Rebuilding drops the released constants too, and leaves at most one bit in sixteen set. */
+    private void addToSieve(long number) {
+        if (++sievedCount > 4 * sieve.length) {
+            sievedCount = numberIds.size();
+            sieve = new long[Integer.highestOneBit(sievedCount)];
+            numberIds.keySet().forEach(this::markInSieve);
+        }
+        markInSieve(number);
+    }
+
+    private void markInSieve(long number) {
+        long bit = sieveBit(number);
+        sieve[(int) (bit >>> 6)] |= 1L << bit;
     }
 
     private boolean setDense(long number, int id) {

@@ -126,7 +126,10 @@ enum FilterSplitter {
             case SQRT -> true;
             default -> false;
         };
-        return partial || call.operands().stream().anyMatch(FilterSplitter::mayNeedGuard);
+        for (Expr operand : call.operands()) {
+            partial = partial || mayNeedGuard(operand);
+        }
+        return partial;
     }
 
     /** With no statistics to go by: the first range with two ends, or else the first. */

@@ -12,7 +12,9 @@ public final class Exprs {
         if (expr instanceof Expr.Input input) {
             action.accept(input.index());
         } else if (expr instanceof Expr.Call call) {
-            call.operands().forEach(operand -> forEachInput(operand, action));
+            for (Expr operand : call.operands()) {
+                forEachInput(operand, action);
+            }
         }
     }
 
