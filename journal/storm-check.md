@@ -36,7 +36,9 @@ computed every window and read no digests. Single runs, or the range of two.
   two digits it passed.
 - Copying the per-meter totals at every pane edge and query start made the checker's tests take 17.6 s. Copying them only
   where a per-meter window starts made it 5.9 s.
-- The driver first bounded requests in flight for each producer, at 64. The client library holds a connection for each, so
+- The driver first bounded requests in flight for each producer, at 64. The client library opened a connection for each, so
   against a slow mock server 1,000 producers used up 20,000 file descriptors. The bound is now 6,000 for all together.
 - The client library left out a repeated window in silence, which would have hidden that fault from the check. It now tells
   its listener.
+- The live view showed the age of `progress`, sampled on whole seconds. That is just before a pane closes, so it was about
+  200 ms at best. It now shows each second's slowest result.
