@@ -17,7 +17,8 @@ record Charter(Standing cluster, @Nullable Seat seat, boolean seated) {
         return new SealedFile(disk, FOLDER + "/charter", 1);
     }
 
-    boolean predates(Seat offered) {
-        return seat == null || seat.number() < offered.number();
+    /** A node with an old disk may speak of a seat that has long been given up. */
+    boolean isNews(Seat offered) {
+        return (seat == null || seat.number() < offered.number()) && !cluster.provesGone(offered);
     }
 }

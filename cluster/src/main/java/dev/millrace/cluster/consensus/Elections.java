@@ -66,7 +66,9 @@ final class Elections {
             term = raft.term();
             trialVotes.clear();
             votes.clear();
-            quietUntilMs = clock.nowMs() + host.environment().random().nextLong(MIN_ATTEMPT_MS, MAX_ATTEMPT_MS);
+            quietUntilMs = clock.nowMs()
+                    + storage.syncAllowanceMs()
+                    + host.environment().random().nextLong(MIN_ATTEMPT_MS, MAX_ATTEMPT_MS);
             clock.onElection();
         }
     }

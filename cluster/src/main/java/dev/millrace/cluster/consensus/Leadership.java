@@ -188,9 +188,11 @@ final class Leadership {
     }
 
     private boolean supports(Seat seat) {
-        return seat.equals(raft.localEndpoint())
-                || clock.nowMs() - leader.getFollowerState(seat).responseTimestamp() / PatientClock.LIBRARY_SPEEDUP
-                        < SUPPORT_MS;
+        if (seat.equals(raft.localEndpoint())) {
+            return true;
+        }
+        long repliedAtMs = leader.getFollowerState(seat).responseTimestamp() / PatientClock.LIBRARY_SPEEDUP;
+        return clock.nowMs() - repliedAtMs < SUPPORT_MS + storage.syncAllowanceMs();
     }
 
     private boolean keepsUp(Seat seat) {

@@ -18,7 +18,6 @@ import io.microraft.transport.Transport;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -90,9 +89,11 @@ final class Outbox implements Transport {
         long firstIndex = request.getPreviousLogIndex() + 1;
         if (!request.getLogEntries().isEmpty() && isReachable(to) && !isOnItsWay(to, firstIndex)) {
             long bytes = 0;
-            for (Iterator<LogEntry> next = request.getLogEntries().iterator();
-                    next.hasNext() && bytes < MAX_APPEND_BYTES; ) {
-                Entry entry = RaftModels.entry(next.next());
+            for (LogEntry logEntry : request.getLogEntries()) {
+                if (bytes >= MAX_APPEND_BYTES || isWithheld(to, logEntry.getIndex())) {
+                    break;
+                }
+                Entry entry = RaftModels.entry(logEntry);
                 entries.add(entry);
                 bytes += entry.approximateBytes();
             }
@@ -104,6 +105,18 @@ final class Outbox implements Transport {
                 request.getCommitIndex(),
                 entries,
                 request.getFlowControlSequenceNumber());
+    }
+
+    /**
+     * A third voter gets its own promotion only once the other two hold it. If it could commit that with one of them,
+     * and that one lost its disk, the two could go on as if there were no third. Larger groups have a voter to spare.
+     */
+    private boolean isWithheld(Seat to, long index) {
+        RaftState state = raft.get();
+        return state.committedGroupMembers().votingMemberCount() == 2
+                && index == state.effectiveGroupMembers().getLogIndex()
+                && state.isVotingMember(to)
+                && !state.committedGroupMembers().isVotingMember(to);
     }
 
     private void offerSnapshot(Seat to, InstallSnapshotRequest request) {

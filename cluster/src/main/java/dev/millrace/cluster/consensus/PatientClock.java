@@ -6,14 +6,14 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 
 /**
- * The time by which a voter judges silence. It skips this node's own stalls, and slows down while the box is overloaded
+ * The time by which a voter judges silence. It cuts short this node's own stalls, and slows down while the box is overloaded
  * or elections keep failing, so that every timeout backs off together.
  */
 final class PatientClock extends java.time.Clock {
     /** The library's timeouts are whole seconds, so it sees this many of its milliseconds in each of ours. */
     static final int LIBRARY_SPEEDUP = 20;
 
-    /** A voter reads the clock at every beat, so a longer gap than this is a stall. */
+    /** A voter advances the clock at every beat, so a longer gap than this is a stall. */
     private static final long STALL_MICROS = 150_000;
 
     private static final int MAX_SLOWDOWN = 16;
@@ -38,18 +38,21 @@ final class PatientClock extends java.time.Clock {
     }
 
     long nowMs() {
+        advance();
+        return nowMicros / 1_000;
+    }
+
+    void advance() {
         long realMicros = steady.steadyNanos() / 1_000;
         long gapMicros = realMicros - readAtMicros;
         readAtMicros = realMicros;
         if (gapMicros > STALL_MICROS) {
             slowDownTo(Math.max(slowdown, SLOWDOWN_AFTER_STALL));
-        } else {
-            nowMicros += gapMicros / slowdown;
         }
+        nowMicros += Math.min(gapMicros, STALL_MICROS) / slowdown;
         if (slowdown > 1 && realMicros - troubledAtMicros > CALM_MICROS) {
             slowDownTo(slowdown / 2);
         }
-        return nowMicros / 1_000;
     }
 
     /** One election is a failover. Another soon after it means that the timeouts are too short. */

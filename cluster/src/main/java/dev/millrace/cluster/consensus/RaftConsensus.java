@@ -88,7 +88,13 @@ public final class RaftConsensus implements Consensus {
 
     @Override
     public List<String> voters() {
-        return voter == null ? List.of() : voter.voters();
+        if (voter != null) {
+            return voter.voters();
+        }
+        // A seated node is not dormant, though it may still be reading its log.
+        return charter != null && charter.seated()
+                ? charter.cluster().committed().voterAddresses()
+                : List.of();
     }
 
     @Override
@@ -187,7 +193,7 @@ public final class RaftConsensus implements Consensus {
 
     private void learn(Charter current, String from, Standing theirs, boolean isFresh) {
         Seat offered = theirs.latest().seatOf(environment.address()).orElse(null);
-        if (offered != null && current.predates(offered)) {
+        if (offered != null && current.isNews(offered)) {
             changeCharter(new Charter(theirs.asHearsay(), offered, true));
         } else if (voter != null && voter.hasForkedFrom(theirs)) {
             abandonFork(current);

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.consensus;
 
+import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.WorkQueue;
@@ -22,13 +23,20 @@ import org.jspecify.annotations.Nullable;
  * the loop. Here writes are synced in batches on an I/O queue, and whatever relies on them waits in {@link #afterSync}.
  */
 final class RaftStorage implements RaftStore {
+    /** Each end may wait for a sync in progress, and then for its own. */
+    private static final int SYNCS_PER_ROUND_TRIP = 4;
+
+    private static final long MAX_ALLOWED_SYNC_MS = 2_000;
+
     private final Loop loop;
+    private final Clock clock;
     private final RaftFiles files;
     private final WorkQueue logQueue;
     private final WorkQueue snapshotQueue;
     private final WorkQueue encodingQueue;
     private final Consumer<Entry> onAppend;
     private final ArrayDeque<Batch> unsynced = new ArrayDeque<>();
+    private long lastSyncMs;
     private boolean closed;
 
     /** A snapshot from the leader, if any, is saved before the writes. */
@@ -45,6 +53,7 @@ final class RaftStorage implements RaftStore {
 
     RaftStorage(Environment environment, WorkQueue logQueue, RaftFiles files, Consumer<Entry> onAppend) {
         loop = environment.loop();
+        clock = environment.clock();
         snapshotQueue = environment.newIoQueue();
         encodingQueue = environment.newCpuQueue();
         this.logQueue = logQueue;
@@ -59,6 +68,11 @@ final class RaftStorage implements RaftStore {
         } else {
             unsynced.getLast().waiting.add(task);
         }
+    }
+
+    /** What a timeout should add for the syncs in a request and its reply, if other disks are as slow as this one. */
+    long syncAllowanceMs() {
+        return SYNCS_PER_ROUND_TRIP * lastSyncMs;
     }
 
     /** Encodes and saves this voter's own snapshot beside the log's writes, and then trims the log. */
@@ -146,20 +160,23 @@ final class RaftStorage implements RaftStore {
         }
         Batch batch = unsynced.element();
         batch.sealed = true;
-        logQueue.run(
+        logQueue.submit(
                 () -> {
                     if (batch.installed != null) {
                         files.saveSnapshot(batch.installed);
                     }
+                    long startMs = clock.steadyMs();
                     files.write(batch.writes);
+                    return clock.steadyMs() - startMs;
                 },
                 this::onSynced);
     }
 
-    private void onSynced() {
+    private void onSynced(long tookMs) {
         if (closed) {
             return;
         }
+        lastSyncMs = Math.min(tookMs, MAX_ALLOWED_SYNC_MS);
         Batch batch = unsynced.remove();
         if (!unsynced.isEmpty()) {
             syncFirst();

@@ -29,10 +29,12 @@ final class VoteGate {
     private boolean introduced;
     private boolean open;
 
-    VoteGate(Seat seat, long start, LostVoters lost) {
+    /** {@code whenSeated} is what this node was told along with its seat. */
+    VoteGate(Seat seat, Standing whenSeated, long start, LostVoters lost) {
         this.seat = seat;
         this.start = start;
         this.lost = lost;
+        heard.put(seat.address(), whenSeated);
     }
 
     boolean isIntroduced() {

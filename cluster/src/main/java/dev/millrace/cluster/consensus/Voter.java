@@ -66,7 +66,7 @@ final class Voter {
         RaftFiles.Contents stored = files.takeContents();
         damaged = stored.damaged();
         Environment environment = host.environment();
-        gate = new VoteGate(seat, host.peers().ownStart(), host.lost());
+        gate = new VoteGate(seat, cluster, host.peers().ownStart(), host.lost());
         clock = new PatientClock(environment.clock());
         executor = new LoopExecutor(environment.loop());
         storage = new RaftStorage(environment, host.diskQueue(), files, gate::onAppended);
@@ -154,10 +154,7 @@ final class Voter {
     /** Nothing commits without a lone voter. So if it has led, and others have a later roster, its disk was old. */
     boolean hasForkedFrom(Standing theirs) {
         Roster mine = standing().latest();
-        return leadership != null
-                && isLeader()
-                && mine.isLoneVoter(seat)
-                && theirs.committed().index() > mine.index();
+        return isLeader() && mine.isLoneVoter(seat) && theirs.committed().index() > mine.index();
     }
 
     void hear(String from, Standing theirs, boolean isFresh) {
@@ -209,7 +206,7 @@ final class Voter {
 
     private void beat() {
         Invariants.check(!RaftNodeStatus.isTerminal(node.getStatus()), "Raft is running");
-        clock.nowMs();
+        clock.advance();
         introduceIfDue();
         if (leadership != null && leadership.isCurrent()) {
             leadership.onBeat();

@@ -90,6 +90,10 @@ final class Group {
         return world.machine(address).isUp() && node(address).isVoting();
     }
 
+    boolean isVotingAmong(String address, List<String> voters) {
+        return isVoting(address) && Set.copyOf(node(address).voters()).equals(Set.copyOf(voters));
+    }
+
     Optional<String> leader() {
         return world.machines().stream()
                 .filter(machine -> machine.isUp()
@@ -105,10 +109,7 @@ final class Group {
         await(
                 "the voters " + voters + " make progress",
                 limitMs,
-                () -> voters.stream()
-                        .allMatch(voter -> isVoting(voter)
-                                && applied(voter) > before
-                                && Set.copyOf(node(voter).voters()).equals(Set.copyOf(voters))));
+                () -> voters.stream().allMatch(voter -> applied(voter) > before && isVotingAmong(voter, voters)));
     }
 
     void awaitCommit(long limitMs) {

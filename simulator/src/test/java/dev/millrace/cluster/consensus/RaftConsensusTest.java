@@ -67,6 +67,14 @@ class RaftConsensusTest {
     }
 
     @Test
+    void electsALeaderThoughEverySyncTakesASecond() {
+        begin(FIVE);
+        FIVE.forEach(address -> world.machine(address).disk().setLatencyMicros(1_000_000, 20));
+        FIVE.forEach(group::start);
+        group.awaitVoters(FIVE, 60_000);
+    }
+
+    @Test
     void aWipedVoterCatchesUpWithinASecond() {
         startSettled(THREE);
         world.runFor(30_000);
@@ -180,6 +188,44 @@ class RaftConsensusTest {
         group.node("n3").declareLost("n2");
         group.awaitCommit(2_000);
         moveTo(List.of("n0", "n1", "n3"));
+    }
+
+    @Test
+    void aThirdVoterIsNotAddedBehindTheBackOfTheSecond() {
+        startSettled(Group.addresses(2));
+        String leader = leader();
+        String follower = follower();
+        group.start("n2");
+        group.steerTo(THREE);
+        group.await("the learner catches up", 1_000, () -> group.applied("n2") > 0);
+        world.network().isolate(follower);
+        world.runFor(500);
+
+        restartWiped(leader);
+        world.network().heal();
+        world.network().isolate("n2");
+        world.runFor(3_000);
+        world.network().heal();
+        group.awaitVoters(THREE, 3_000);
+    }
+
+    @Test
+    void anOldDiskCannotTalkAFormerFounderBackIntoItsSeat() {
+        List<String> founders = Group.addresses(2);
+        List<String> successors = List.of("n2", "n3", "n4");
+        startSettled(founders);
+        FakeDisk.Image old = world.machine("n1").disk().copy();
+        successors.forEach(group::start);
+        moveTo(successors);
+        restartWiped("n0");
+        world.runFor(1_000);
+
+        world.network().partition(founders, successors);
+        world.machine("n1").kill();
+        world.machine("n1").disk().restore(old);
+        group.start("n1");
+        world.runFor(3_000);
+        assertThat(founders).noneMatch(group::isVoting);
     }
 
     @Test

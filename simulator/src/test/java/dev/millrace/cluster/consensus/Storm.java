@@ -181,15 +181,16 @@ final class Storm {
         restartSoon(machine);
     }
 
-    /** It has passed the gate and applied every command, or the leader has no seat for it. */
+    /** It votes and has had time to sync every command, or the voters have settled without it. */
     private boolean hasRecovered(String address) {
-        boolean caughtUp = group.isVoting(address) && group.applied(address) == group.history.size();
-        if (caughtUp) {
-            world.runFor(300);
+        if (!voters.contains(address)) {
+            return voters.stream().allMatch(voter -> group.isVotingAmong(voter, voters));
         }
-        return caughtUp
-                && world.machine(address).isUp()
-                && !world.machine(address).isPaused();
+        if (!group.isVoting(address) || group.applied(address) < group.history.size()) {
+            return false;
+        }
+        world.runFor(300);
+        return group.isVoting(address) && !world.machine(address).isPaused();
     }
 
     private void calm() {
