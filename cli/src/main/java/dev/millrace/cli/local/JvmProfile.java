@@ -57,7 +57,13 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
     }
 
     private static JvmProfile large(long heapBytes, int cores) {
-        return new JvmProfile(
-                List.of("-XX:+UseZGC", "-Xmx" + heapBytes / MIB + "m"), Map.of(), 160 * MIB, 32 + 2 * cores);
+        List<String> flags = List.of(
+                "-XX:+UseG1GC",
+                "-XX:MaxGCPauseMillis=20",
+                "-XX:G1HeapRegionSize=8m",
+                "-XX:+UseTransparentHugePages",
+                "-Xms" + Math.min(heapBytes / MIB, 1024) + "m",
+                "-Xmx" + heapBytes / MIB + "m");
+        return new JvmProfile(flags, Map.of(), 160 * MIB, 32 + 2 * cores);
     }
 }
