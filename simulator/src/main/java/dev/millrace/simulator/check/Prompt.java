@@ -1,5 +1,7 @@
 package dev.millrace.simulator.check;
 
+import dev.millrace.cluster.view.ShardId;
+import java.util.Comparator;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.simulator.history.History;
 import dev.millrace.simulator.history.Request;
@@ -13,22 +15,24 @@ final class Prompt implements Promise {
     private static final long P99_DELAY_MS = 300;
     private static final long ACCEPTED_AT_WITHIN_MS = 100;
 
+private record Delay(long ms, ShardId shard, long windowEnd, Session session) {}
+
     @Override
     public void check(History history, Reference reference) {
-        List<Long> delays = new ArrayList<>();
+        List<Delay> delays = new ArrayList<>();
         for (Session session : history.sessions) {
             for (Session.Heard heard : session.lines) {
                 if (!session.slow
                         && heard.line() instanceof ResultLine.Window window
                         && window.end() > Math.max(history.calmFrom, session.askedAt)) {
-                    delays.add(heard.at() - window.end());
+                    delays.add(new Delay(heard.at() - window.end(), window.query().shard(), window.end(), session));
                 }
             }
         }
-        Collections.sort(delays);
+        delays.sort(Comparator.comparingLong(Delay::ms).reversed());
         require(
-                delays.isEmpty() || delays.get(delays.size() * 99 / 100) < P99_DELAY_MS,
-                () -> "the delays from " + History.sinceStart(history.calmFrom) + " were " + delays);
+                delays.isEmpty() || delays.get(delays.size() / 100).ms() < P99_DELAY_MS,
+                () -> "the worst of " + delays.size() + " windows had " + delays.get(0));
         for (Request request : history.requests) {
             if (request.firstSentAt > history.calmFrom && request.isAcknowledged()) {
                 long acceptedAt = request.reply().ack().acceptedAt();

@@ -29,10 +29,11 @@ public final class Fleet {
     private final Dice dice;
     private final Shape shape;
     private final Consumer<String> trace;
-    private final List<String> seeds;
+    
     private final List<Host> hosts = new ArrayList<>();
     private final Map<Long, OpenCall> openCalls = new LinkedHashMap<>();
-    private int hostsMade;
+    private List<String> seeds;
+private int hostsMade;
     private long callsMade;
 
     public Fleet(World world, Shape shape, Consumer<String> trace) {
@@ -70,16 +71,18 @@ public final class Fleet {
         Machine machine = world.machine(addressOf(number));
         machine.setCpuCount(dice.between(1, shape.mostCpus()));
         String rack = shape.racks() == 0 ? null : "rack" + number % shape.racks();
-        Host host = new Host(machine, new NodeOptions(seeds, rack, Routers.DEFAULT, shape.memoryBytes()));
+        Host host = new Host(machine, () -> new NodeOptions(seeds, rack, Routers.DEFAULT, shape.memoryBytes()));
         hosts.add(host);
         world.after(dice.between(0, 100), host::startIfDue);
         return host;
     }
 
-    public void takeAway(Host host) {
+    /** From their next starts, nodes are told to join those that are left. */
+public void takeAway(Host host) {
         host.hold();
         host.machine().kill();
         hosts.remove(host);
+seeds = hosts.stream().map(Host::address).toList();
     }
 
     /** A line of the run's story. */

@@ -1,5 +1,6 @@
 package dev.millrace.simulator.fleet;
 
+import java.util.function.Supplier;
 import dev.millrace.cluster.Node;
 import dev.millrace.cluster.NodeApi;
 import dev.millrace.cluster.NodeOptions;
@@ -10,11 +11,11 @@ import org.jspecify.annotations.Nullable;
 /** One machine and the node on it, which is started again whenever it is down and no fault is holding it so. */
 public final class Host {
     private final Machine machine;
-    private final NodeOptions options;
+    private final Supplier<NodeOptions> options;
     private @Nullable NodeApi node;
     private int holds;
 
-    Host(Machine machine, NodeOptions options) {
+    Host(Machine machine, Supplier<NodeOptions> options) {
         this.machine = machine;
         this.options = options;
     }
@@ -46,7 +47,7 @@ public final class Host {
         if (holds == 0 && !machine.isUp()) {
             node = null;
             Environment environment = machine.start();
-            machine.execute(() -> node = new Node(environment, options));
+            machine.execute(() -> node = new Node(environment, options.get()));
         }
     }
 
