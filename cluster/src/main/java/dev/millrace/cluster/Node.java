@@ -22,17 +22,14 @@ import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.sequencer.Sequencer;
 import dev.millrace.cluster.shards.ShardHost;
 import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.cluster.status.StandingChanges;
 import dev.millrace.cluster.status.StatusService;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.TickLink;
 import dev.millrace.cluster.view.Member;
-import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.cluster.view.StreamInfo;
-import dev.millrace.cluster.view.Submission;
 import dev.millrace.records.Ack;
-import dev.millrace.records.ErrorCode;
-import dev.millrace.records.MillraceException;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
@@ -62,6 +59,7 @@ public final class Node implements NodeApi {
     private final ShardHost shards;
     private final SqlRequests sql;
     private final StatusService status;
+    private final StandingChanges standings;
 
     /** Written on the loop, and read from any thread. */
     private volatile long backlogMs;
@@ -89,6 +87,7 @@ public final class Node implements NodeApi {
         ticks.addListener(dispatcher);
         ticks.addListener(shards);
         consensus = sequencer.start(ticks, state -> new RaftConsensus(environment, messenger, options.join(), state));
+        standings = new StandingChanges(environment.loop(), ticks, consensus);
         ticks.start(this::report);
     }
 
@@ -130,23 +129,7 @@ public final class Node implements NodeApi {
 
     @Override
     public CompletableFuture<Void> setStanding(String address, Member.Standing standing) {
-        return onLoop(reply -> {
-            if (standing == Member.Standing.LOST) {
-                // Raft is told directly, because there may be no leader until it knows.
-                consensus.declareLost(address);
-            }
-            ticks.submit(new Submission.SetStanding(address, standing), outcome -> {
-                if (outcome instanceof Outcome.Done) {
-                    reply.complete(null);
-                } else {
-                    reply.completeExceptionally(
-                            outcome instanceof Outcome.Refused refused
-                                    ? refused.toException()
-                                    : new MillraceException(
-                                            ErrorCode.UNAVAILABLE, "the leader did not answer in time"));
-                }
-            });
-        });
+        return onLoop(reply -> standings.set(address, standing, reply));
     }
 
     @Override

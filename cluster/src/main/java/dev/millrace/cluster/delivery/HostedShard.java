@@ -64,6 +64,11 @@ final class HostedShard implements ShardResults {
     }
 
     @Override
+    public void copyAhead(long through, Consumer<Boolean> then) {
+        store.copyAhead(through, then);
+    }
+
+    @Override
     public void reportDataLost(String message) {
         dataLost = message;
     }

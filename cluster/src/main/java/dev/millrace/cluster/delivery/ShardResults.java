@@ -3,6 +3,7 @@ package dev.millrace.cluster.delivery;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.ResultBlock;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Where one replica of a shard puts its results, for subscribers on any node to read. */
 public interface ShardResults {
@@ -20,6 +21,12 @@ public interface ShardResults {
 
     /** This disk has synced every kept result through this time, with no gap. 0 if that is not yet known. */
     long savedThrough();
+
+    /**
+     * Copies the results after {@link #savedThrough} from the other replicas, and says whether this disk now has them
+     * through the given time, which the view must have reached.
+     */
+    void copyAhead(long through, Consumer<Boolean> then);
 
     /** Tells subscribers why this replica cannot go on. The next append clears it. */
     void reportDataLost(String message);

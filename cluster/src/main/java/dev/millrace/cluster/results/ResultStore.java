@@ -34,6 +34,7 @@ public final class ResultStore {
     private final WorkQueue io;
     private final Archive archive;
     private final long limitBytes;
+    private final SpanCopy.Context copying;
     private final GapFiller filler;
     private final RecentResults recent = new RecentResults();
     /** Kept until the query is forgotten, since a later subscriber must learn why its windows end. */
@@ -67,7 +68,8 @@ public final class ResultStore {
         this.io = io;
         this.limitBytes = limitBytes;
         archive = new Archive(environment.disk(), shard);
-        filler = new GapFiller(shard, this, environment.loop(), messenger, view, limitBytes);
+        copying = new SpanCopy.Context(shard, this, environment.loop(), messenger, view, limitBytes);
+        filler = new GapFiller(copying);
         useDisk(archive::load, () -> {
             loaded = true;
             addStops(onDisk.stops());
@@ -137,6 +139,11 @@ public final class ResultStore {
         return settled().firstGapAfter(0).from();
     }
 
+    /** Copies what follows {@link #savedThrough} from the other replicas, and says whether it got as far as asked. */
+    public void copyAhead(long through, Consumer<Boolean> then) {
+        new SpanCopy(copying, new Spans.Span(savedThrough(), through), new CopyAhead(then)).step();
+    }
+
     /** The time of the newest results here. There may be gaps before it. */
     public long head() {
         return Math.max(recent.to(), onDisk.held().end());
@@ -183,6 +190,10 @@ public final class ResultStore {
         Spans.Span gap = settled().firstGapAfter(0);
         long to = Math.min(gap.to(), writtenThrough);
         return discarded || gap.from() >= to ? null : new Spans.Span(gap.from(), to);
+    }
+
+    boolean isDiscarded() {
+        return discarded;
     }
 
     void giveUpOn(Spans.Span span) {

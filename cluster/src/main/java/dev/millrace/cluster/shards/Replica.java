@@ -120,8 +120,7 @@ final class Replica {
                         .map(entry -> new NodeReport.QueryCount(entry.getKey(), entry.getValue()))
                         .toList();
         long lagMs = Math.max(0, shard.lane().epochStart(view.time()) - resultsThrough);
-        return new NodeReport.ShardProgress(
-                shard, lagMs, Math.min(checkpointedThrough, results.savedThrough()), faults);
+        return new NodeReport.ShardProgress(shard, lagMs, savedThrough(), faults);
     }
 
     @Nullable
@@ -134,6 +133,11 @@ final class Replica {
         stopRun();
         results.discard();
         file.delete();
+    }
+
+    /** From this time on, this disk and the log are enough to make every result. A checkpoint beyond a gap is not. */
+    private long savedThrough() {
+        return results.savedThrough() >= checkpointedThrough ? checkpointedThrough : 0;
     }
 
     private void search() {
@@ -154,7 +158,7 @@ final class Replica {
                 return;
             }
             if (outcome instanceof CheckpointTransfer.Search.Found found) {
-                startWhenReady(found.checkpoint());
+                jumpWhenReady(found.checkpoint());
             } else if (run == null) {
                 boolean nobodyHasOne =
                         ((CheckpointTransfer.Search.NotFound) outcome).allAnswered() && up.size() == others.size();
@@ -166,21 +170,49 @@ final class Replica {
     private void startOnOwn(boolean nobodyHasOne) {
         Checkpoint start = own != null ? own : Checkpoint.BEGINNING;
         if (start.time() >= view.cut().time()) {
-            startWhenReady(start);
+            whenViewReaches(start, () -> startFrom(start));
         } else if (nobodyHasOne) {
             report("every copy of the windows of shard " + shard + " is gone");
         }
     }
 
-    /** The catalog must be as new as the checkpoint, and must not have forgotten any query that was live then. */
-    private void startWhenReady(Checkpoint start) {
-        if (closed || start.time() < view.cut().time() || (run != null && start.time() <= run.advancedTo())) {
-            searching = false;
-            return;
+    /**
+     * The log is cut, and replicas are removed, on the word of those that could carry on alone. Such a replica must stay
+     * so, and takes another's checkpoint only once it has the results that it would then no longer compute.
+     */
+    private void jumpWhenReady(Checkpoint theirs) {
+        whenViewReaches(
+                theirs,
+                () -> results.save(() -> {
+                    if (closed || savedThrough() < view.cut().time()) {
+                        startFrom(theirs);
+                        return;
+                    }
+                    results.copyAhead(theirs.time(), copied -> {
+                        searching = false;
+                        if (copied) {
+                            startFrom(theirs);
+                        } else if (run == null) {
+                            startOnOwn(false);
+                        }
+                    });
+                }));
+    }
+
+    /** The catalog must be as new as the checkpoint. */
+    private void whenViewReaches(Checkpoint start, Runnable then) {
+        searching = true;
+        if (start.time() <= view.time()) {
+            then.run();
+        } else if (!closed) {
+            context.environment().loop().schedule(view.roles().tickPeriodMs(), () -> whenViewReaches(start, then));
         }
-        searching = start.time() > view.time();
-        if (searching) {
-            context.environment().loop().schedule(view.roles().tickPeriodMs(), () -> startWhenReady(start));
+    }
+
+    /** Past a cut, the catalog may have forgotten a query that was live at the checkpoint. */
+    private void startFrom(Checkpoint start) {
+        searching = false;
+        if (closed || start.time() < view.cut().time() || (run != null && start.time() <= run.advancedTo())) {
             return;
         }
         if (run != null) {

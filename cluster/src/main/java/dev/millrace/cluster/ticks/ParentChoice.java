@@ -55,6 +55,10 @@ final class ParentChoice {
         return candidates.get(detours % candidates.size());
     }
 
+    void endDetour() {
+        detours = 0;
+    }
+
     void giveUpOnParent() {
         detours++;
         detourEndsAtMs = clock.steadyMs() + DETOUR_MS;

@@ -154,6 +154,8 @@ public final class TickLink implements Ticks {
 
     /** Takes a tick from this node's own sequencer, whose view is used if this one has fallen behind it. */
     public void offer(Tick tick, ClusterView sequencerView) {
+        // These ticks would hide a dead parent's silence, and they show that the leader itself is in reach.
+        parentChoice.endDetour();
         if (tick.index() == view.tickIndex() + 1) {
             advance(List.of(tick), List.of(TICKS.encode(tick)));
         } else if (tick.index() > view.tickIndex()) {

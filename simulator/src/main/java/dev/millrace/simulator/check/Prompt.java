@@ -1,13 +1,12 @@
 package dev.millrace.simulator.check;
 
-import dev.millrace.cluster.view.ShardId;
-import java.util.Comparator;
 import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.view.ShardId;
 import dev.millrace.simulator.history.History;
 import dev.millrace.simulator.history.Request;
 import dev.millrace.simulator.history.Session;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 
 /** Once every node is healthy again, results come within 300 ms and {@code accepted_at} is close to the true time. */
@@ -15,7 +14,7 @@ final class Prompt implements Promise {
     private static final long P99_DELAY_MS = 300;
     private static final long ACCEPTED_AT_WITHIN_MS = 100;
 
-private record Delay(long ms, ShardId shard, long windowEnd, Session session) {}
+    private record Delay(long ms, ShardId shard, long windowEnd, Session session) {}
 
     @Override
     public void check(History history, Reference reference) {
@@ -25,7 +24,8 @@ private record Delay(long ms, ShardId shard, long windowEnd, Session session) {}
                 if (!session.slow
                         && heard.line() instanceof ResultLine.Window window
                         && window.end() > Math.max(history.calmFrom, session.askedAt)) {
-                    delays.add(new Delay(heard.at() - window.end(), window.query().shard(), window.end(), session));
+                    delays.add(
+                            new Delay(heard.at() - window.end(), window.query().shard(), window.end(), session));
                 }
             }
         }

@@ -29,11 +29,11 @@ public final class Fleet {
     private final Dice dice;
     private final Shape shape;
     private final Consumer<String> trace;
-    
+
     private final List<Host> hosts = new ArrayList<>();
     private final Map<Long, OpenCall> openCalls = new LinkedHashMap<>();
     private List<String> seeds;
-private int hostsMade;
+    private int hostsMade;
     private long callsMade;
 
     public Fleet(World world, Shape shape, Consumer<String> trace) {
@@ -78,11 +78,11 @@ private int hostsMade;
     }
 
     /** From their next starts, nodes are told to join those that are left. */
-public void takeAway(Host host) {
+    public void takeAway(Host host) {
         host.hold();
         host.machine().kill();
         hosts.remove(host);
-seeds = hosts.stream().map(Host::address).toList();
+        seeds = hosts.stream().map(Host::address).toList();
     }
 
     /** A line of the run's story. */

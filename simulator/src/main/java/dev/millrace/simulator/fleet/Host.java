@@ -1,11 +1,11 @@
 package dev.millrace.simulator.fleet;
 
-import java.util.function.Supplier;
 import dev.millrace.cluster.Node;
 import dev.millrace.cluster.NodeApi;
 import dev.millrace.cluster.NodeOptions;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.simulator.world.Machine;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One machine and the node on it, which is started again whenever it is down and no fault is holding it so. */

@@ -1,0 +1,34 @@
+package dev.millrace.cluster.results;
+
+import java.util.function.Consumer;
+
+/** A copy of results that this replica could also compute, and so gives up on quickly. */
+final class CopyAhead implements SpanCopy.Owner {
+    private static final int MOST_DELAYS = 2;
+
+    private final Consumer<Boolean> then;
+    private int delays;
+
+    CopyAhead(Consumer<Boolean> then) {
+        this.then = then;
+    }
+
+    @Override
+    public void onCopied() {
+        then.accept(true);
+    }
+
+    @Override
+    public void onMissing(Spans.Span part) {
+        then.accept(false);
+    }
+
+    @Override
+    public void onDelay(Runnable tryAgain) {
+        if (++delays > MOST_DELAYS) {
+            then.accept(false);
+        } else {
+            tryAgain.run();
+        }
+    }
+}
