@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 
 /**
  * The whole engine on one thread: decode, match, fold, merge and windows, with ten queries created and ten dropped each
- * second. The arguments name workloads; with none, all run.
+ * second. The arguments name workloads; with none, all run. {@code -Dpartials=6} splits each epoch as six folding threads would.
  *
  * <pre>
  * mvn -q -Dquick -DskipTests package
@@ -27,6 +27,7 @@ public final class EngineBenchmark {
     private static final int DISTINCT_BATCHES = 1000;
     private static final int WARMUP_SECONDS = Integer.getInteger("warmup", 62);
     private static final int MEASURED_SECONDS = Integer.getInteger("seconds", 20);
+    private static final int PARTIALS = Integer.getInteger("partials", 1);
     private static final long START = 1_800_000_000_000L;
 
     private final Workload workload;
@@ -36,7 +37,7 @@ public final class EngineBenchmark {
     private final List<RegisteredQuery> queries = new ArrayList<>();
     private final MegaGraph graph = Engine.newGraph(PARTITIONS);
     private final Map<Lane, List<WindowShard>> shards = new EnumMap<>(Lane.class);
-    private final Map<Lane, MegaGraph.Fold> folds = new EnumMap<>(Lane.class);
+    private final Map<Lane, MegaGraph.Fold[]> folds = new EnumMap<>(Lane.class);
     private long now = START;
     private long offset;
     private int churned;
@@ -148,11 +149,11 @@ public final class EngineBenchmark {
 
     private void foldTick() {
         long started = System.nanoTime();
-        List<MegaGraph.Fold> open = new ArrayList<>();
-        for (Lane lane : Lane.values()) {
-            open.add(folds.computeIfAbsent(lane, absent -> graph.open(lane, lane.epochEnd(now - 1))));
-        }
         for (int rows = 0; rows < workload.recordsPerSecond() / 1000 * TICK_MS; rows += BATCH_ROWS) {
+            List<MegaGraph.Fold> open = new ArrayList<>();
+            for (Lane lane : Lane.values()) {
+                open.add(folds.computeIfAbsent(lane, this::openFolds)[(int) (offset / BATCH_ROWS % PARTIALS)]);
+            }
             Bytes batch = batches.get((int) (offset / BATCH_ROWS % DISTINCT_BATCHES));
             graph.fold(new LoggedRows(0, stream.schema(), now - 1, offset, batch, new int[0]), open);
             offset += BATCH_ROWS;
@@ -160,21 +161,30 @@ public final class EngineBenchmark {
         costs.fold += System.nanoTime() - started;
     }
 
+    private MegaGraph.Fold[] openFolds(Lane lane) {
+        return Stream.generate(() -> graph.open(lane, lane.epochEnd(now - 1)))
+                .limit(PARTIALS)
+                .toArray(MegaGraph.Fold[]::new);
+    }
+
     private void closeEpoch(Lane lane) {
-        long started = System.nanoTime();
-        List<Bytes> partials = folds.remove(lane).finish();
-        costs.finish += System.nanoTime() - started;
-        for (int partition = 0; partition < PARTITIONS; partition++) {
-            WindowShard shard = shards.get(lane).get(partition);
-            started = System.nanoTime();
-            shard.merge(now, partials.get(partition));
-            long merged = System.nanoTime();
+        for (MegaGraph.Fold fold : folds.remove(lane)) {
+            long started = System.nanoTime();
+            List<Bytes> partials = fold.finish();
+            long finished = System.nanoTime();
+            for (int partition = 0; partition < PARTITIONS; partition++) {
+                shards.get(lane).get(partition).merge(now, partials.get(partition));
+                costs.partialBytes += partials.get(partition).length();
+            }
+            costs.finish += finished - started;
+            costs.merge += System.nanoTime() - finished;
+        }
+        for (WindowShard shard : shards.get(lane)) {
+            long started = System.nanoTime();
             ResultBlock block = shard.advanceTo(now);
-            long burst = System.nanoTime() - merged;
-            costs.merge += merged - started;
+            long burst = System.nanoTime() - started;
             costs.windows += burst;
             costs.bursts.add(burst);
-            costs.partialBytes += partials.get(partition).length();
             costs.resultRows += IntStream.of(block.rowCounts()).sum();
         }
     }

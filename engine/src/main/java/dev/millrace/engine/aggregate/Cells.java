@@ -35,21 +35,38 @@ public class Cells {
         }
     }
 
-    protected final void move(int from, int to, int count) {
-        System.arraycopy(words, from, words, to, count);
+    /** The two ranges may overlap. */
+    public final void copy(int from, Cells into, int to, int count) {
+        System.arraycopy(words, from, into.words, to, count);
         if (attachments.length > 0) {
-            System.arraycopy(attachments, from, attachments, to, count);
+            System.arraycopy(attachments, from, into.attachments(), to, count);
+        } else if (into.attachments.length > 0) {
+            Arrays.fill(into.attachments, to, to + count, null);
         }
     }
 
-    final @Nullable Object attachment(int at) {
+    /** Becomes empty, and returns what it held. */
+    protected final Cells replaceWithEmpty(int capacity) {
+        Cells old = new Cells(0);
+        old.words = words;
+        old.attachments = attachments;
+        words = new long[capacity];
+        attachments = NO_ATTACHMENTS;
+        return old;
+    }
+
+    protected final @Nullable Object attachment(int at) {
         return attachments.length > 0 ? attachments[at] : null;
     }
 
-    final void attach(int at, Object value) {
+    protected final void attach(int at, Object value) {
+        attachments()[at] = value;
+    }
+
+    private @Nullable Object[] attachments() {
         if (attachments.length == 0) {
             attachments = new Object[words.length];
         }
-        attachments[at] = value;
+        return attachments;
     }
 }

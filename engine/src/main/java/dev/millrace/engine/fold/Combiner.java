@@ -4,7 +4,6 @@ import dev.millrace.engine.Lane;
 import dev.millrace.engine.aggregate.CellLayout;
 import dev.millrace.engine.aggregate.Cells;
 import dev.millrace.engine.group.BodyMerger;
-import dev.millrace.engine.group.Group;
 import dev.millrace.engine.group.Groups;
 import dev.millrace.engine.sharing.PartialEntry;
 import dev.millrace.records.wire.ByteReader;
@@ -58,7 +57,7 @@ final class Combiner {
                 if (groups == null) {
                     groups = new Groups(layouts.computeIfAbsent(description, CellLayout::describedBy));
                 }
-                merger.merge(in, groups, 0, 0);
+                merger.merge(in, groups, new Groups.Placement(0, 0, 0));
             }
         }
         return new PartialEntry(entries.get(0).queryId(), faults, groups == null ? Bytes.EMPTY : bodyOf(groups));
@@ -68,11 +67,13 @@ final class Combiner {
         CellLayout layout = groups.layout();
         Cells total = new Cells(layout.wordCount());
         ByteWriter keys = new ByteWriter();
-        groups.inAnyOrder().forEach(group -> keys.putBytes(group.key(keyScratch)));
+        for (int group = 0; group < groups.size(); group++) {
+            keys.putBytes(groups.key(group, keyScratch));
+        }
         ByteWriter body = new ByteWriter().putBytes(layout.description()).putBytes(keys.view());
-        for (Group group : groups.inAnyOrder()) {
+        for (int group = 0; group < groups.size(); group++) {
             total.clear(0, layout.wordCount());
-            group.mergeSince(0, total, scratch);
+            groups.mergeSince(group, 0, total, scratch);
             layout.write(total, 0, body);
         }
         return body.view();

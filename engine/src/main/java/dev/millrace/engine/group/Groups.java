@@ -1,92 +1,150 @@
 package dev.millrace.engine.group;
 
 import dev.millrace.engine.aggregate.CellLayout;
+import dev.millrace.engine.aggregate.Cells;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 
-/** The groups of one fold, by key. */
-public final class Groups {
+/**
+ * The groups of one fold, with their panes. A group's newest pane is in its record, so that merging a partial touches
+ * little else. Its older ones are in the {@link History}.
+ *
+ * <p>A pane's time is that of some row in it, and all its rows are on one side of every open window's start.
+ */
+public final class Groups extends GroupRecords {
+    /** The newest pane's time. It is stored with its sign flipped, so that a new record has {@link #NEVER}. */
+    private static final int TIME = 1;
+
+    private static final long NEVER = Long.MIN_VALUE;
+    private static final int CELL = 2;
+
+    /**
+     * Where rows belong.
+     *
+     * @param time they count from here, which is no earlier than any time yet read up to
+     * @param paneStart the latest start of an open window at or before {@code time}
+     * @param neededFrom no open window sees anything earlier
+     */
+    public record Placement(long time, long paneStart, long neededFrom) {}
+
     private final CellLayout layout;
-    private final ArrayList<Group> all = new ArrayList<>(1);
-    private final Long2ObjectOpenHashMap<Group> byShortKey = new Long2ObjectOpenHashMap<>(0);
-    private final Map<Bytes, Group> byLongKey = new HashMap<>();
-    private @Nullable Group keyless;
-    private boolean sorted = true;
+    private final History history;
+    private int sortedCount;
 
     public Groups(CellLayout layout) {
+        super(CELL + layout.wordCount());
         this.layout = layout;
+        history = new History(layout);
     }
 
     public CellLayout layout() {
         return layout;
     }
 
-    /** The group with this key, which is added if need be. */
-    public Group get(Bytes key) {
-        return get(GroupKeys.prefixOf(key), key.array(), key.offset(), key.length());
-    }
-
-    Group get(long prefix, byte[] key, int from, int length) {
-        Group group;
-        if (length == 0) {
-            group = keyless;
-        } else {
-            group = length <= Long.BYTES ? byShortKey.get(prefix) : byLongKey.get(new Bytes(key, from, length));
+    /** Merges a written cell into a group. Returns whether that began a pane. */
+    boolean add(int group, ByteReader cell, Placement placement) {
+        long newest = newestTime(group);
+        if (newest > placement.time) {
+            return history.add(group, cell, placement.time, placement.paneStart);
         }
-        return group != null ? group : add(new Bytes(key, from, length));
-    }
-
-    /** Do not change the list. */
-    public List<Group> inAnyOrder() {
-        return all;
-    }
-
-    /** The order is kept, so later calls pay only for new groups. Do not change the list. */
-    public List<Group> inKeyOrder() {
-        if (!sorted) {
-            Collections.sort(all);
-            sorted = true;
+        int at = group * stride + CELL;
+        boolean begins = newest == NEVER || newest < placement.paneStart;
+        if (begins) {
+            if (newest != NEVER && newest >= placement.neededFrom) {
+                history.append(group, newest, this, at);
+            }
+            clear(at, at + layout.wordCount());
+            words[group * stride + TIME] = placement.time ^ NEVER;
         }
-        return all;
+        layout.mergeWritten(cell, this, at);
+        return begins;
     }
 
-    public void removeEmpty() {
-        int before = all.size();
-        byte[] scratch = new byte[Long.BYTES];
-        for (Group group : all) {
-            if (group.isEmpty()) {
-                Bytes key = group.key(scratch);
-                if (Group.isShort(key)) {
-                    byShortKey.remove(GroupKeys.prefixOf(key));
-                } else {
-                    byLongKey.remove(key);
-                }
+    public boolean hasRowsSince(int group, long time) {
+        return newestTime(group) >= time;
+    }
+
+    /** Merges the group's rows since {@code time}, of which it has some, into the first cell of {@code total}. */
+    public void mergeSince(int group, long time, Cells total, IntArrayList scratch) {
+        history.mergeSince(group, time, total, scratch);
+        layout.merge(this, group * stride + CELL, total, 0);
+    }
+
+    /** In how many of the slides that begin at {@code start} the group has rows since {@code time}. */
+    public int slidesWithRows(int group, long time, long start, long slideMs) {
+        if (!hasRowsSince(group, time)) {
+            return 0;
+        }
+        long newestSlide = newestTime(group) - (newestTime(group) - start) % slideMs;
+        return 1 + history.slidesWithRows(group, time, newestSlide, slideMs);
+    }
+
+    /** Numbers the groups in the order of their keys. It costs nothing if none is new. */
+    public void sort() {
+        if (size() > Math.max(1, sortedCount)) {
+            int[] order = IntStream.range(0, size()).toArray();
+            IntArrays.stableSort(order, this::compareKeys);
+            rearrange(order, order.length);
+            sortedCount = size();
+        }
+    }
+
+    /**
+     * Drops the panes before {@code time}, and the groups that have no other. Call it only between epochs.
+     *
+     * @param paneStart the latest start of an open window at or before a given time
+     */
+    public void tidy(long time, LongUnaryOperator paneStart, IntArrayList scratch) {
+        scratch.clear();
+        int stillSorted = 0;
+        for (int group = 0; group < size(); group++) {
+            if (hasRowsSince(group, time)) {
+                scratch.add(group);
+                stillSorted += group < sortedCount ? 1 : 0;
             }
         }
-        all.removeIf(Group::isEmpty);
-        keyless = all.isEmpty() ? null : keyless;
-        if (all.size() < before / 4) {
-            all.trimToSize();
+        if (scratch.size() < size()) {
+            rearrange(scratch.elements(), scratch.size());
+            sortedCount = stillSorted;
+        }
+        history.tidy(time, paneStart, scratch);
+    }
+
+    /** For each group: its key's length, its key, its newest pane's time and cell, and its history. */
+    public void write(ByteWriter out) {
+        byte[] scratch = new byte[Long.BYTES];
+        for (int group = 0; group < size(); group++) {
+            out.putBytes(key(group, scratch)).putUnsigned(newestTime(group));
+            layout.write(this, group * stride + CELL, out);
+            history.write(group, newestTime(group), out);
         }
     }
 
-    private Group add(Bytes key) {
-        Group group = new Group(key, layout);
-        if (!Group.isShort(key)) {
-            byLongKey.put(group.key(new byte[Long.BYTES]), group);
-        } else if (key.length() > 0) {
-            byShortKey.put(GroupKeys.prefixOf(key), group);
-        } else {
-            keyless = group;
+    /** Takes up what {@link #write} wrote, and returns the number of panes. */
+    public long read(ByteReader in) {
+        long panes = 0;
+        while (in.remaining() > 0) {
+            Bytes key = in.getBytes();
+            int group = find(GroupKeys.prefixOf(key), key.array(), key.offset(), key.length());
+            long time = in.getUnsigned();
+            add(group, in, new Placement(time, time, time));
+            panes += 1 + history.read(group, time, in);
         }
-        all.add(group);
-        sorted = all.size() == 1;
-        return group;
+        return panes;
+    }
+
+    @Override
+    void rearrange(int[] groups, int count) {
+        super.rearrange(groups, count);
+        history.rearrange(groups, count);
+    }
+
+    private long newestTime(int group) {
+        return words[group * stride + TIME] ^ NEVER;
     }
 }

@@ -8,17 +8,15 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.LongUnaryOperator;
 
 /**
- * One group's panes, oldest first, from which any number of windows are read. A window always ends now, so it is the
- * merge of a suffix.
+ * Each group's panes but its newest, oldest first, from which any number of windows are read. A window always ends now,
+ * so it is the merge of a suffix.
  *
  * <p>A pane is its time, its <em>reach</em> and a cell. The cell covers the panes from its own up to the one that it
- * reaches, at first just itself. Reading a suffix follows the reaches, and then stretches every pane it passed up to the
- * newest, as path compression does in union-find. So a slide costs about two merges whatever the window's size, needs no
- * subtraction, and keeps no state for any one query. The newest pane is never covered, so it can still take rows.
- *
- * <p>A pane's time is that of some row in it, and all its rows are on one side of every window's start.
+ * reaches, at first just itself. Reading a suffix follows the reaches, and then stretches every pane it passed to the
+ * end, as path compression does in union-find. So a slide costs about two merges whatever the window's size, needs no
+ * subtraction, and keeps no state for any one query.
  */
-public class History extends Cells {
+final class History extends PaneQueues {
     private static final int TIME = 0;
     private static final int REACH = 1;
     private static final int CELL = 2;
@@ -26,153 +24,103 @@ public class History extends Cells {
     /** Panes are joined in runs of this many as they come, so that no read has to walk a long window pane by pane. */
     private static final int RUN = 64;
 
+    private static final int PANES_SINCE_RUN = FIRST_COUNTER;
+    private static final int PANES_AFTER_THINNING = FIRST_COUNTER + 1;
+
     private final CellLayout layout;
-    private int oldest;
-    private int end;
-    private int panesSinceRun;
-    private int panesAtNextThinning = 2 * RUN;
 
     History(CellLayout layout) {
         super(CELL + layout.wordCount());
         this.layout = layout;
     }
 
-    public final boolean isEmpty() {
-        return oldest == end;
+    void append(int group, long time, Cells from, int cell) {
+        int pane = begin(group, 0, time);
+        from.copy(cell, this, pane + CELL, layout.wordCount());
     }
 
-    public final boolean hasRowsSince(long time) {
-        return oldest < end && words[end - stride() + TIME] >= time;
+    /** Merges a cell that came after a later one of its epoch. Returns whether that began a pane. */
+    boolean add(int group, ByteReader cell, long time, long paneStart) {
+        int after = firstPaneSince(group, time + 1);
+        boolean begins = after == oldest(group) || words[after - stride + TIME] < paneStart;
+        int pane = begins ? begin(group, end(group) - after, time) : after - stride;
+        layout.mergeWritten(cell, this, pane + CELL);
+        return begins;
     }
 
-    final int wordsInUse() {
-        return end - oldest;
-    }
-
-    /**
-     * The cell for rows that count from {@code time}, which is no earlier than any time yet read up to.
-     *
-     * @param paneStart the latest window start at or before {@code time}
-     */
-    final int cellFor(long time, long paneStart) {
-        int stride = stride();
-        int after = end;
-        while (after > oldest && words[after - stride + TIME] > time) {
-            after -= stride;
-        }
-        boolean begins = after == oldest || words[after - stride + TIME] < paneStart;
-        return (begins ? insert(end - after, time) : after - stride) + CELL;
-    }
-
-    /** Merges all rows since {@code time}, of which there are some, into the first cell of {@code total}. */
-    public final void mergeSince(long time, Cells total, IntArrayList scratch) {
-        int first = firstPaneSince(time);
-        int newest = end - stride();
-        if (first < newest) {
-            stretchToNewest(first, scratch);
+    void mergeSince(int group, long time, Cells total, IntArrayList scratch) {
+        int first = firstPaneSince(group, time);
+        if (first < end(group)) {
+            stretch(first, end(group), scratch);
             layout.merge(this, first + CELL, total, 0);
         }
-        layout.merge(this, newest + CELL, total, 0);
     }
 
-    /** How many of the slides that begin at {@code start} have rows since {@code time}. */
-    public final int slidesWithRows(long time, long start, long slideMs) {
+    /** In how many slides, counted back from {@code until}, the group has rows since {@code time}. */
+    int slidesWithRows(int group, long time, long until, long slideMs) {
         int count = 0;
-        long slideEnd = Long.MIN_VALUE;
-        for (int pane = firstPaneSince(time); pane < end; pane += stride()) {
-            long paneTime = words[pane + TIME];
-            if (paneTime >= slideEnd) {
-                count++;
-                slideEnd = paneTime - (paneTime - start) % slideMs + slideMs;
-            }
+        long lastSlide = -1;
+        for (int pane = firstPaneSince(group, time); pane < end(group) && words[pane + TIME] < until; pane += stride) {
+            long slide = (until - 1 - words[pane + TIME]) / slideMs;
+            count += slide != lastSlide ? 1 : 0;
+            lastSlide = slide;
         }
         return count;
     }
 
-    /**
-     * Drops the panes before {@code time}, and now and then those at which no window starts any more. Call it only
-     * between epochs.
-     *
-     * @param paneStart the latest start of an open window at or before a given time
-     */
-    public final void tidy(long time, LongUnaryOperator paneStart, IntArrayList scratch) {
-        int stride = stride();
-        while (oldest < end && words[oldest + TIME] < time) {
-            oldest += stride;
-        }
-        if (end - oldest >= panesAtNextThinning * stride) {
-            thin(paneStart, scratch);
-        } else if (panesSinceRun >= RUN) {
-            stretchToNewest(Math.max(oldest, end - (panesSinceRun + 1) * stride), scratch);
-            panesSinceRun = 0;
+    /** Drops the panes before {@code time}, and now and then those at which no window starts any more. */
+    void tidy(long time, LongUnaryOperator paneStart, IntArrayList scratch) {
+        for (int group = 0; group < groupLimit(); group++) {
+            int oldest = oldest(group);
+            int end = end(group);
+            while (oldest < end && words[oldest + TIME] < time) {
+                oldest += stride;
+            }
+            shrinkTo(group, oldest, end);
+            if (end - oldest >= 2 * Math.max(RUN, field(group, PANES_AFTER_THINNING)) * stride) {
+                thin(group, paneStart, scratch);
+            } else if (field(group, PANES_SINCE_RUN) >= RUN) {
+                stretch(Math.max(oldest, end - field(group, PANES_SINCE_RUN) * stride), end, scratch);
+                setField(group, PANES_SINCE_RUN, 0);
+            }
         }
     }
 
-    /** The pane count, then for each pane its time since the last, its reach in panes, and its cell. */
-    public final void write(ByteWriter out) {
-        int stride = stride();
-        out.putUnsigned((end - oldest) / stride);
-        long previous = 0;
-        for (int pane = oldest; pane < end; pane += stride) {
-            out.putUnsigned(words[pane + TIME] - previous).putUnsigned((int) words[pane + REACH] / stride);
+    /** The pane count, then for each pane its age at {@code now}, its reach in panes, and its cell. */
+    void write(int group, long now, ByteWriter out) {
+        out.putUnsigned((end(group) - oldest(group)) / stride);
+        for (int pane = oldest(group); pane < end(group); pane += stride) {
+            out.putUnsigned(now - words[pane + TIME]).putUnsigned((int) words[pane + REACH] / stride);
             layout.write(this, pane + CELL, out);
-            previous = words[pane + TIME];
         }
     }
 
     /** Takes up what {@link #write} wrote, and returns the pane count. */
-    public final int read(ByteReader in) {
+    int read(int group, long now, ByteReader in) {
         int count = in.getCount();
-        long time = 0;
         for (int i = 0; i < count; i++) {
-            time += in.getUnsigned();
-            int pane = insert(0, time);
-            words[pane + REACH] = in.getUnsigned() * stride();
+            int pane = begin(group, 0, now - in.getUnsigned());
+            words[pane + REACH] = in.getUnsigned() * stride;
             layout.mergeWritten(in, this, pane + CELL);
         }
         return count;
     }
 
-    private int stride() {
-        return CELL + layout.wordCount();
-    }
-
-    /** Makes an empty pane with this many words after it. */
-    private int insert(int laterWords, long time) {
-        int stride = stride();
-        if (end + stride > capacity()) {
-            makeRoom();
-        }
-        int pane = end - laterWords;
-        if (laterWords > 0) {
-            move(pane, pane + stride, laterWords);
-        }
-        clear(pane, pane + stride);
+    private int begin(int group, int laterWords, long time) {
+        int pane = insert(group, laterWords);
         words[pane + TIME] = time;
         words[pane + REACH] = stride;
-        end += stride;
-        panesSinceRun++;
+        setField(group, PANES_SINCE_RUN, field(group, PANES_SINCE_RUN) + 1);
         return pane;
     }
 
-    private void makeRoom() {
-        move(oldest, 0, end - oldest);
-        end -= oldest;
-        oldest = 0;
-        int panes = end / stride();
-        int wanted = (panes + 1 + panes / 4) * stride();
-        if (capacity() < wanted || capacity() > 4 * wanted) {
-            resize(wanted + panes / 4 * stride());
-        }
-    }
-
-    private int firstPaneSince(long time) {
-        if (oldest == end || words[oldest + TIME] >= time) {
+    private int firstPaneSince(int group, long time) {
+        int oldest = oldest(group);
+        if (oldest == end(group) || words[oldest + TIME] >= time) {
             return oldest;
         }
-        int stride = stride();
         int before = 0;
-        int since = (end - oldest) / stride;
+        int since = (end(group) - oldest) / stride;
         while (since - before > 1) {
             int middle = (before + since) >>> 1;
             if (words[oldest + middle * stride + TIME] < time) {
@@ -184,39 +132,37 @@ public class History extends Cells {
         return oldest + since * stride;
     }
 
-    private void stretchToNewest(int first, IntArrayList path) {
-        int newest = end - stride();
+    private void stretch(int first, int end, IntArrayList path) {
         path.clear();
-        for (int pane = first; pane < newest; pane += (int) words[pane + REACH]) {
+        for (int pane = first; pane < end; pane += (int) words[pane + REACH]) {
             path.add(pane);
         }
         for (int i = path.size() - 2; i >= 0; i--) {
             int pane = path.getInt(i);
             layout.merge(this, path.getInt(i + 1) + CELL, this, pane + CELL);
-            words[pane + REACH] = (long) newest - pane;
+            words[pane + REACH] = (long) end - pane;
         }
     }
 
     /** Without this, a long window would keep a pane for every slide of a short one that shares its group. */
-    private void thin(LongUnaryOperator paneStart, IntArrayList scratch) {
-        int stride = stride();
-        int newest = end - stride;
+    private void thin(int group, LongUnaryOperator paneStart, IntArrayList scratch) {
+        int oldest = oldest(group);
         int kept = oldest;
         long previous = Long.MIN_VALUE;
-        for (int pane = oldest; pane <= newest; pane += stride) {
+        for (int pane = oldest; pane < end(group); pane += stride) {
             long time = words[pane + TIME];
-            if (pane == oldest || pane == newest || paneStart.applyAsLong(time) > previous) {
-                stretchToNewest(pane, scratch);
-                move(pane, kept, stride);
+            if (pane == oldest || paneStart.applyAsLong(time) > previous) {
+                stretch(pane, end(group), scratch);
+                copy(pane, this, kept, stride);
                 kept += stride;
             }
             previous = time;
         }
-        end = kept;
-        for (int pane = oldest; pane < end - stride; pane += stride) {
-            words[pane + REACH] = (long) end - stride - pane;
+        shrinkTo(group, oldest, kept);
+        for (int pane = oldest; pane < kept; pane += stride) {
+            words[pane + REACH] = (long) kept - pane;
         }
-        panesSinceRun = 0;
-        panesAtNextThinning = 2 * Math.max(RUN, (end - oldest) / stride);
+        setField(group, PANES_SINCE_RUN, 0);
+        setField(group, PANES_AFTER_THINNING, (kept - oldest) / stride);
     }
 }

@@ -10,6 +10,8 @@ import java.util.List;
 
 /** What a shard keeps of one fold's rows, for all the queries that share it. */
 abstract class FoldState {
+    static final int WARMING_STEPS = 3;
+
     final FoldIdentity identity;
 
     /** In order of id. */
@@ -17,6 +19,9 @@ abstract class FoldState {
 
     /** How many of the queries are on the schedule. With none, the fold keeps no rows. */
     int scheduledCount;
+
+    /** Every query that sees rows of this time has been scheduled. */
+    long wokenFor = Long.MIN_VALUE;
 
     FoldState(FoldIdentity identity) {
         this.identity = identity;
@@ -38,6 +43,11 @@ abstract class FoldState {
      * @return whether the query should stay on the schedule
      */
     abstract boolean closeWindow(StandingQuery query, Results results);
+
+    /** Reads something that a merge will need, this many references away, and returns it. See {@link EntryRun}. */
+    long warm(int depth) {
+        return wokenFor;
+    }
 
     abstract void clear();
 

@@ -3,8 +3,8 @@ package dev.millrace.engine.window;
 import dev.millrace.engine.aggregate.CellLayout;
 import dev.millrace.engine.aggregate.Cells;
 import dev.millrace.engine.aggregate.StateKind;
-import dev.millrace.engine.group.Group;
 import dev.millrace.engine.group.GroupKeys;
+import dev.millrace.engine.group.Groups;
 import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
@@ -58,16 +58,16 @@ final class GroupRows {
     }
 
     /** Sets a row to the group in the query's oldest open window. Returns how many aggregates overflowed. */
-    int set(int row, Group group, StandingQuery query, IntArrayList scratch) {
+    int set(int row, Groups groups, int group, StandingQuery query, IntArrayList scratch) {
         batch.column(0).longs[row] = query.nextEnd - query.sizeMs;
         batch.column(1).longs[row] = query.nextEnd;
-        byte[] key = group.key(keyScratch).array();
+        byte[] key = groups.key(group, keyScratch).array();
         int at = 0;
         for (int i = 0; i < keyCount; i++) {
             at = GroupKeys.read(key, at, batch.column(FIRST_KEY + i), row);
         }
         total.clear(0, layout.wordCount());
-        group.mergeSince(query.seesFrom(), total, scratch);
+        groups.mergeSince(group, query.seesFrom(), total, scratch);
         int faults = 0;
         for (int i = 0; i < finishers.length; i++) {
             ColumnVector column = batch.column(FIRST_KEY + keyCount + i);

@@ -1,14 +1,12 @@
 package dev.millrace.engine.window;
 
 import dev.millrace.engine.aggregate.CellLayout;
-import dev.millrace.engine.group.Group;
 import dev.millrace.engine.group.Groups;
 import dev.millrace.engine.sharing.FoldIdentity;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
-import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The groups of a windowed fold, each with a pane wherever one of the fold's queries starts a window. */
@@ -18,10 +16,11 @@ final class PaneState extends FoldState {
     private final WindowLimits limits;
     private @Nullable Groups groups;
 
-    /** The pane that rows of this time go to starts here. It is worked out once for all of an epoch's partials. */
+    /** The parts of a placement, worked out once for all of an epoch's partials. */
     private long mergedTime = Long.MIN_VALUE;
 
     private long mergedPaneStart;
+    private long mergedNeededFrom;
     private long tidiedAt = Long.MIN_VALUE;
 
     /** No query can pass a limit before this many more panes are made, since each adds at most one to any count. */
@@ -40,11 +39,12 @@ final class PaneState extends FoldState {
         if (time != mergedTime) {
             mergedTime = time;
             mergedPaneStart = paneStart(time);
+            mergedNeededFrom = neededFrom();
         }
         ByteReader in = new ByteReader(body);
         Invariants.check(in.getCount() == layout.description().length(), "a partial has its fold's layout");
         in.getRaw(layout.description().length());
-        headroom -= writer.merger.merge(in, groups(), time, mergedPaneStart);
+        headroom -= writer.merger.merge(in, groups(), new Groups.Placement(time, mergedPaneStart, mergedNeededFrom));
         return headroom < 0;
     }
 
@@ -63,7 +63,7 @@ final class PaneState extends FoldState {
     boolean closeWindow(StandingQuery query, Results results) {
         if (tidiedAt != query.nextEnd) {
             tidiedAt = query.nextEnd;
-            tidy();
+            groups().tidy(neededFrom(), this::paneStart, writer.scratch);
         }
         return writer.write(query, groups(), results);
     }
@@ -74,20 +74,22 @@ final class PaneState extends FoldState {
         headroom = fullHeadroom();
     }
 
-    /** For each group: its key's length, its key and its history. */
+    @Override
+    long warm(int depth) {
+        if (groups == null || depth == 0) {
+            return mergedTime;
+        }
+        return depth == 1 ? groups.size() : groups.prefixOf(0);
+    }
+
     @Override
     void write(ByteWriter out) {
-        byte[] scratch = new byte[Long.BYTES];
-        for (Group group : groups().inAnyOrder()) {
-            group.write(out.putBytes(group.key(scratch)));
-        }
+        groups().write(out);
     }
 
     @Override
     void read(ByteReader in) {
-        while (in.remaining() > 0) {
-            headroom -= groups().get(in.getBytes()).read(in);
-        }
+        headroom -= groups().read(in);
     }
 
     private Groups groups() {
@@ -105,29 +107,21 @@ final class PaneState extends FoldState {
         return latest;
     }
 
-    private void tidy() {
+    private long neededFrom() {
         long needed = Long.MAX_VALUE;
         for (StandingQuery query : queries) {
             if (query.isScheduled()) {
                 needed = Math.min(needed, query.seesFrom());
             }
         }
-        LongUnaryOperator paneStart = this::paneStart;
-        boolean anyEmpty = false;
-        for (Group group : groups().inAnyOrder()) {
-            group.tidy(needed, paneStart, writer.scratch);
-            anyEmpty |= group.isEmpty();
-        }
-        if (anyEmpty) {
-            groups().removeEmpty();
-        }
+        return needed;
     }
 
     private void enforceLimits(StandingQuery query, Results results) {
         long groupCount = 0;
         long groupSlides = 0;
-        for (Group group : groups().inAnyOrder()) {
-            int slides = group.slidesWithRows(query.seesFrom(), query.nextEnd - query.sizeMs, query.slideMs);
+        for (int group = 0; group < groups().size(); group++) {
+            int slides = groups().slidesWithRows(group, query.seesFrom(), query.nextEnd - query.sizeMs, query.slideMs);
             groupCount += Integer.signum(slides);
             groupSlides += slides;
         }

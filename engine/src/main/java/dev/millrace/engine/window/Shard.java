@@ -80,11 +80,12 @@ public final class Shard implements WindowShard {
         long epochStart = lane.epochStart(epochEnd - 1);
         // Windows that ended in the empty epochs since the last advance must not see these rows.
         closeThrough(epochStart);
+        EntryRun run = new EntryRun();
         for (ByteReader in = new ByteReader(partial); in.remaining() > 0; ) {
-            PartialEntry entry = PartialEntry.read(in);
-            StandingQuery newest = queries.get(entry.queryId());
-            Invariants.check(newest != null, "a partial names a query that its shard knows");
-            merge(entry, newest.fold, Math.max(epochStart, newest.startsAt));
+            int count = run.read(in, queries);
+            for (int i = 0; i < count; i++) {
+                merge(run.entries[i], run.queries[i].fold, Math.max(epochStart, run.queries[i].startsAt));
+            }
         }
     }
 
@@ -180,7 +181,14 @@ public final class Shard implements WindowShard {
                 results.addFaults(query, query.startsAt <= time ? entry.faults() : 0);
             }
         }
-        if (entry.body().length() > 0 && wake(fold, time) && fold.merge(entry.body(), time)) {
+        if (entry.body().length() == 0) {
+            return;
+        }
+        if (fold.wokenFor != time) {
+            fold.wokenFor = time;
+            wake(fold, time);
+        }
+        if (fold.scheduledCount > 0 && fold.merge(entry.body(), time)) {
             crowded.add(fold);
         }
     }

@@ -2,7 +2,6 @@ package dev.millrace.engine.window;
 
 import dev.millrace.engine.expression.Evaluator;
 import dev.millrace.engine.group.BodyMerger;
-import dev.millrace.engine.group.Group;
 import dev.millrace.engine.group.Groups;
 import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.records.ColumnVector;
@@ -12,13 +11,11 @@ import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.QueryPlan;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a window's groups into result rows, a block at a time. One serves a whole shard. */
 final class WindowWriter {
@@ -29,8 +26,8 @@ final class WindowWriter {
     private final int[] everyRow = IntStream.range(0, GroupRows.CAPACITY).toArray();
     private final int[] passed = new int[GroupRows.CAPACITY];
 
-    /** The block in hand: where each row's group stands in the list, and how many aggregates overflowed. */
-    private final int[] positions = new int[GroupRows.CAPACITY];
+    /** The block in hand: each row's group, and how many aggregates overflowed. */
+    private final int[] rowGroups = new int[GroupRows.CAPACITY];
 
     private int rowCount;
     private long overflows;
@@ -48,40 +45,42 @@ final class WindowWriter {
         Expr having = projection.having();
         boolean anyGroup;
         if (having == null) {
-            anyGroup = writeRows(query, projection, groups.inKeyOrder(), results) > 0;
+            groups.sort();
+            anyGroup = writeRows(query, projection, groups, null, results) > 0;
             results.addFaults(query, overflows);
         } else {
-            List<Group> passing = new ArrayList<>();
-            anyGroup = select(query, projection.groupRows(), having, groups.inAnyOrder(), passing);
+            IntArrayList passing = new IntArrayList();
+            anyGroup = select(query, projection.groupRows(), having, groups, passing);
             results.addFaults(query, overflows);
-            Collections.sort(passing);
-            writeRows(query, projection, passing, results);
+            passing.sort(groups::compareKeys);
+            writeRows(query, projection, groups, passing, results);
         }
         results.addFaults(query, evaluator.takeFaults());
         overflows = 0;
         return anyGroup;
     }
 
-    private boolean select(StandingQuery query, GroupRows rows, Expr having, List<Group> groups, List<Group> passing) {
+    private boolean select(StandingQuery query, GroupRows rows, Expr having, Groups groups, IntArrayList passing) {
         boolean anyGroup = false;
         for (int next = 0; next < groups.size(); ) {
-            next = fill(rows, query, groups, next);
+            next = fill(rows, query, groups, null, next);
             anyGroup |= rowCount > 0;
             int passedCount = evaluator.filter(having, rows.batch, everyRow, rowCount, passed);
             for (int i = 0; i < passedCount; i++) {
-                passing.add(groups.get(positions[passed[i]]));
+                passing.add(rowGroups[passed[i]]);
             }
         }
         return anyGroup;
     }
 
-    private int writeRows(StandingQuery query, Projection projection, List<Group> groups, Results results) {
+    private int writeRows(
+            StandingQuery query, Projection projection, Groups groups, @Nullable IntArrayList chosen, Results results) {
         Expr[] outputs = projection.outputs();
         ColumnVector[] columns = new ColumnVector[outputs.length];
         ByteWriter out = results.rows();
         int written = 0;
-        for (int next = 0; next < groups.size(); written += rowCount) {
-            next = fill(projection.groupRows(), query, groups, next);
+        for (int next = 0; next < countOf(groups, chosen); written += rowCount) {
+            next = fill(projection.groupRows(), query, groups, chosen, next);
             for (int i = 0; i < outputs.length; i++) {
                 columns[i] = evaluator.evaluate(outputs[i], projection.groupRows().batch, everyRow, rowCount);
             }
@@ -96,19 +95,23 @@ final class WindowWriter {
         return written;
     }
 
-    /** Fills a block with the next groups that have rows in the window. Returns where to go on from. */
-    private int fill(GroupRows rows, StandingQuery query, List<Group> groups, int from) {
+    /** Fills a block with the next of the chosen groups, or of all, that have rows. Returns where to go on from. */
+    private int fill(GroupRows rows, StandingQuery query, Groups groups, @Nullable IntArrayList chosen, int from) {
         rows.batch.clear();
         rowCount = 0;
         long seesFrom = query.seesFrom();
         int next = from;
-        for (; next < groups.size() && rowCount < GroupRows.CAPACITY; next++) {
-            Group group = groups.get(next);
-            if (group.hasRowsSince(seesFrom)) {
-                overflows += rows.set(rowCount, group, query, scratch);
-                positions[rowCount++] = next;
+        for (; next < countOf(groups, chosen) && rowCount < GroupRows.CAPACITY; next++) {
+            int group = chosen == null ? next : chosen.getInt(next);
+            if (groups.hasRowsSince(group, seesFrom)) {
+                overflows += rows.set(rowCount, groups, group, query, scratch);
+                rowGroups[rowCount++] = group;
             }
         }
         return next;
+    }
+
+    private static int countOf(Groups groups, @Nullable IntArrayList chosen) {
+        return chosen == null ? groups.size() : chosen.size();
     }
 }
