@@ -72,7 +72,9 @@ public final class FakeDisk {
         files = new TreeMap<>();
     }
 
-    /** Flips one bit in one of the files whose paths start so. Returns false if they hold no bytes. */
+    public void deleteAll(String pathPrefix) { files.keySet().removeIf(path -> path.startsWith(pathPrefix)); }
+
+/** Flips one bit in one of the files whose paths start so. Returns false if they hold no bytes. */
     public boolean corrupt(String pathPrefix) {
         List<FakeFile> candidates = files.entrySet().stream()
                 .filter(entry -> entry.getKey().startsWith(pathPrefix)

@@ -1,0 +1,84 @@
+package dev.millrace.simulator;
+
+import dev.millrace.cluster.NodeApi;
+import dev.millrace.cluster.delivery.Cursor;
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.delivery.Subscriber;
+import dev.millrace.records.Ack;
+import dev.millrace.records.ResultValues;
+import dev.millrace.records.encoding.RowsWriter;
+import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.simulator.fleet.Fleet;
+import dev.millrace.simulator.fleet.Operator;
+import dev.millrace.simulator.fleet.Shape;
+import dev.millrace.simulator.history.Row;
+import dev.millrace.simulator.history.StreamSpec;
+import dev.millrace.simulator.world.Machine;
+import dev.millrace.simulator.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** A small cluster with one stream and one query, for tests that stage a scene of their own. */
+final class Scene {
+    private static final StreamSpec STREAM = new StreamSpec("s", StreamSpec.DEFAULT_RETENTION_MS);
+    private static final long LIMIT_MS = 30_000;
+
+    final World world = new World(1);
+    final Fleet fleet;
+    final List<ResultLine> lines = new ArrayList<>();
+
+    Scene(int nodes, String select) {
+        fleet = new Fleet(world, Shape.ofNodes(nodes), line -> {});
+        awaitReady();
+        await(node(0).sql(STREAM.sql() + "; CREATE QUERY q AS " + select, null));
+    }
+
+    Machine machine(int index) {
+        return fleet.hosts().get(index).machine();
+    }
+
+    NodeApi node(int index) {
+        return Objects.requireNonNull(fleet.hosts().get(index).node());
+    }
+
+    /** Every record has the given id. */
+    CompletableFuture<Ack> ingest(int node, long id, int records) {
+        RowsWriter writer = new RowsWriter(Row.TYPES);
+        for (int record = 0; record < records; record++) {
+            writer.putLong(0, id);
+            writer.endRow();
+        }
+        return node(node).ingest(STREAM.name(), RecordFormat.BINARY, writer.finish().bytes(), null);
+    }
+
+    void subscribe(int node) {
+        Subscriber subscriber = (more, sent) -> {
+            lines.addAll(more);
+            sent.run();
+        };
+        await(node(node).subscribe(List.of(new Cursor("q", 0L)), subscriber)).start();
+    }
+
+    /** The query must select one integer, and give one row in each window. */
+    List<Long> results() {
+        return lines.stream()
+                .filter(ResultLine.Window.class::isInstance)
+                .map(line -> (Long) ResultValues.read(new ByteReader(((ResultLine.Window) line).rows())))
+                .toList();
+    }
+
+    <T> T await(CompletableFuture<T> reply) {
+        assertThat(world.runUntil(reply::isDone, LIMIT_MS)).isTrue();
+        return reply.join();
+    }
+
+    private void awaitReady() {
+        CompletableFuture<Boolean> ready = new CompletableFuture<>();
+        new Operator(fleet).whenReady(() -> ready.complete(true));
+        await(ready);
+    }
+}
