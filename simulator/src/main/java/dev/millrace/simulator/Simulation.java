@@ -52,7 +52,11 @@ public final class Simulation {
     }
 
     private Summary run() {
-        world.runFor(fleet.dice().between(15_000, 36_000));
+        // The long runs outlast the ticks that nodes keep in memory, and see old ones deleted from disk.
+        world.runFor(
+                fleet.dice().chance(0.12)
+                        ? fleet.dice().between(60_000, 130_000)
+                        : fleet.dice().between(15_000, 40_000));
         nemesis.heal();
         workload.stopChangingQueries();
         recover();

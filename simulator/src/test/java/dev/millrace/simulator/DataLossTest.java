@@ -1,11 +1,12 @@
 package dev.millrace.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.records.Ack;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.simulator.fleet.Host;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class DataLossTest {
     private final Scene scene = new Scene(3, "SELECT id FROM s");
@@ -22,7 +23,7 @@ class DataLossTest {
             host.machine().disk().deleteAll("batches/");
         }
         scene.world.runFor(2000);
-        
+
         scene.subscribe(1);
         scene.world.runFor(10_000);
 

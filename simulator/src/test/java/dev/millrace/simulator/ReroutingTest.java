@@ -1,5 +1,7 @@
 package dev.millrace.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.records.Ack;
 import java.util.ArrayList;
@@ -7,12 +9,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class ReroutingTest {
     private static final int RECORDS_PER_REQUEST = 500;
 
-    private final Scene scene = new Scene(5, "SELECT COUNT(*) AS n FROM TUMBLE(s, accepted_at, INTERVAL '1' SECOND) GROUP BY window_end");
+    private final Scene scene =
+            new Scene(5, "SELECT COUNT(*) AS n FROM TUMBLE(s, accepted_at, INTERVAL '1' SECOND) GROUP BY window_end");
     private final List<CompletableFuture<Ack>> replies = new ArrayList<>();
 
     @Test
@@ -24,16 +26,18 @@ class ReroutingTest {
         scene.machine(0).setCpuTaskMicros(20);
         scene.world.runFor(3000);
 
-        System.out.println("ZZ " + healthy + slow + replies.stream().filter(r -> r.isCompletedExceptionally()).count());
-assertThat(healthy.ranHere()).isPositive();
+        assertThat(healthy.ranHere()).isPositive();
         assertThat(healthy.routedOn()).isZero();
         assertThat(slow.routedOn()).isGreaterThan(4 * (slow.ranHere() - healthy.ranHere()));
-        assertThat(IntStream.range(1, 5).mapToLong(node -> foldCounts(node).ranForOthers()).sum())
+        assertThat(IntStream.range(1, 5)
+                        .mapToLong(node -> foldCounts(node).ranForOthers())
+                        .sum())
                 .isGreaterThanOrEqualTo(slow.routedOn());
         assertThat(replies).allMatch(CompletableFuture::isDone);
-long accepted = replies.stream().filter(reply -> !reply.isCompletedExceptionally()).count();
-        assertThat(scene.results().stream().mapToLong(Long::longValue).sum())
-                .isEqualTo(accepted * RECORDS_PER_REQUEST);
+        long accepted = replies.stream()
+                .filter(reply -> !reply.isCompletedExceptionally())
+                .count();
+        assertThat(scene.results().stream().mapToLong(Long::longValue).sum()).isEqualTo(accepted * RECORDS_PER_REQUEST);
     }
 
     private ClusterStatus.StepCounts loadFirstNode() {

@@ -1,5 +1,7 @@
 package dev.millrace.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.millrace.cluster.NodeApi;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
@@ -20,7 +22,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** A small cluster with one stream and one query, for tests that stage a scene of their own. */
 final class Scene {
@@ -52,7 +53,8 @@ final class Scene {
             writer.putLong(0, id);
             writer.endRow();
         }
-        return node(node).ingest(STREAM.name(), RecordFormat.BINARY, writer.finish().bytes(), null);
+        return node(node)
+                .ingest(STREAM.name(), RecordFormat.BINARY, writer.finish().bytes(), null);
     }
 
     void subscribe(int node) {

@@ -250,10 +250,11 @@ public final class FoldStage {
         }
     }
 
-    /** Large jobs weigh more, and one pause moves the estimate only so far. */
+    /** Large jobs and long ones weigh more, so a node that turns slow soon knows it, and one pause moves the estimate only so far. */
     private void measure(long work, long elapsedNanos) {
         double sample = Math.min((double) elapsedNanos / work, 8 * nanosPerRow);
-        nanosPerRow = Math.max(1, nanosPerRow + (sample - nanosPerRow) * Math.min(1.0 / 16, work / 250_000.0));
+        double weight = Math.min(1.0 / 16, Math.max(work / 250_000.0, elapsedNanos / 250e6));
+        nanosPerRow = Math.max(1, nanosPerRow + (sample - nanosPerRow) * weight);
     }
 
     private long closedThrough() {

@@ -70,7 +70,7 @@ final class MachineFaults {
     }
 
     void slowCpu(Host victim) {
-        long micros = dice.anyScale(500, 30_000);
+        long micros = dice.anyScale(1000, 100_000);
         spells.cast(
                 "slow CPU " + victim,
                 "at " + micros + " us a task",

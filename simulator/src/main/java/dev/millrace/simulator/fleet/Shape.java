@@ -6,16 +6,19 @@ package dev.millrace.simulator.fleet;
  * @param racks 0 if every node is a failure domain of its own
  */
 public record Shape(int nodes, int racks, int mostCpus, long memoryBytes) {
+    /** Far below a real heap, so that a small load fills the caches and queues. */
+    private static final long LEAST_MEMORY_BYTES = 128 << 10;
+
     /** Mostly small, since those runs are quick. Combiners appear from 9 nodes, and relays from 17. */
     public static Shape draw(Dice dice) {
         int roll = dice.between(1, 100);
-        int nodes = roll <= 8
+        int nodes = roll <= 6
                 ? 1
-                : roll <= 50
+                : roll <= 46
                         ? 3
-                        : roll <= 55 ? 4 : roll <= 82 ? 5 : roll <= 93 ? 7 : roll <= 97 ? 12 : dice.between(20, 24);
+                        : roll <= 54 ? 4 : roll <= 80 ? 5 : roll <= 89 ? 7 : roll <= 95 ? 12 : dice.between(20, 24);
         int racks = dice.chance(0.3) ? dice.between(2, 4) : 0;
-        return new Shape(nodes, racks, dice.between(1, 4), dice.anyScale(8 << 20, 1 << 30));
+        return new Shape(nodes, racks, dice.between(1, 4), dice.anyScale(LEAST_MEMORY_BYTES, 256 << 20));
     }
 
     public static Shape ofNodes(int nodes) {

@@ -72,9 +72,11 @@ public final class FakeDisk {
         files = new TreeMap<>();
     }
 
-    public void deleteAll(String pathPrefix) { files.keySet().removeIf(path -> path.startsWith(pathPrefix)); }
+    public void deleteAll(String pathPrefix) {
+        files.keySet().removeIf(path -> path.startsWith(pathPrefix));
+    }
 
-/** Flips one bit in one of the files whose paths start so. Returns false if they hold no bytes. */
+    /** Flips one bit in one of the files whose paths start so. Returns false if they hold no bytes. */
     public boolean corrupt(String pathPrefix) {
         List<FakeFile> candidates = files.entrySet().stream()
                 .filter(entry -> entry.getKey().startsWith(pathPrefix)
