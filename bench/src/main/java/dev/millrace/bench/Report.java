@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import dev.millrace.bench.fault.Recovery;
+import dev.millrace.bench.measure.FleetMeter;
 import dev.millrace.bench.measure.Percentiles;
 import dev.millrace.bench.measure.ProcessMeter;
 import dev.millrace.bench.workload.Load;
@@ -19,6 +20,7 @@ import java.util.Map;
  * @param offered records, as is {@code accepted}
  * @param checked windows, as are {@code wrong} and {@code missing}; any other broken promise also counts as wrong
  * @param engineCores used by all nodes together in the storm, or 0 if their processes could not be seen
+ * @param fleet what nodes used in the storm by their own account: all of them, and those in each role
  * @param failures why the run did not pass
  */
 public record Report(
@@ -38,7 +40,8 @@ public record Report(
         Registration registration,
         ProcessMeter.Usage nodes,
         Driver driver,
-        List<Recovery> faults) {
+        List<Recovery> faults,
+        Map<String, FleetMeter.Usage> fleet) {
 
     /** The settings, as given or defaulted. */
     public record Run(

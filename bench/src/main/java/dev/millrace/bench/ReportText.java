@@ -2,9 +2,11 @@ package dev.millrace.bench;
 
 import dev.millrace.bench.fault.Recovery;
 import dev.millrace.bench.measure.Delays;
+import dev.millrace.bench.measure.FleetMeter;
 import dev.millrace.bench.measure.Percentiles;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 
 /** A report, for people. */
 public final class ReportText {
@@ -16,6 +18,7 @@ public final class ReportText {
         ReportText out = new ReportText();
         out.delays(report);
         out.faults(report.faults());
+        out.fleet(report.fleet());
         out.totals(report);
         report.failures().forEach(failure -> out.line("  %s", failure));
         return out.text.toString();
@@ -49,6 +52,20 @@ public final class ReportText {
                     ms(fault.ackStallMs()),
                     ms(fault.recoveryMs()));
         }
+    }
+
+    private void fleet(Map<String, FleetMeter.Usage> byRole) {
+        line("%n%-18s %5s %17s %17s %13s", "a node, mean / most", "nodes", "cores", "messages/s", "peers");
+        byRole.forEach((role, use) -> line(
+                "%-19s %5d %9.3f / %5.3f %9.0f / %5.0f %7.0f / %3.0f",
+                role,
+                use.nodes(),
+                use.cores().mean(),
+                use.cores().most(),
+                use.messagesPerSecond().mean(),
+                use.messagesPerSecond().most(),
+                use.peers().mean(),
+                use.peers().most()));
     }
 
     private void totals(Report report) {

@@ -12,6 +12,7 @@ import dev.millrace.bench.fault.FaultInjector;
 import dev.millrace.bench.fault.FaultPlan;
 import dev.millrace.bench.fault.Recovery;
 import dev.millrace.bench.measure.Delays;
+import dev.millrace.bench.measure.FleetMeter;
 import dev.millrace.bench.measure.Percentiles;
 import dev.millrace.bench.measure.ProcessMeter;
 import dev.millrace.bench.workload.Load;
@@ -59,6 +60,7 @@ public final class StormRun {
     private final Producers producers;
     private final Churn churn;
     private final ProcessMeter nodeMeter;
+    private final FleetMeter fleetMeter = new FleetMeter();
     private final ProcessMeter driverMeter =
             new ProcessMeter(() -> List.of(ProcessHandle.current().pid()));
     private final ExecutorService sideThreads = Executors.newCachedThreadPool();
@@ -134,6 +136,7 @@ public final class StormRun {
         churn.start(standingCount, settings.churnPerSecond(), clock);
         CompletableFuture<Void> sideWork = CompletableFuture.allOf(
                 beside("a fault", () -> injectFaults(clock)),
+                beside("reading the status", () -> meterFleet(clock)),
                 beside("the scenario", () -> settings.scenario().alongside(cluster, load, clock)));
         long records = 0;
         long rows = 0;
@@ -155,6 +158,13 @@ public final class StormRun {
             ledger.flush();
         }
         return sideWork;
+    }
+
+    private void meterFleet(LoadClock clock) throws InterruptedException {
+        for (long timeMs : List.of(settings.load().warmupMs(), settings.load().durationMs())) {
+            clock.sleepUntil(timeMs);
+            fleetMeter.sample(client.statusJson());
+        }
     }
 
     private void injectFaults(LoadClock clock) throws InterruptedException {
@@ -245,6 +255,7 @@ public final class StormRun {
                 new Report.Registration(registerMs, churn.registration()),
                 nodeMeter.usage(),
                 new Report.Driver(producers.lag(), driverMeter.usage().cores(), checkMs),
-                Recovery.of(disruptions, delays));
+                Recovery.of(disruptions, delays),
+                fleetMeter.usage());
     }
 }

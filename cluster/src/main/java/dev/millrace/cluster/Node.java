@@ -163,6 +163,8 @@ public final class Node implements NodeApi {
                 log.recordsEntered(),
                 log.requestsRefused(),
                 messenger.framesSent(),
+                environment.clock().cpuMs(),
+                messenger.recentPeers(),
                 steps,
                 shards.progress(),
                 Stream.concat(log.problems().stream(), shards.problems().stream())

@@ -8,6 +8,11 @@ public interface Clock {
     /** Never falls, and has no fixed origin. */
     long steadyNanos();
 
+    /** The CPU time that the whole process has used, or 0 where that is not known. For reporting only. */
+    default long cpuMs() {
+        return 0;
+    }
+
     default long steadyMs() {
         return Math.floorDiv(steadyNanos(), 1_000_000);
     }

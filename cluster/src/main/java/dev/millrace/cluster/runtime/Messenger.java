@@ -28,6 +28,7 @@ public final class Messenger {
     private static final Logger LOG = LoggerFactory.getLogger(Messenger.class);
     private static final int REPLY = 0;
     private static final long NO_CALL = 0;
+    private static final long RECENT_MS = 30_000;
     private static final ClassValue<Integer> KINDS = new ClassValue<>() {
         @Override
         protected Integer computeValue(Class<?> type) {
@@ -102,6 +103,12 @@ public final class Messenger {
         }
         Long heard = heardAtMs.get(peer);
         return heard == null ? Long.MAX_VALUE : environment.clock().steadyMs() - heard;
+    }
+
+    /** How many nodes have sent this one something within about the time that an idle connection stays open. */
+    public int recentPeers() {
+        long sinceMs = environment.clock().steadyMs() - RECENT_MS;
+        return (int) heardAtMs.values().stream().filter(atMs -> atMs >= sinceMs).count();
     }
 
     public long framesSent() {

@@ -25,8 +25,10 @@ public record ClusterStatus(
      * One node of the cluster.
      *
      * @param state up, starting, down, draining, drained or lost
-     * @param roles any of leader, voter, relay and owner
+     * @param roles any of leader, voter, relay, combiner and owner
      * @param copiesShort batches that it should hold and has yet to fetch
+     * @param cpuMs used by its process since it started
+     * @param peers the nodes that it has heard from in the last 30 s
      */
     public record NodeStatus(
             String address,
@@ -38,6 +40,8 @@ public record ClusterStatus(
             long recordsEntered,
             long requestsRefused,
             long messagesSent,
+            long cpuMs,
+            int peers,
             List<StepCounts> steps) {}
 
     /** For one step, since the node started: the records that it ran as they arrived, sent on, and ran for others. */

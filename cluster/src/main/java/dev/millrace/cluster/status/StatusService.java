@@ -87,6 +87,7 @@ public final class StatusService {
         addIf(member.address().equals(messenger.address()), "leader", roles);
         addIf(view.voters().contains(member.address()), "voter", roles);
         addIf(view.roles().isRelay(member), "relay", roles);
+        addIf(view.roles().combiners().contains(member), "combiner", roles);
         addIf(view.roles().isOwner(member), "owner", roles);
         return new ClusterStatus.NodeStatus(
                 member.address(),
@@ -98,6 +99,8 @@ public final class StatusService {
                 health.recordsEntered(),
                 health.requestsRefused(),
                 health.messagesSent(),
+                health.cpuMs(),
+                health.peers(),
                 health.steps());
     }
 

@@ -27,10 +27,12 @@ public record NodeReport(
             long recordsEntered,
             long requestsRefused,
             long messagesSent,
+            long cpuMs,
+            int peers,
             List<ClusterStatus.StepCounts> steps,
             List<ShardProgress> shards,
             List<String> problems) {
-        public static final Health UNKNOWN = new Health(false, 0, 0, 0, 0, 0, 0, List.of(), List.of(), List.of());
+        public static final Health UNKNOWN = new Health(false, 0, 0, 0, 0, 0, 0, 0, 0, List.of(), List.of(), List.of());
     }
 
     /**

@@ -1,6 +1,7 @@
 package dev.millrace.server.runtime;
 
 import dev.millrace.cluster.runtime.Clock;
+import java.time.Duration;
 
 public final class SystemClock implements Clock {
     @Override
@@ -11,5 +12,14 @@ public final class SystemClock implements Clock {
     @Override
     public long steadyNanos() {
         return System.nanoTime();
+    }
+
+    @Override
+    public long cpuMs() {
+        return ProcessHandle.current()
+                .info()
+                .totalCpuDuration()
+                .orElse(Duration.ZERO)
+                .toMillis();
     }
 }
