@@ -28,7 +28,13 @@ threshold that it passes, and groups are copied to the looser ones when the part
 
 The profile is now flat: group lookup 13%, predicate lookup 13%, exact sums 14%, ladder search 6%.
 
+With six partials an epoch at 2M records/s, opening each fold's entry was 8% of the profile, all cache misses on the way to its
+newest query. Copying that query's id into a flat array cut folding from 200 to 161 ns a record, side by side, for 0.8 MB more graph.
+
 ## Figures
+
+These were taken before that change and the flat layout in `shared-panes.md`. Runs after them, at a load average of 74, gave 3.3M, 3.7M
+and 9.7M records/s for the three rates, and need repeating on a quiet machine.
 
 About 0.27 s of each second goes to finishing, merging and windows at 10M records/s. That follows groups, not records, so
 throughput rises with the stream's rate.

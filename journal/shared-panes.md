@@ -28,8 +28,19 @@ A query stops when one window has over 4,000,000 groups, or 16,000,000 pairs of 
 query's own records, so sharing and restores cannot change where it stops. Each new pane adds at most one to a count, so the
 counts are only taken when enough panes have been made to pass a limit.
 
-## What is weak
+## Layout in memory
 
-Each group is two heap objects, which are seldom in the cache. Taking 64 groups through each step of a merge together cut the
-storm's merging from 23 to 16 ns a record at 10M records/s. With a million groups it is still about 250 ns an entry, and closing
-such a window takes 330 to 410 ms in one call. Flat arrays for each fold are the next thing to try.
+The first version had two heap objects for each group. That looked tolerable with one partial an epoch, which was the wrong test.
+On a real node each replica merges several partials an epoch with cold caches. There, merging took 0.8 of a core at 2M records/s
+against 0.2 for folding, and the objects made young collections last 20 to 45 ms.
+
+Now a group is a number. Its key and newest pane are one record in its fold's array, and the older panes of all the fold's groups
+share another. Entries and keys are looked up in runs, so that their cache misses overlap.
+
+| `EngineBenchmark`, on a busy machine | Objects | Flat |
+|---|---|---|
+| Storm at 2M/s with `-Dpartials=6`, merging, side by side | 311 ns a record | 170 |
+| A million groups, merging, separate runs | 247 ns a record | 109 |
+| A million groups, longest `advanceTo`, separate runs | 330 to 410 ms | 150 |
+
+A window is still closed in one call, however large it is.

@@ -157,10 +157,16 @@ abstract class FoldTable {
             rowFaults = Arrays.copyOf(rowFaults, slots.length);
             filterFaults = Arrays.copyOf(filterFaults, slots.length);
         }
-        RegisteredQuery query = template.folds.get(slot).newestLiveAt(acceptedAt);
         slots[entry] = slot;
-        partitions[entry] = query == null ? NOWHERE : query.partition();
-        queryIds[entry] = query == null ? 0 : query.id();
+        NewestQueries newest = template.newestQueries;
+        if (newest.isLiveAt(slot, acceptedAt)) {
+            partitions[entry] = newest.partition(slot);
+            queryIds[entry] = newest.id(slot);
+        } else {
+            RegisteredQuery query = template.folds.get(slot).newestLiveAt(acceptedAt);
+            partitions[entry] = query == null ? NOWHERE : query.partition();
+            queryIds[entry] = query == null ? 0 : query.id();
+        }
         int looser = template.looserThan(slot);
         looserEntries[entry] = looser == MatchSink.NO_SLOT ? NO_ENTRY : entryOfSlot[looser];
         rowFaults[entry] = 0;

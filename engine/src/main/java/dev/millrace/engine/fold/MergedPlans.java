@@ -57,7 +57,7 @@ public final class MergedPlans implements MegaGraph {
     public void end(long queryId, long endsAt) {
         SharedFold.Member member = queries.remove(queryId);
         if (member != null) {
-            member.endsAt = endsAt;
+            member.fold.end(member, endsAt);
             ending.add(member);
             noteChange(member, endsAt);
         }

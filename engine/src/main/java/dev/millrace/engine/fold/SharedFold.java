@@ -44,7 +44,13 @@ final class SharedFold {
             newest.newer = member;
         }
         newest = member;
+        publishNewest();
         return member;
+    }
+
+    void end(Member member, long endsAt) {
+        member.endsAt = endsAt;
+        publishNewest();
     }
 
     /** Returns whether any query is left. */
@@ -57,7 +63,12 @@ final class SharedFold {
         } else {
             newest = member.older;
         }
+        publishNewest();
         return newest != null;
+    }
+
+    private void publishNewest() {
+        template.newestQueries.set(slot, newest == null || newest.endsAt != Long.MAX_VALUE ? null : newest.query);
     }
 
     /** The query that names the fold in a {@link PartialEntry} of rows accepted then, or null if none sees them. */

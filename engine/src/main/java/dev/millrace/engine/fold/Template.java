@@ -16,6 +16,7 @@ final class Template {
     final int id;
     final FoldShape shape;
     final Slots<SharedFold> folds = new Slots<>();
+    final NewestQueries newestQueries = new NewestQueries();
     private final Lane lane;
     private final List<FoldTable> spares = new ArrayList<>(0);
 
