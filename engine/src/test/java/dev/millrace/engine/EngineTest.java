@@ -113,6 +113,20 @@ class EngineTest {
     }
 
     @Test
+    void aLooserThresholdThatStartsInsideAnEpochSeesOnlyLaterRows() {
+        long tight = add("SELECT SUM(n)" + SECOND + "WHERE x > 3 GROUP BY window_end");
+        long loose = add("SELECT SUM(n)" + SECOND + "WHERE x > 1 GROUP BY window_end", START + 100);
+        MegaGraph.Fold fold = graph.open(Lane.LONG_PANES, START + 200);
+        graph.fold(batch(START + 50, row(1, 1, 5)), List.of(fold));
+        graph.fold(batch(START + 150, row(1, 10, 5)), List.of(fold));
+        graph.fold(batch(START + 99, row(1, 100, 5)), List.of(fold));
+        shard.merge(START + 200, fold.finish().get(0));
+        advanceTo(START + 1000);
+        assertThat(windows.get(tight).get(0).rows()).containsExactly(List.of(111L));
+        assertThat(windows.get(loose).get(0).rows()).containsExactly(List.of(10L));
+    }
+
+    @Test
     void partitionsNeverChange() {
         QueryPlan plan = stream.query(0, START, 1, "SELECT AVG(x)" + SECOND + "WHERE k = 17 GROUP BY window_end")
                 .plan();
@@ -120,7 +134,11 @@ class EngineTest {
     }
 
     private long add(String select) {
-        RegisteredQuery query = stream.query(queryCount, START, 1, select);
+        return add(select, START);
+    }
+
+    private long add(String select, long startsAt) {
+        RegisteredQuery query = stream.query(queryCount, startsAt, 1, select);
         graph.add(query);
         shard.add(query);
         return queryCount++;
@@ -130,12 +148,15 @@ class EngineTest {
         return new Object[] {k, n, x};
     }
 
+    private LoggedRows batch(long time, Object[]... rows) {
+        return new LoggedRows(0, stream.schema(), time, 0, stream.encode(List.of(rows)), new int[0]);
+    }
+
     /** Runs one epoch, and returns its partial. */
     private Bytes send(long time, Object[]... rows) {
         long epochEnd = Lane.LONG_PANES.epochEnd(time);
         MegaGraph.Fold fold = graph.open(Lane.LONG_PANES, epochEnd);
-        graph.fold(
-                new LoggedRows(0, stream.schema(), time, 0, stream.encode(List.of(rows)), new int[0]), List.of(fold));
+        graph.fold(batch(time, rows), List.of(fold));
         Bytes partial = fold.finish().get(0);
         shard.merge(epochEnd, partial);
         advanceTo(epochEnd);
