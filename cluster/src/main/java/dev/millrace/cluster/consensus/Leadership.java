@@ -85,6 +85,10 @@ final class Leadership {
             change(roster, Seat.addedAt(add.address(), raft.term(), lastIndex() + 1), MembershipChangeMode.ADD_LEARNER);
         } else if (step instanceof Steering.Promote promote) {
             change(roster, promote.learner(), MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
+            FollowerState newcomer = leader.getFollowerState(promote.learner());
+            if (ThirdVoter.isPending(raft, promote.learner(), newcomer.matchIndex())) {
+                newcomer.matchIndex(FED_BUT_UNCOUNTED);
+            }
         } else if (step instanceof Steering.Remove remove) {
             change(roster, remove.member(), MembershipChangeMode.REMOVE_MEMBER);
         } else if (step instanceof Steering.HandOver handOver) {
@@ -121,7 +125,10 @@ final class Leadership {
             node.handle(RaftModels.snapshotWanted(reply.from(), reply.term(), wanted));
         } else if (reply.body() instanceof RaftEnvelope.Appended ack) {
             if (reply.gated()) {
-                feedGated(reply, follower, ack);
+                feedUncounted(reply.from(), follower, ack);
+                admit(reply, ack);
+            } else if (ThirdVoter.isPending(raft, reply.from(), ack.lastIndex())) {
+                feedUncounted(reply.from(), follower, ack);
             } else {
                 node.handle(RaftModels.appended(reply.from(), reply.term(), ack));
                 handOverIfReady();
@@ -139,17 +146,18 @@ final class Leadership {
         }
     }
 
-    private void feedGated(RaftEnvelope reply, FollowerState follower, RaftEnvelope.Appended ack) {
+    private void feedUncounted(Seat seat, FollowerState follower, RaftEnvelope.Appended ack) {
         follower.responseReceived(ack.flow(), NO_SUPPORT);
-        if (follower.matchIndex() > 0) {
-            return;
-        }
-        if (follower.matchIndex() == 0 || ack.lastIndex() >= follower.nextIndex()) {
+        boolean isProgress = follower.matchIndex() == FED_BUT_UNCOUNTED && ack.lastIndex() >= follower.nextIndex();
+        if (follower.matchIndex() == 0 || isProgress) {
             follower.matchIndex(FED_BUT_UNCOUNTED);
             follower.nextIndex(ack.lastIndex() + 1);
-            node.sendAppendEntriesRequest(reply.from());
+            node.sendAppendEntriesRequest(seat);
         }
-        // A snapshot may have carried the follower past its admission, and then it needs another.
+    }
+
+    /** A snapshot may carry a follower past its admission, and then it needs another. */
+    private void admit(RaftEnvelope reply, RaftEnvelope.Appended ack) {
         if (raft.commitIndex() >= firstIndex && ack.appliedIndex() >= admissionIndexes.getOrDefault(reply.from(), 0L)) {
             append(new Operation.Admit(reply.fromStart()));
             admissionIndexes.put(reply.from(), lastIndex());

@@ -107,16 +107,9 @@ final class Outbox implements Transport {
                 request.getFlowControlSequenceNumber());
     }
 
-    /**
-     * A third voter gets its own promotion only once the other two hold it. If it could commit that with one of them,
-     * and that one lost its disk, the two could go on as if there were no third. Larger groups have a voter to spare.
-     */
     private boolean isWithheld(Seat to, long index) {
-        RaftState state = raft.get();
-        return state.committedGroupMembers().votingMemberCount() == 2
-                && index == state.effectiveGroupMembers().getLogIndex()
-                && state.isVotingMember(to)
-                && !state.committedGroupMembers().isVotingMember(to);
+        return index == raft.get().effectiveGroupMembers().getLogIndex()
+                && ThirdVoter.isPending(raft.get(), to, index - 1);
     }
 
     private void offerSnapshot(Seat to, InstallSnapshotRequest request) {

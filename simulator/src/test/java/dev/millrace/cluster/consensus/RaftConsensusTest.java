@@ -198,8 +198,12 @@ class RaftConsensusTest {
         group.start("n2");
         group.steerTo(THREE);
         group.await("the learner catches up", 1_000, () -> group.applied("n2") > 0);
+        group.steerTo(List.of());
+        world.runFor(200);
         world.network().isolate(follower);
-        world.runFor(500);
+        world.runFor(100);
+        group.steerTo(THREE);
+        world.runFor(400);
 
         restartWiped(leader);
         world.network().heal();
@@ -223,7 +227,11 @@ class RaftConsensusTest {
         world.network().partition(founders, successors);
         world.machine("n1").kill();
         world.machine("n1").disk().restore(old);
+        world.network().partitionOneWay(List.of("n0"), List.of("n1"));
         group.start("n1");
+        world.runFor(500);
+        world.network().heal();
+        world.network().partition(founders, successors);
         world.runFor(3_000);
         assertThat(founders).noneMatch(group::isVoting);
     }
