@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import dev.millrace.bench.fault.Recovery;
+import dev.millrace.bench.measure.Admissions;
 import dev.millrace.bench.measure.FleetMeter;
 import dev.millrace.bench.measure.Percentiles;
 import dev.millrace.bench.measure.ProcessMeter;
@@ -22,6 +23,7 @@ import java.util.Map;
  * @param engineCores used by all nodes together in the storm, or 0 if their processes could not be seen
  * @param fleet what nodes used in the storm by their own account: all of them, and those in each role
  * @param failures why the run did not pass
+ * @param routedShare by step, how much of its work was sent to another node; empty if the status was not followed
  */
 public record Report(
         long offered,
@@ -41,7 +43,9 @@ public record Report(
         ProcessMeter.Usage nodes,
         Driver driver,
         List<Recovery> faults,
-        Map<String, FleetMeter.Usage> fleet) {
+        Map<String, FleetMeter.Usage> fleet,
+        Admissions.Summary admission,
+        Map<String, Double> routedShare) {
 
     /** The settings, as given or defaulted. */
     public record Run(

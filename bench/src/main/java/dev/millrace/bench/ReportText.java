@@ -70,6 +70,14 @@ public final class ReportText {
 
     private void totals(Report report) {
         line("%nRecords   %,d offered, %,d accepted", report.offered(), report.accepted());
+        if (report.admission().refused() > 0) {
+            line(
+                    "Overload  %,d records a second accepted in the storm; the last refusal came %,d ms after it",
+                    report.admission().stormRate(), report.admission().lastRefusalAfterStormMs());
+        }
+        if (!report.routedShare().isEmpty()) {
+            line("Routed    share of each step sent to another node: %s", report.routedShare());
+        }
         line(
                 "Queries   %,d registered in %,d ms",
                 report.run().queries(), report.registration().allMs());

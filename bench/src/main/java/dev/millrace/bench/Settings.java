@@ -6,6 +6,7 @@ import dev.millrace.bench.workload.Load;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.text.RecordFormat;
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param queries how many stand for the whole run
  * @param churnPerSecond how many more are created, and dropped, each second
+ * @param plot where to draw the run, as SVG
  */
 public record Settings(
         Scenario scenario,
@@ -22,7 +24,8 @@ public record Settings(
         int churnPerSecond,
         int subscribers,
         RecordFormat format,
-        @Nullable FaultPlan faults) {
+        @Nullable FaultPlan faults,
+        @Nullable Path plot) {
     public Settings {
         if (queries < 1 || subscribers < 1 || churnPerSecond < 0 || churnPerSecond > 1000) {
             throw new MillraceException(

@@ -6,6 +6,7 @@ import dev.millrace.bench.check.Ledger;
 import dev.millrace.bench.driver.Churn;
 import dev.millrace.bench.driver.Producers;
 import dev.millrace.bench.driver.Session;
+import dev.millrace.bench.driver.Stall;
 import dev.millrace.bench.driver.StandingQueries;
 import dev.millrace.bench.fault.Disruption;
 import dev.millrace.bench.fault.FaultInjector;
@@ -13,8 +14,10 @@ import dev.millrace.bench.fault.FaultPlan;
 import dev.millrace.bench.fault.Recovery;
 import dev.millrace.bench.measure.Delays;
 import dev.millrace.bench.measure.FleetMeter;
+import dev.millrace.bench.measure.NodeSamples;
 import dev.millrace.bench.measure.Percentiles;
 import dev.millrace.bench.measure.ProcessMeter;
+import dev.millrace.bench.scenario.Measured;
 import dev.millrace.bench.workload.Load;
 import dev.millrace.bench.workload.StormQuery;
 import dev.millrace.bench.workload.Workload;
@@ -58,7 +61,9 @@ public final class StormRun {
     private final Session session;
     private final StandingQueries standing;
     private final Producers producers;
+    private final Stall stall;
     private final Churn churn;
+    private final NodeSamples nodeSamples = new NodeSamples();
     private final ProcessMeter nodeMeter;
     private final FleetMeter fleetMeter = new FleetMeter();
     private final ProcessMeter driverMeter =
@@ -77,7 +82,12 @@ public final class StormRun {
                 cluster.urls(), ClientOptions.DEFAULTS.withThreads(Math.min(cores, MOST_CLIENT_THREADS)));
         session = new Session(client, workload, ledger);
         standing = new StandingQueries(session);
-        producers = new Producers(session, settings.scenario().entryNodes(cluster.urls()), settings.format(), cores);
+        producers = new Producers(
+                session,
+                region -> settings.scenario().producerOptions(region, workload.schedule(), cluster.urls()),
+                settings.format(),
+                cores);
+        stall = new Stall(settings.scenario().stalledSubscribers(), cluster.urls());
         churn = new Churn(session, observer);
         nodeMeter = new ProcessMeter(cluster::pids);
     }
@@ -95,6 +105,7 @@ public final class StormRun {
         Optional<String> failure;
         try (client;
                 producers;
+                stall;
                 churn) {
             List<StormQuery> queries = settings.scenario().queries(workload, settings.queries());
             registerMs = prepare(queries);
@@ -113,13 +124,18 @@ public final class StormRun {
         observer.say("Checking every result against the serial reference");
         long checkBegan = System.currentTimeMillis();
         Delays delays = Checker.check(workload, ledger, clock.startedAt(), horizon);
-        return report(delays, failure, registerMs, System.currentTimeMillis() - checkBegan);
+        Measured measured = new Measured(settings.load(), delays, ledger.admissions(), nodeSamples);
+        Report report = report(measured, failure, registerMs, System.currentTimeMillis() - checkBegan);
+        if (settings.plot() != null) {
+            RunPlot.write(report, measured, settings.plot());
+        }
+        return report;
     }
 
     private long prepare(List<StormQuery> queries) throws InterruptedException {
         long registerMs = standing.register(queries);
         observer.say(String.format(Locale.ROOT, "Registered %,d queries in %,d ms", queries.size(), registerMs));
-        standing.subscribe(settings.subscribers(), observer);
+        standing.subscribe(settings.subscribers(), stall, observer);
         producers.warmUp();
         long now = System.currentTimeMillis();
         await("the subscriptions to start", () -> now - standing.progress());
@@ -133,10 +149,12 @@ public final class StormRun {
     private CompletableFuture<Void> offerLoad(int standingCount, LoadClock clock) throws InterruptedException {
         Load load = settings.load();
         producers.start(clock);
+        stall.during(load, clock);
         churn.start(standingCount, settings.churnPerSecond(), clock);
         CompletableFuture<Void> sideWork = CompletableFuture.allOf(
                 beside("a fault", () -> injectFaults(clock)),
                 beside("reading the status", () -> meterFleet(clock)),
+                beside("reading the status", () -> followStatus(clock)),
                 beside("the scenario", () -> settings.scenario().alongside(cluster, load, clock)));
         long records = 0;
         long rows = 0;
@@ -147,7 +165,7 @@ public final class StormRun {
             long newRows = ledger.resultRows() - rows;
             records += newRecords;
             rows += newRows;
-            if (timeMs >= load.warmupMs()) {
+            if (timeMs >= load.warmupMs() && timeMs <= load.stormEndMs()) {
                 nodeMeter.sampleCpu();
                 driverMeter.sampleCpu();
             }
@@ -161,9 +179,16 @@ public final class StormRun {
     }
 
     private void meterFleet(LoadClock clock) throws InterruptedException {
-        for (long timeMs : List.of(settings.load().warmupMs(), settings.load().durationMs())) {
+        for (long timeMs : List.of(settings.load().warmupMs(), settings.load().stormEndMs())) {
             clock.sleepUntil(timeMs);
             fleetMeter.sample(client.statusJson());
+        }
+    }
+
+    /** The plain storm leaves the cluster alone unless a plot was asked for. */
+    private void followStatus(LoadClock clock) throws InterruptedException {
+        if (settings.plot() != null || settings.scenario().needsCoreEach()) {
+            nodeSamples.collect(client::statusJson, settings.load(), clock);
         }
     }
 
@@ -178,7 +203,7 @@ public final class StormRun {
     /** Returns the time up to which the run can be checked: past its last record, unless some went unanswered. */
     private long awaitAnswers(LoadClock clock, CompletableFuture<Void> sideWork) throws InterruptedException {
         long offered = workload.schedule().totalRows();
-        await("acks", () -> offered - ledger.acceptedRows());
+        await("acks", () -> offered - ledger.answeredRows());
         long afterLastRecord = ledger.latestAcceptedAt() / 1000 * 1000 + 1000;
         await("results", () -> afterLastRecord - standing.progress());
         await("the ends of dropped queries", churn::unfinished);
@@ -220,11 +245,12 @@ public final class StormRun {
         return done;
     }
 
-    private Report report(Delays delays, Optional<String> failure, long registerMs, long checkMs) {
+    private Report report(Measured measured, Optional<String> failure, long registerMs, long checkMs) {
+        Delays delays = measured.delays();
         Findings findings = ledger.findings();
         long offered = workload.schedule().totalRows();
         List<String> failures = new ArrayList<>(failure.stream().toList());
-        if (ledger.acceptedRows() != offered) {
+        if (ledger.answeredRows() != offered) {
             failures.add("not all that was offered was accepted");
         }
         if (findings.checked() == 0) {
@@ -232,7 +258,7 @@ public final class StormRun {
         }
         failures.addAll(findings.examples());
         if (settings.faults() == null) {
-            failures.addAll(settings.scenario().shortfalls(delays));
+            failures.addAll(settings.scenario().shortfalls(measured));
         }
         Map<String, Percentiles> classes = new LinkedHashMap<>(delays.bounded());
         classes.putAll(delays.unbounded());
@@ -256,6 +282,8 @@ public final class StormRun {
                 nodeMeter.usage(),
                 new Report.Driver(producers.lag(), driverMeter.usage().cores(), checkMs),
                 Recovery.of(disruptions, delays),
-                fleetMeter.usage());
+                fleetMeter.usage(),
+                ledger.admissions().summary(),
+                nodeSamples.routedShares());
     }
 }

@@ -1,5 +1,6 @@
 package dev.millrace.bench.check;
 
+import dev.millrace.bench.measure.Admissions;
 import dev.millrace.bench.reference.AcceptedRequest;
 import dev.millrace.bench.reference.LiveQuery;
 import dev.millrace.bench.workload.Request;
@@ -18,11 +19,15 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** All that the cluster told the driver in one run. Safe for any number of threads. */
 public final class Ledger {
+    /** In place of the time at which a window was decoded, when its subscriber was slow on purpose. */
+    public static final long UNTIMED = 0;
+
     record AckEntry(AcceptedRequest accepted, long ackedAt) {}
 
     record WindowEntry(long end, int queryId, long digest, int rows, long decodedAt) {}
 
     private final Schedule schedule;
+    private final Admissions admissions;
     private final Spool acks;
     private final Spool windows;
     private final Findings findings = new Findings();
@@ -35,6 +40,7 @@ public final class Ledger {
     /** Keeps its files in an existing folder, which the caller deletes. */
     public Ledger(Schedule schedule, Path dir) {
         this.schedule = schedule;
+        admissions = new Admissions(schedule.load());
         acks = new Spool(dir, "acks");
         windows = new Spool(dir, "windows");
     }
@@ -50,6 +56,7 @@ public final class Ledger {
         }
         acks.append(
                 request.region(), ack.acceptedAt(), ack.firstOffset(), request.producer(), request.number(), ackedAt);
+        admissions.addAccepted(request);
         acceptedRows.add(ack.accepted());
         latestAcceptedAt.accumulate(ack.acceptedAt());
     }
@@ -66,12 +73,21 @@ public final class Ledger {
         windows.flush();
     }
 
+    public Admissions admissions() {
+        return admissions;
+    }
+
     public Findings findings() {
         return findings;
     }
 
     public long acceptedRows() {
         return acceptedRows.sum();
+    }
+
+    /** Accepted, or refused and abandoned. */
+    public long answeredRows() {
+        return acceptedRows() + admissions.summary().refused();
     }
 
     public long resultRows() {

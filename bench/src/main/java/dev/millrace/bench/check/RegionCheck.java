@@ -62,10 +62,12 @@ final class RegionCheck {
             findings.addWrong("%s differs from the reference (%d rows, expected %d): %s"
                     .formatted(describe(key), got.rows(), expected.rows(), expected.query()));
         }
-        delays.addResult(
-                expected,
-                got.decodedAt(),
-                lateness.longest(expected.end(), expected.query().slideMs()));
+        if (got.decodedAt() != Ledger.UNTIMED) {
+            delays.addResult(
+                    expected,
+                    got.decodedAt(),
+                    lateness.longest(expected.end(), expected.query().slideMs()));
+        }
     }
 
     private static String describe(WindowKey key) {

@@ -9,20 +9,24 @@ import dev.millrace.bench.workload.Schedule;
 import dev.millrace.client.Producer;
 import dev.millrace.client.ProducerOptions;
 import dev.millrace.records.Ack;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
 import dev.millrace.records.text.RecordFormat;
-import java.net.URI;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /** Offers the load, open loop: a request falls due whatever became of those before it. */
 public final class Producers implements AutoCloseable {
@@ -40,7 +44,8 @@ public final class Producers implements AutoCloseable {
     @SuppressWarnings("ThreadLocalUsage") // The threads end with this object.
     private final ThreadLocal<BodyEncoder> encoders;
 
-    public Producers(Session session, List<URI> entryNodes, RecordFormat format, int threadCount) {
+    public Producers(
+            Session session, IntFunction<ProducerOptions> optionsOfRegion, RecordFormat format, int threadCount) {
         this.session = session;
         this.format = format;
         schedule = session.workload.schedule();
@@ -50,13 +55,13 @@ public final class Producers implements AutoCloseable {
         producers = new Producer[schedule.load().producers()];
         nextBeats = new AtomicLongArray(producers.length);
         // InFlight is the bound, so that sending never blocks a thread that other producers share.
-        ProducerOptions options =
-                ProducerOptions.DEFAULTS.withEntryNodes(entryNodes).withMaxBufferedBytes(Long.MAX_VALUE);
+        IntFunction<ProducerOptions> options =
+                index -> optionsOfRegion.apply(Schedule.regionOf(index)).withMaxBufferedBytes(Long.MAX_VALUE);
         // The client deals out threads and nodes in turn. Going region by region spreads each region over them.
         IntStream.range(0, producers.length)
                 .boxed()
                 .sorted(Comparator.comparingInt(Schedule::regionOf))
-                .forEach(index -> producers[index] = session.client.producer(session.stream(), options));
+                .forEach(index -> producers[index] = session.client.producer(session.stream(), options.apply(index)));
     }
 
     /** Has the code for large and small requests compiled, so that the storm's onset does not time the driver's JIT. */
@@ -112,7 +117,8 @@ public final class Producers implements AutoCloseable {
                     "a request",
                     CompletableFuture.completedFuture(request)
                             .thenComposeAsync(due -> send(due, readyMs, clock), threads)
-                            .thenAccept(ack -> onAck(request, ack, clock)));
+                            .handle((ack, error) -> onAnswer(request, ack, error))
+                            .thenAccept(next -> sendAll(next, clock.nowMs(), clock)));
         }
     }
 
@@ -125,8 +131,15 @@ public final class Producers implements AutoCloseable {
         return ack;
     }
 
-    private void onAck(Request request, Ack ack, LoadClock clock) {
-        session.ledger.addAck(request, ack, System.currentTimeMillis());
-        sendAll(inFlight.onAnswered(request), clock.nowMs(), clock);
+    /** Returns the requests that can now be sent. A 429 gets this far only if the producer abandons such requests. */
+    private List<Request> onAnswer(Request request, Ack ack, @Nullable Throwable error) {
+        if (error == null) {
+            session.ledger.addAck(request, ack, System.currentTimeMillis());
+        } else if (error.getCause() instanceof MillraceException refusal && refusal.code() == ErrorCode.OVERLOADED) {
+            session.ledger.admissions().addRefused(request);
+        } else {
+            throw new CompletionException(error.getCause());
+        }
+        return inFlight.onAnswered(request);
     }
 }

@@ -31,12 +31,13 @@ public final class StandingQueries {
     }
 
     /** Deals the queries out, so that each subscriber has some of every kind. */
-    public void subscribe(int count, Observer observer) {
+    public void subscribe(int count, Stall stall, Observer observer) {
         for (int first = 0; first < Math.min(count, queries.size()); first++) {
             List<StormQuery> share = IntStream.iterate(first, index -> index < queries.size(), index -> index + count)
                     .mapToObj(index -> queries.get(index).query())
                     .toList();
-            Subscriber subscriber = new Subscriber(session, share, observer);
+            Subscriber subscriber =
+                    new Subscriber(session, share, observer, first < stall.subscribers() ? stall : null);
             subscribers.add(subscriber);
             subscriptions.add(subscriber.subscribe());
         }

@@ -1,6 +1,7 @@
 package dev.millrace.bench.driver;
 
 import dev.millrace.bench.Observer;
+import dev.millrace.bench.check.Ledger;
 import dev.millrace.bench.check.SubscriptionCheck;
 import dev.millrace.bench.reference.WindowDigest;
 import dev.millrace.bench.workload.StormQuery;
@@ -9,16 +10,23 @@ import dev.millrace.client.Subscription;
 import dev.millrace.client.SubscriptionListener;
 import dev.millrace.client.Window;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Follows some queries from their start, and takes down a digest of each window with the time it was decoded. */
 final class Subscriber implements SubscriptionListener {
     private final Session session;
     private final Observer observer;
+    private final @Nullable Stall stall;
     private final SubscriptionCheck check;
     private final List<SubscriptionCheck.Position> positions;
     private final WindowDigest digest = new WindowDigest();
 
     Subscriber(Session session, List<StormQuery> queries, Observer observer) {
+        this(session, queries, observer, null);
+    }
+
+    Subscriber(Session session, List<StormQuery> queries, Observer observer, @Nullable Stall stall) {
+        this.stall = stall;
         this.session = session;
         this.observer = observer;
         check = new SubscriptionCheck(session.ledger.findings());
@@ -29,7 +37,7 @@ final class Subscriber implements SubscriptionListener {
         List<Cursor> cursors = positions.stream()
                 .map(position -> Cursor.fromStart(session.nameOf(position.query())))
                 .toList();
-        Subscription subscription = session.client.subscribe(cursors, this);
+        Subscription subscription = (stall == null ? session.client : stall.client()).subscribe(cursors, this);
         session.watch("a subscription", subscription.done());
         return subscription;
     }
@@ -44,7 +52,7 @@ final class Subscriber implements SubscriptionListener {
 
     @Override
     public void onWindow(Window window) {
-        long decodedAt = System.currentTimeMillis();
+        long decodedAt = stall != null ? Ledger.UNTIMED : System.currentTimeMillis();
         SubscriptionCheck.Position position = positions.get(window.queryIndex());
         StormQuery query = position.query();
         check.onWindow(position, window.end());
@@ -69,6 +77,9 @@ final class Subscriber implements SubscriptionListener {
     @Override
     public void onProgress(long progress) {
         check.onProgress(progress);
+        if (stall != null) {
+            stall.waitOut();
+        }
     }
 
     @Override

@@ -72,7 +72,7 @@ public final class Delays {
     public void addAck(long dueAt, long ackedAt) {
         long delayMs = Math.max(0, ackedAt - dueAt);
         ackTimeline.add(dueAt - startedAt, delayMs, delayMs);
-        if (dueAt - startedAt >= schedule.load().warmupMs()) {
+        if (schedule.stormRegionAt(dueAt - startedAt) != Schedule.NO_REGION) {
             acks.recordValue(delayMs);
         }
     }

@@ -9,12 +9,14 @@ public final class Timeline {
     private final long[] samples;
     private final long[] late;
     private final long[] longestWaitMs;
+    private final long[] longestDelayMs;
 
     Timeline(long durationMs) {
         int steps = (int) (durationMs / STEP_MS) + 1;
         samples = new long[steps];
         late = new long[steps];
         longestWaitMs = new long[steps];
+        longestDelayMs = new long[steps];
     }
 
     /** The wait runs from the due time to the arrival. The delay may be longer, if records were stamped late. */
@@ -24,6 +26,7 @@ public final class Timeline {
             samples[step]++;
             late[step] += delayMs >= Delays.BOUND_MS ? 1 : 0;
             longestWaitMs[step] = Math.max(longestWaitMs[step], waitMs);
+            longestDelayMs[step] = Math.max(longestDelayMs[step], delayMs);
         }
     }
 
@@ -32,6 +35,7 @@ public final class Timeline {
             samples[step] += other.samples[step];
             late[step] += other.late[step];
             longestWaitMs[step] = Math.max(longestWaitMs[step], other.longestWaitMs[step]);
+            longestDelayMs[step] = Math.max(longestDelayMs[step], other.longestDelayMs[step]);
         }
     }
 
@@ -47,6 +51,14 @@ public final class Timeline {
                 .mapToLong(step -> (step + 1L) * STEP_MS + longestWaitMs[step])
                 .max()
                 .orElse(0);
+    }
+
+    public Plot.Line longestDelays(String name) {
+        Plot.Line line = new Plot.Line(name);
+        IntStream.range(0, samples.length)
+                .filter(step -> samples[step] > 0)
+                .forEach(step -> line.add((long) step * STEP_MS, (double) longestDelayMs[step]));
+        return line;
     }
 
     private IntStream steps(long fromMs, long toMs) {

@@ -1,6 +1,5 @@
 package dev.millrace.bench.scenario;
 
-import dev.millrace.bench.measure.Delays;
 import java.util.List;
 
 /** A storm small enough for two cores. It has no mark for delay, since it runs on any machine, with a cold JIT. */
@@ -16,7 +15,7 @@ public final class DemoStorm implements Scenario {
     }
 
     @Override
-    public List<String> shortfalls(Delays delays) {
+    public List<String> shortfalls(Measured run) {
         return List.of();
     }
 }

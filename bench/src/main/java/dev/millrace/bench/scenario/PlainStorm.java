@@ -1,8 +1,6 @@
 package dev.millrace.bench.scenario;
 
-import dev.millrace.bench.measure.Delays;
 import dev.millrace.bench.workload.QueryKind;
-import java.util.List;
 
 /** The storm with nothing changed. Each class of delay must keep the bound at p99. */
 public final class PlainStorm implements Scenario {
@@ -16,14 +14,5 @@ public final class PlainStorm implements Scenario {
     @Override
     public Defaults defaults() {
         return new Defaults(3, 2_000_000, 30, 60, QueryKind.FULL_MIX, 1000, 600);
-    }
-
-    @Override
-    public List<String> shortfalls(Delays delays) {
-        return delays.bounded().entrySet().stream()
-                .filter(entry -> entry.getValue().p99() >= Delays.BOUND_MS)
-                .map(entry -> "p99 of %s is %d ms, not under %d"
-                        .formatted(entry.getKey(), entry.getValue().p99(), Delays.BOUND_MS))
-                .toList();
     }
 }

@@ -2,16 +2,17 @@ package dev.millrace.bench.scenario;
 
 import dev.millrace.bench.Cluster;
 import dev.millrace.bench.LoadClock;
-import dev.millrace.bench.measure.Delays;
 import dev.millrace.bench.workload.Load;
+import dev.millrace.bench.workload.Schedule;
 import dev.millrace.bench.workload.StormQuery;
 import dev.millrace.bench.workload.Workload;
+import dev.millrace.client.ProducerOptions;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import java.net.URI;
 import java.util.List;
 
-/** A variation on the storm. Whatever it says, a run also needs every record accepted and every answer right. */
+/** A variation on the storm. Whatever it says, a run also needs every request answered and every answer right. */
 public interface Scenario {
     /** The values of the flags that the user leaves out. */
     record Defaults(int nodes, long rate, int seconds, int warmup, int queries, int producers, int subscribers) {}
@@ -20,24 +21,47 @@ public interface Scenario {
 
     Defaults defaults();
 
+    /** Whether each node is held to a core of its own. On shared cores, an idle node's share hides any imbalance. */
+    default boolean needsCoreEach() {
+        return false;
+    }
+
+    /** How long the calm load goes on after the storm. */
+    default long calmAfterMs() {
+        return 0;
+    }
+
     /** The standing queries, numbered from 0. */
     default List<StormQuery> queries(Workload workload, int count) {
         return workload.queries().standing(count);
     }
 
-    /** The nodes to which producers may send. */
-    default List<URI> entryNodes(List<URI> all) {
-        return all;
+    /** How a region's producers send. A request that fails with a 429 is counted as refused, and not sent again. */
+    default ProducerOptions producerOptions(int region, Schedule schedule, List<URI> nodes) {
+        return ProducerOptions.DEFAULTS;
+    }
+
+    /** How many of the subscribers stop reading while the storm lasts. Their results are checked, but not timed. */
+    default int stalledSubscribers() {
+        return 0;
     }
 
     /** Runs on a thread of its own beside the load, and should return by the load's end. */
     default void alongside(Cluster cluster, Load load, LoadClock clock) throws InterruptedException {}
 
-    /** The pass mark for delay: each way in which the run fell short of it, in words. Not applied to fault runs. */
-    List<String> shortfalls(Delays delays);
+    /** The pass mark: each way in which the run fell short of it, in words. Not applied to fault runs. */
+    default List<String> shortfalls(Measured run) {
+        return run.classesOverBound();
+    }
 
     static List<Scenario> all() {
-        return List.of(new PlainStorm());
+        return List.of(
+                new PlainStorm(),
+                new Shifting(),
+                new SlowNodes(),
+                new PausingNodes(),
+                new Overload(),
+                new SlowSubscribers());
     }
 
     static Scenario named(String name) {

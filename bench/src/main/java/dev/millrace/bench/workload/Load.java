@@ -8,10 +8,17 @@ import dev.millrace.records.MillraceException;
  *
  * @param peakRate records a second in the storm
  * @param warmupMs how long the calm lasts before the storm
+ * @param calmAfterMs how long the calm goes on after the storm
  * @param shortestPeriodMs with {@code longestPeriodMs}, the range from which each producer draws its time between sends
  */
 public record Load(
-        long peakRate, long warmupMs, long stormMs, int producers, int shortestPeriodMs, int longestPeriodMs) {
+        long peakRate,
+        long warmupMs,
+        long stormMs,
+        long calmAfterMs,
+        int producers,
+        int shortestPeriodMs,
+        int longestPeriodMs) {
     public static final int STORM_FACTOR = 5;
 
     public Load {
@@ -24,6 +31,11 @@ public record Load(
                 "the time between sends must be a range within 1 to 10,000 ms");
     }
 
+    /** A load that ends with its storm. */
+    public Load(long peakRate, long warmupMs, long stormMs, int producers, int shortestPeriodMs, int longestPeriodMs) {
+        this(peakRate, warmupMs, stormMs, 0, producers, shortestPeriodMs, longestPeriodMs);
+    }
+
     public double calmRate() {
         return (double) peakRate / STORM_FACTOR;
     }
@@ -33,8 +45,12 @@ public record Load(
         return peakRate - calmRate();
     }
 
-    public long durationMs() {
+    public long stormEndMs() {
         return warmupMs + stormMs;
+    }
+
+    public long durationMs() {
+        return stormEndMs() + calmAfterMs;
     }
 
     private static void require(boolean holds, String rule) {

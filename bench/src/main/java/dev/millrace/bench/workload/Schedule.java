@@ -49,7 +49,7 @@ public final class Schedule {
 
     /** Where the storm is at a time counted from the start of the load, or {@link #NO_REGION}. */
     public int stormRegionAt(long timeMs) {
-        if (timeMs < load.warmupMs() || timeMs >= load.durationMs()) {
+        if (timeMs < load.warmupMs() || timeMs >= load.stormEndMs()) {
             return NO_REGION;
         }
         return stormRegions.get((int) ((timeMs - load.warmupMs()) / STORM_MOVES_EVERY_MS % STORM_REGIONS));

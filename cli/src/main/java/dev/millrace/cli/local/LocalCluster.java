@@ -34,6 +34,7 @@ public final class LocalCluster {
     private final @Nullable String cpus;
     private final NodeFlags flags;
     private final int racks;
+    private boolean coreEach;
 
     /**
      * Describes a cluster, and starts nothing.
@@ -60,6 +61,15 @@ public final class LocalCluster {
         this.cpus = cpus;
         this.flags = NodeFlags.parse(nodeOptions);
         this.racks = racks;
+    }
+
+    /** From the next start on, each node gets one of the cores to itself. */
+    public void holdEachToOneCore() {
+        if (cpus == null || Machine.cores(cpus) < size) {
+            throw new CommandFailure(
+                    size + " nodes with a core each need that many cores in --cpus; try fewer --nodes");
+        }
+        coreEach = true;
     }
 
     /** Starts each node that is not running, and waits until the cluster is ready. */
@@ -130,7 +140,7 @@ public final class LocalCluster {
                 if (starting.size() == startingAtOnce) {
                     readiness.awaitListening(starting.remove());
                 }
-                Process process = processes.start(id, configOf(home, id, before.founders()), profile, cpus);
+                Process process = processes.start(id, configOf(home, id, before.founders()), profile, cpusOf(id));
                 readiness.watch(id, process);
                 LocalNode node = describe(home, id, process.pid());
                 nodes.put(id, node);
@@ -158,6 +168,10 @@ public final class LocalCluster {
                         "port " + busy.getPort() + ", which node " + id + " needs, is in use or not allowed");
             });
         }
+    }
+
+    private @Nullable String cpusOf(int id) {
+        return coreEach && cpus != null ? Integer.toString(Machine.coresIn(cpus)[id]) : cpus;
     }
 
     private NodeConfig configOf(Path home, int id, int founders) {

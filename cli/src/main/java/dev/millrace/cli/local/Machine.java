@@ -35,9 +35,10 @@ final class Machine {
 
     /** How many cores a list such as {@code 0-3,8} names, or for null, how many this process has. */
     static int cores(@Nullable String cpus) {
-        if (cpus == null) {
-            return Runtime.getRuntime().availableProcessors();
-        }
+        return cpus == null ? Runtime.getRuntime().availableProcessors() : coresIn(cpus).length;
+    }
+
+    static int[] coresIn(String cpus) {
         if (!cpus.matches("\\d{1,4}(-\\d{1,4})?(,\\d{1,4}(-\\d{1,4})?)*")) {
             throw new CommandFailure("--cpus takes a list such as 0-3,8, not '" + cpus + "'");
         }
@@ -47,7 +48,7 @@ final class Machine {
             int last = Integer.parseInt(range.replaceFirst(".*-", ""));
             cores.set(first, Math.max(first, last) + 1);
         }
-        return cores.cardinality();
+        return cores.stream().toArray();
     }
 
     static boolean hasProgram(String name) {

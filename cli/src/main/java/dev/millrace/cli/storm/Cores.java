@@ -42,6 +42,14 @@ final class Cores {
         return forNodes;
     }
 
+    /** As many of this process's cores as it has, up to the count. */
+    static String first(int count) {
+        return parse(allowed()).stream()
+                .limit(count)
+                .mapToObj(Integer::toString)
+                .collect(Collectors.joining(","));
+    }
+
     /** The cores that are not taken, or all of them if that leaves none. */
     static String others(String all, @Nullable String taken) {
         BitSet rest = parse(all);

@@ -22,7 +22,15 @@ public final class DemoCommand implements Callable<Integer> {
         Scenario.Defaults size = scenario.defaults();
         Load load = new Load(size.rate(), 1000L * size.warmup(), 1000L * size.seconds(), size.producers(), 200, 200);
         Settings settings = new Settings(
-                scenario, SEED, load, size.queries(), CHURN_PER_SECOND, size.subscribers(), RecordFormat.BINARY, null);
+                scenario,
+                SEED,
+                load,
+                size.queries(),
+                CHURN_PER_SECOND,
+                size.subscribers(),
+                RecordFormat.BINARY,
+                null,
+                null);
         System.out.printf(
                 "A power grid's meters send readings for %d calm seconds. Then a storm multiplies the load by %d for %d"
                         + " seconds,%nall of the extra from one region, and moves on to another.%n%n",
@@ -30,7 +38,7 @@ public final class DemoCommand implements Callable<Integer> {
         Report report;
         LiveView view = new LiveView(System.out);
         try (Testbed testbed = new Testbed(null, false, view)) {
-            testbed.startCluster(size.nodes(), null, null, List.of());
+            testbed.startCluster(size.nodes(), null, null, false, List.of());
             report = testbed.run(settings);
         }
         System.out.print(ReportText.of(report));

@@ -8,7 +8,7 @@ import java.net.URI;
 import java.util.List;
 
 /** A cluster that was started for the run. */
-record OwnCluster(LocalCluster local) implements Cluster {
+record OwnCluster(LocalCluster local, Signals signals) implements Cluster {
     @Override
     public List<URI> urls() {
         return local.nodes().stream().map(LocalNode::url).toList();
@@ -41,6 +41,7 @@ record OwnCluster(LocalCluster local) implements Cluster {
 
     @Override
     public void release() {
+        signals.close();
         local.stop();
     }
 
@@ -49,7 +50,6 @@ record OwnCluster(LocalCluster local) implements Cluster {
                 .filter(node -> node.address().equals(address))
                 .findFirst()
                 .orElseThrow(() -> new CommandFailure("the status names a node that was not started here: " + address));
-        // The shell's own kill, since small systems lack the program.
-        Tools.run("sh", "-c", "kill -" + name + " " + target.pid());
+        signals.send(name, target.pid());
     }
 }

@@ -77,6 +77,9 @@ final class StormCommand implements Callable<Integer> {
     @Option(names = "--cpus", paramLabel = "LIST", description = "Cores for the nodes to share, such as 0-7.")
     private @Nullable String cpus;
 
+    @Option(names = "--core-each", description = "Hold each node to a core of its own, as most scenarios do.")
+    private boolean coreEach;
+
     @Option(names = "--driver-cpus", paramLabel = "LIST", description = "Cores for the driver (the others).")
     private @Nullable String driverCpus;
 
@@ -107,6 +110,9 @@ final class StormCommand implements Callable<Integer> {
     @Option(names = "--fault-for", paramLabel = "S", description = "Time until the node is restarted or resumed (4).")
     private int faultFor = 4;
 
+    @Option(names = "--plot", paramLabel = "FILE", description = "Draw delay, backlog and lag over time, as SVG.")
+    private @Nullable Path plot;
+
     @Option(names = "--json", description = "End with the report as one line of JSON.")
     private boolean json;
 
@@ -120,13 +126,15 @@ final class StormCommand implements Callable<Integer> {
         }
         Observer observer = progressOnStandardError();
         observer.say("Seed " + seed);
-        String nodeCpus = Cores.divide(cpus, driverCpus, observer::say);
+        int nodeCount = requireNonNullElse(nodes, scenario.defaults().nodes());
+        boolean pinned = urls.isEmpty() && (coreEach || scenario.needsCoreEach());
+        String wanted = pinned && cpus == null && driverCpus == null ? Cores.first(nodeCount) : cpus;
+        String nodeCpus = Cores.divide(wanted, driverCpus, observer::say);
         Report report;
         try (Testbed testbed = new Testbed(dir, keep, observer)) {
             if (urls.isEmpty()) {
                 List<String> nodeOptions = router == null ? List.of() : List.of("--router", router);
-                testbed.startCluster(
-                        requireNonNullElse(nodes, scenario.defaults().nodes()), port, nodeCpus, nodeOptions);
+                testbed.startCluster(nodeCount, port, nodeCpus, pinned, nodeOptions);
             } else {
                 testbed.useCluster(urls);
             }
@@ -145,6 +153,7 @@ final class StormCommand implements Callable<Integer> {
                 rate == null ? defaults.rate() : Math.round(rate),
                 1000L * requireNonNullElse(warmup, defaults.warmup()),
                 1000L * requireNonNullElse(seconds, defaults.seconds()),
+                scenario.calmAfterMs(),
                 requireNonNullElse(producers, defaults.producers()),
                 periodsMs.get(0),
                 periodsMs.get(periodsMs.size() - 1));
@@ -156,7 +165,8 @@ final class StormCommand implements Callable<Integer> {
                 churn,
                 requireNonNullElse(subscribers, defaults.subscribers()),
                 format,
-                fault == null ? null : new FaultPlan(fault, faultRole, 1000L * faultEvery, 1000L * faultFor));
+                fault == null ? null : new FaultPlan(fault, faultRole, 1000L * faultEvery, 1000L * faultFor),
+                plot);
     }
 
     private static Observer progressOnStandardError() {

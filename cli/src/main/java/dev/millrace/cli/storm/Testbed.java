@@ -51,11 +51,15 @@ final class Testbed implements AutoCloseable {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> abandon(owner)));
     }
 
-    void startCluster(int nodes, @Nullable Integer port, @Nullable String cpus, List<String> nodeOptions) {
+    void startCluster(
+            int nodes, @Nullable Integer port, @Nullable String cpus, boolean coreEach, List<String> nodeOptions) {
         int firstPort = port != null ? port : freePorts(2 * nodes);
         observer.say("Starting %d nodes from port %d in %s".formatted(nodes, firstPort, folder));
         LocalCluster local = new LocalCluster(folder.resolve("cluster"), nodes, firstPort, cpus, nodeOptions);
-        cluster = new OwnCluster(local);
+        if (coreEach) {
+            local.holdEachToOneCore();
+        }
+        cluster = new OwnCluster(local, new Signals());
         local.start();
     }
 

@@ -21,12 +21,12 @@ class TestbedTest {
     @Test
     void aRealNodeAgreesWithTheReferenceAndLeavesNothingBehind(@TempDir Path dir) throws IOException {
         Load load = new Load(50_000, 1000, 2000, 40, 200, 200);
-        Settings settings = new Settings(new DemoStorm(), 3, load, 4000, 5, 4, RecordFormat.BINARY, null);
+        Settings settings = new Settings(new DemoStorm(), 3, load, 4000, 5, 4, RecordFormat.BINARY, null, null);
         Report report;
 
         try (Testbed testbed =
                 new Testbed(dir, false, new LiveView(new PrintStream(OutputStream.nullOutputStream())))) {
-            testbed.startCluster(1, null, null, List.of());
+            testbed.startCluster(1, null, null, false, List.of());
             report = testbed.run(settings);
         }
 

@@ -1,0 +1,41 @@
+package dev.millrace.bench.scenario;
+
+import dev.millrace.bench.Cluster;
+import dev.millrace.bench.LoadClock;
+import dev.millrace.bench.workload.Load;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+
+/** Every node stops for 20 to 100 ms, every 1 to 5 s, as it might for a collector or a noisy neighbour. */
+final class PausingNodes extends OneCoreNodes {
+    private record Switch(long atMs, String node, boolean stop) {}
+
+    PausingNodes() {
+        super("pausing-nodes", 10_000_000, 40);
+    }
+
+    @Override
+    public void alongside(Cluster cluster, Load load, LoadClock clock) throws InterruptedException {
+        Random random = new Random(clock.startedAt());
+        List<Switch> switches = new ArrayList<>();
+        for (URI url : cluster.urls()) {
+            long atMs = load.warmupMs() + random.nextInt(3000);
+            for (; atMs < load.durationMs(); atMs += random.nextInt(1000, 5001)) {
+                switches.add(new Switch(atMs, url.getAuthority(), true));
+                switches.add(new Switch(atMs + random.nextInt(20, 101), url.getAuthority(), false));
+            }
+        }
+        switches.sort(Comparator.comparingLong(Switch::atMs));
+        for (Switch next : switches) {
+            clock.sleepUntil(next.atMs());
+            if (next.stop()) {
+                cluster.pause(next.node());
+            } else {
+                cluster.resume(next.node());
+            }
+        }
+    }
+}
