@@ -19,7 +19,8 @@ public interface Promise {
                         new Seen(),
                         new Final(),
                         new NeverSilentlyStale(),
-                        new Prompt())
+                        new Prompt(),
+                        new BarelyFlinches())
                 .forEach(promise -> promise.check(history, reference));
     }
 

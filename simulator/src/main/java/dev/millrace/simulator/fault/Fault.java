@@ -21,5 +21,7 @@ public enum Fault {
     OLD_DISK,
     JOIN,
     DRAIN,
-    DEATH
+    DEATH,
+    RETURN_FROM_LOST,
+    CANCELLED_DRAIN
 }

@@ -113,6 +113,40 @@ final class Losses {
         fleet.world().after(waitMs, () -> operator.setStanding(victim, Member.Standing.LOST, this::awaitMending));
     }
 
+    /** The operator gives up on it, and then it comes back after all, with its disk. */
+    void loseForAWhile(Host victim) {
+        if (!mayDamage() || !isMember(victim)) {
+            return;
+        }
+        mended = false;
+        fleet.note(victim + " is down, and is declared lost");
+        victim.hold();
+        victim.machine().cutPower();
+        operator.setStanding(
+                victim,
+                Member.Standing.LOST,
+                () -> fleet.world().after(dice.anyScale(10, 10_000), () -> {
+                    fleet.note(victim + " returns");
+                    victim.release();
+                    awaitMending();
+                }));
+    }
+
+    void drainForAWhile(Host victim) {
+        if (!mayDamage() || !isMember(victim)) {
+            return;
+        }
+        mended = false;
+        fleet.note("drain " + victim + " for a while");
+        operator.setStanding(
+                victim,
+                Member.Standing.DRAINING,
+                () -> fleet.world()
+                        .after(
+                                dice.anyScale(10, 10_000),
+                                () -> operator.setStanding(victim, Member.Standing.ACTIVE, this::awaitMending)));
+    }
+
     private void replaceContents(Host victim, String how, Runnable damage) {
         if (!mayDamage() || !fleet.hosts().contains(victim)) {
             return;

@@ -7,6 +7,7 @@ import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.history.History;
 import dev.millrace.simulator.world.FakeDisk;
 import dev.millrace.simulator.world.Machine;
+import java.util.function.Consumer;
 
 /** What can happen to a machine without harm to anything that it has synced. */
 final class MachineFaults {
@@ -39,9 +40,10 @@ final class MachineFaults {
     }
 
     void cutPowerEverywhere() {
+        Consumer<Machine> cut = dice.chance(0.5) ? Machine::cutPower : Machine::cutPowerMidWrite;
         for (Host host : fleet.hosts()) {
             spells.knockOut(host, "by a power cut everywhere", () -> {});
-            host.machine().cutPower();
+            cut.accept(host.machine());
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.millrace.simulator.fault;
 
 import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.simulator.fleet.Dice;
 import dev.millrace.simulator.fleet.Fleet;
 import dev.millrace.simulator.fleet.Host;
@@ -18,6 +19,7 @@ public final class Nemesis {
     private final MachineFaults machines;
     private final NetworkFaults network;
     private final Losses losses;
+    private final LoneFaults loneFaults;
     private final List<Fault> kinds;
     private final long meanGapMs;
     private @Nullable Host lastVictim;
@@ -33,14 +35,20 @@ public final class Nemesis {
         losses = new Losses(fleet, spells, operator);
         kinds = dice.someOf(List.of(Fault.values()), dice.anyScale(15, 90) / 100.0);
         meanGapMs = dice.anyScale(600, 5000);
-        fleet.note("about every " + meanGapMs + " ms, one of " + kinds);
-        fleet.world().after(dice.chance(0.15) ? 0 : dice.between(2000, 4000), this::strikeAgainAndAgain);
+        loneFaults = new LoneFaults(fleet, operator, history, this::chooseVictim);
+        if (fleet.hosts().size() >= ClusterView.COPIES && dice.chance(0.1)) {
+            loneFaults.strikeWhenSettled();
+        } else {
+            fleet.note("about every " + meanGapMs + " ms, one of " + kinds);
+            fleet.world().after(dice.chance(0.15) ? 0 : dice.between(2000, 4000), this::strikeAgainAndAgain);
+        }
     }
 
     /** Ends every fault that can be ended. */
     public void heal() {
         stopped = true;
         losses.stop();
+        loneFaults.stop();
         spells.endAll();
         fleet.note("all faults end");
     }
@@ -94,6 +102,8 @@ public final class Nemesis {
             case JOIN -> losses.join();
             case DRAIN -> losses.drain(victim);
             case DEATH -> losses.kill(victim);
+            case RETURN_FROM_LOST -> losses.loseForAWhile(victim);
+            case CANCELLED_DRAIN -> losses.drainForAWhile(victim);
         }
     }
 }

@@ -33,6 +33,14 @@ public final class History {
     /** Two replies to the same statement. */
     public record Repeat(String sql, StatementResult first, StatementResult again) {}
 
+    /** A span in which nothing was wrong but that this node went down and came back. */
+    public record LoneFault(String node, long from, long to) {
+        public boolean covers(long time) {
+            return time >= from && time <= to;
+        }
+    }
+
+    public final List<LoneFault> loneFaults = new ArrayList<>();
     public final List<StreamSpec> streams = new ArrayList<>();
     public final List<Request> requests = new ArrayList<>();
 

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Some records, and what came of each attempt to send them. */
 public final class Request {
-    public record Reply(Ack ack, long sentAt, long heardAt) {}
+    public record Reply(String node, Ack ack, long sentAt, long heardAt) {}
 
     public final StreamSpec stream;
     public final List<Row> rows;

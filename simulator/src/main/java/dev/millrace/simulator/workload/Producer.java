@@ -109,8 +109,8 @@ final class Producer {
                 host,
                 node -> node.ingest(stream.name(), format, codec.encode(request.rows, format), request.number),
                 ack -> {
-                    request.replies.add(
-                            new Request.Reply(ack, sentAt, fleet.world().wallMs()));
+                    request.replies.add(new Request.Reply(
+                            host.address(), ack, sentAt, fleet.world().wallMs()));
                     unsettled.remove(sequence);
                 },
                 error -> {
