@@ -22,6 +22,7 @@ public final class Nemesis {
     private final LoneFaults loneFaults;
     private final List<Fault> kinds;
     private final long meanGapMs;
+private final boolean onlyLoneFaults;
     private @Nullable Host lastVictim;
     private boolean stopped;
 
@@ -36,7 +37,8 @@ public final class Nemesis {
         kinds = dice.someOf(List.of(Fault.values()), dice.anyScale(15, 90) / 100.0);
         meanGapMs = dice.anyScale(600, 5000);
         loneFaults = new LoneFaults(fleet, operator, history, this::chooseVictim);
-        if (fleet.hosts().size() >= ClusterView.COPIES && dice.chance(0.1)) {
+        onlyLoneFaults = fleet.hosts().size() >= ClusterView.COPIES && dice.chance(0.1);
+if (onlyLoneFaults) {
             loneFaults.strikeWhenSettled();
         } else {
             fleet.note("about every " + meanGapMs + " ms, one of " + kinds);
@@ -46,7 +48,8 @@ public final class Nemesis {
 
     /** Ends every fault that can be ended. */
     public void heal() {
-        stopped = true;
+if (!onlyLoneFaults) { strikeLastBlow(); }
+stopped = true;
         losses.stop();
         loneFaults.stop();
         spells.endAll();
@@ -58,7 +61,13 @@ public final class Nemesis {
         return losses.isMended();
     }
 
-    /** Some gaps are short, so that a second fault lands while the cluster is recovering from the first. */
+    /** Whatever state the other faults have left, it must survive the loss of any one disk and of all memory. */
+private void strikeLastBlow() {
+  if (dice.chance(0.5)) { strike(dice.chance(0.8) ? Fault.EMPTY_DISK : Fault.DEATH, chooseVictim()); }
+  if (dice.chance(0.3)) { strike(Fault.POWER_CUT_EVERYWHERE, chooseVictim()); }
+}
+
+/** Some gaps are short, so that a second fault lands while the cluster is recovering from the first. */
     private void strikeAgainAndAgain() {
         if (!stopped) {
             strike(dice.oneOf(kinds), chooseVictim());
