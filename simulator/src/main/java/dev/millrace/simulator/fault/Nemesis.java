@@ -22,7 +22,7 @@ public final class Nemesis {
     private final LoneFaults loneFaults;
     private final List<Fault> kinds;
     private final long meanGapMs;
-private final boolean onlyLoneFaults;
+    private final boolean onlyLoneFaults;
     private @Nullable Host lastVictim;
     private boolean stopped;
 
@@ -38,7 +38,7 @@ private final boolean onlyLoneFaults;
         meanGapMs = dice.anyScale(600, 5000);
         loneFaults = new LoneFaults(fleet, operator, history, this::chooseVictim);
         onlyLoneFaults = fleet.hosts().size() >= ClusterView.COPIES && dice.chance(0.1);
-if (onlyLoneFaults) {
+        if (onlyLoneFaults) {
             loneFaults.strikeWhenSettled();
         } else {
             fleet.note("about every " + meanGapMs + " ms, one of " + kinds);
@@ -48,8 +48,10 @@ if (onlyLoneFaults) {
 
     /** Ends every fault that can be ended. */
     public void heal() {
-if (!onlyLoneFaults) { strikeLastBlow(); }
-stopped = true;
+        if (!onlyLoneFaults) {
+            strikeLastBlow();
+        }
+        stopped = true;
         losses.stop();
         loneFaults.stop();
         spells.endAll();
@@ -62,12 +64,16 @@ stopped = true;
     }
 
     /** Whatever state the other faults have left, it must survive the loss of any one disk and of all memory. */
-private void strikeLastBlow() {
-  if (dice.chance(0.5)) { strike(dice.chance(0.8) ? Fault.EMPTY_DISK : Fault.DEATH, chooseVictim()); }
-  if (dice.chance(0.3)) { strike(Fault.POWER_CUT_EVERYWHERE, chooseVictim()); }
-}
+    private void strikeLastBlow() {
+        if (dice.chance(0.5)) {
+            strike(dice.chance(0.8) ? Fault.EMPTY_DISK : Fault.DEATH, chooseVictim());
+        }
+        if (dice.chance(0.3)) {
+            strike(Fault.POWER_CUT_EVERYWHERE, chooseVictim());
+        }
+    }
 
-/** Some gaps are short, so that a second fault lands while the cluster is recovering from the first. */
+    /** Some gaps are short, so that a second fault lands while the cluster is recovering from the first. */
     private void strikeAgainAndAgain() {
         if (!stopped) {
             strike(dice.oneOf(kinds), chooseVictim());
