@@ -77,7 +77,7 @@ public final class Node implements NodeApi {
         partials = new PartialRouter(messenger, environment.clock(), ticks, mail);
         folds = new FoldStage(environment, ticks, memory, partials::send);
         combiner = new Combiner(environment.loop(), messenger, ticks, folds, mail);
-        dispatcher = new Dispatcher(environment, messenger, ticks, log.batches(), folds, mail, router);
+        dispatcher = new Dispatcher(environment, messenger, ticks, log.batches(), folds, mail, router, memory);
         reruns = new RerunService(
                 environment.loop(), messenger, ticks, log.batches(), folds, dispatcher::isRouting, memory);
         delivery = new Delivery(environment, messenger, ticks, memory / 4);

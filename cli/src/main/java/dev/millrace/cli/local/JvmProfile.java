@@ -51,7 +51,11 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
                 "-XX:ReservedCodeCacheSize=32m"));
         String archive = System.getProperty(ARCHIVE_PROPERTY);
         if (archive != null) {
-            flags.add("-XX:SharedArchiveFile=" + archive);
+            // A relocated archive is rewritten in memory, so each node would have its own 27 MB copy.
+            flags.addAll(List.of(
+                    "-XX:SharedArchiveFile=" + archive,
+                    "-XX:+UnlockDiagnosticVMOptions",
+                    "-XX:ArchiveRelocationMode=0"));
         }
         return new JvmProfile(flags, Map.of("MALLOC_ARENA_MAX", "1"), 48 * MIB, 18);
     }

@@ -18,6 +18,9 @@ import java.util.concurrent.ThreadLocalRandom;
  * cannot delay acknowledgments. Thread-safe.
  */
 public final class Transport implements AutoCloseable {
+    /** Each node with subscribers needs feeds of its own from the shards, so a client keeps to a few. */
+    private static final int MOST_FEED_HOMES = 32;
+
     private final Map<URI, Node> nodesByUrl = new ConcurrentHashMap<>();
     private final List<Node> nodes;
     private final Threads requestThreads;
@@ -28,8 +31,8 @@ public final class Transport implements AutoCloseable {
             throw new IllegalArgumentException("the client needs the URL of at least one node");
         }
         nodes = nodesAt(urls);
-        requestThreads = new Threads("millrace-requests", threads, connections);
-        feedThreads = new Threads("millrace-feeds", threads, connections);
+        requestThreads = new Threads("millrace-requests", threads, connections, Integer.MAX_VALUE);
+        feedThreads = new Threads("millrace-feeds", threads, connections, MOST_FEED_HOMES);
     }
 
     /** A route over these nodes, or over all of them if none is given. Successive routes take turns for a home. */
@@ -87,11 +90,14 @@ public final class Transport implements AutoCloseable {
         private final int count;
         private final int connections;
         private final List<Dispatcher> started = new ArrayList<>();
-        private int turn = ThreadLocalRandom.current().nextInt(1 << 16);
+        private final int mostHomes;
+        private final int firstHome = ThreadLocalRandom.current().nextInt(1 << 16);
+        private int turn;
         private int nextThread;
         private boolean closed;
 
-        Threads(String name, int count, int connections) {
+        Threads(String name, int count, int connections, int mostHomes) {
+            this.mostHomes = mostHomes;
             this.connections = connections;
             this.name = name;
             this.count = count;
@@ -104,7 +110,8 @@ public final class Transport implements AutoCloseable {
             if (nextThread == started.size()) {
                 started.add(new Dispatcher(name, connections / count));
             }
-            Route route = new Route(started.get(nextThread), nodes, turn++);
+            Route route = new Route(started.get(nextThread), nodes, firstHome + turn);
+            turn = (turn + 1) % mostHomes;
             nextThread = (nextThread + 1) % count;
             return route;
         }

@@ -71,14 +71,15 @@ public final class Dispatcher implements Ticks.Listener, Admission {
             BatchSource source,
             FoldStage stage,
             ShardMail mail,
-            Router router) {
+            Router router,
+            long memoryBytes) {
         this.environment = environment;
         this.messenger = messenger;
         this.ticks = ticks;
         this.source = source;
         this.stage = stage;
         this.router = router;
-        neighbourhood = new Neighbourhood(environment, messenger, ticks.view());
+        neighbourhood = new Neighbourhood(environment, messenger, ticks.view(), memoryBytes);
         hops = new HopService(messenger, source, stage, mail);
     }
 

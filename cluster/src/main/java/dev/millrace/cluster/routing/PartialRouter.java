@@ -8,6 +8,8 @@ import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.Tick;
+import dev.millrace.engine.Lane;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +23,8 @@ public final class PartialRouter {
 
     /** Partials merge only if they meet, so a node leaves its usual combiner only for a clearly better one. */
     private static final double WORTH_A_CHANGE_MS = 15;
+
+    private static final int ALERT_BATCHES_PER_COMBINER = 24;
 
     private record Heard(double backlogMs, long atMs) {}
 
@@ -40,7 +44,7 @@ public final class PartialRouter {
     }
 
     public void send(LanePartial partial) {
-        String combiner = bestCombiner();
+        String combiner = bestCombiner(partial);
         if (combiner == null) {
             batchesSentDirect += partial.covered().length;
             mail.send(partial);
@@ -63,13 +67,23 @@ public final class PartialRouter {
         return new ClusterStatus.StepCounts("combine", batchesSentDirect, batchesRoutedOn, combiner.batchesCombined());
     }
 
-    private @Nullable String bestCombiner() {
+    /**
+     * Each combiner in use sends every replica a message an epoch. Alerts are small and their epochs short, so they use
+     * only as many as their tick needs. All senders see the same tick, and so agree.
+     */
+    private int combinersInUse(LanePartial partial, int all) {
+        Tick tick = partial.lane() == Lane.ALERTS ? ticks.recent(partial.newestTickIndex()) : null;
+        return tick == null ? all : Math.min(all, 1 + tick.batches().size() / ALERT_BATCHES_PER_COMBINER);
+    }
+
+    private @Nullable String bestCombiner(LanePartial partial) {
         List<Member> combiners = ticks.view().roles().combiners();
         Member self = ticks.self();
+        int inUse = combinersInUse(partial, combiners.size());
         String best = null;
         double bestDelayMs = ACK_WITHIN_MS;
         for (int step = 0; self != null && step < Math.min(COMBINERS_TRIED, combiners.size()); step++) {
-            Member candidate = combiners.get((self.id() + step) % combiners.size());
+            Member candidate = combiners.get((self.id() % inUse + step) % combiners.size());
             Heard last = heard.get(candidate.address());
             double backlogMs = last == null ? 0 : Math.max(0, last.backlogMs() - (clock.steadyMs() - last.atMs()));
             double delayMs = backlogMs + step * WORTH_A_CHANGE_MS;
