@@ -7,8 +7,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides whether a node that knows of no cluster should found one. Only the first founder does, once it has listened
- * for an existing cluster, and every other founder has said that it has the same list and knows of no cluster either.
+ * Decides whether a node that knows of no cluster should found one. Only the first founder does, once every founder
+ * has listened for an existing cluster, heard of none, and given the same list.
  */
 final class Founding {
     private static final Logger LOG = LoggerFactory.getLogger(Founding.class);
@@ -39,7 +39,7 @@ final class Founding {
         if (greeting.standing() != null || !greeting.founders().equals(founders)) {
             agreeing.remove(from);
             warnOfOtherList(from, greeting);
-        } else if (greeting.yourStart() == peers.ownStart()) {
+        } else if (greeting.hasListened() && greeting.yourStart() == peers.ownStart()) {
             agreeing.add(from);
         }
     }

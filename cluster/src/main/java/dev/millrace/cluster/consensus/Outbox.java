@@ -36,7 +36,7 @@ final class Outbox implements Transport {
     private static final long SILENT_MS = 500;
 
     /** The last entries or snapshot sent to a follower. */
-    private record Shipment(long toStart, long index, long dueAtMs) {}
+    private record Shipment(long toStart, long firstIndex, long lastIndex, long dueAtMs) {}
 
     private final Voter.Host host;
     private final long clusterId;
@@ -97,7 +97,7 @@ final class Outbox implements Transport {
                 entries.add(entry);
                 bytes += entry.approximateBytes();
             }
-            noteShipment(to, firstIndex, bytes);
+            noteShipment(to, firstIndex, firstIndex + entries.size() - 1, bytes);
         }
         return new RaftEnvelope.Append(
                 request.getPreviousLogIndex(),
@@ -123,7 +123,7 @@ final class Outbox implements Transport {
             storage.readSnapshot(saved -> {
                 awaitingSnapshotRead.remove(to.address());
                 if (saved != null && saved.index() == index) {
-                    noteShipment(to, index, saved.state().length());
+                    noteShipment(to, index, index, saved.state().length());
                     sendNow(to, request.getTerm(), new RaftEnvelope.SnapshotOffer(saved, true, flow));
                 }
             });
@@ -133,14 +133,15 @@ final class Outbox implements Transport {
     private boolean isOnItsWay(Seat to, long index) {
         Shipment last = shipments.get(to.address());
         return last != null
-                && last.index() == index
+                && last.firstIndex() <= index
+                && index <= last.lastIndex()
                 && last.toStart() == host.peers().startOf(to.address())
                 && host.environment().clock().steadyMs() < last.dueAtMs();
     }
 
-    private void noteShipment(Seat to, long index, long bytes) {
+    private void noteShipment(Seat to, long firstIndex, long lastIndex, long bytes) {
         long dueAtMs = host.environment().clock().steadyMs() + bytes / SLOWEST_BYTES_PER_MS;
-        shipments.put(to.address(), new Shipment(host.peers().startOf(to.address()), index, dueAtMs));
+        shipments.put(to.address(), new Shipment(host.peers().startOf(to.address()), firstIndex, lastIndex, dueAtMs));
     }
 
     private RaftEnvelope.Body promise(RaftMessage message) {

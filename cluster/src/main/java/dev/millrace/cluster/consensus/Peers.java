@@ -63,7 +63,9 @@ final class Peers {
 
     void greet(String address, boolean wantsReply, List<String> founders, @Nullable Standing standing) {
         if (!address.equals(messenger.address())) {
-            messenger.send(address, new RaftGreeting(ownStart, startOf(address), wantsReply, founders, standing));
+            messenger.send(
+                    address,
+                    new RaftGreeting(ownStart, startOf(address), wantsReply, hasListened(), founders, standing));
         }
     }
 

@@ -13,5 +13,6 @@ record RaftGreeting(
         long start,
         long yourStart,
         boolean wantsReply,
+        boolean hasListened,
         List<String> founders,
         @Nullable Standing standing) {}

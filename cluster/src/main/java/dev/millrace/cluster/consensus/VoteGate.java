@@ -109,6 +109,10 @@ final class VoteGate {
                 .anyMatch(theirs -> theirs.lastLogTerm() > mine.term() || theirs.commitIndex() > mine.lastLogIndex());
     }
 
+    boolean knowsOfAnyEntry(Standing mine) {
+        return mine.hasEntries() || heard.values().stream().anyMatch(Standing::hasEntries);
+    }
+
     int highestTermHeard() {
         return heard.values().stream().mapToInt(Standing::term).max().orElse(0);
     }

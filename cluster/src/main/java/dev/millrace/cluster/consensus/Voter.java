@@ -88,7 +88,7 @@ final class Voter {
 
     void start() {
         if (damaged) {
-            LOG.warn("The files in raft/ are damaged. This node will get their contents from the other voters");
+            LOG.warn("The files in raft/ are damaged. This node waits for their contents from another voter");
         }
         node.start().join();
         if (!host.tuning().hasGate()) {
@@ -241,6 +241,10 @@ final class Voter {
             return;
         }
         Standing mine = standing();
+        // Founders that all lost their logs would look to each other like a new cluster.
+        if (!gate.knowsOfAnyEntry(mine) && (damaged || !host.peers().hasListened())) {
+            return;
+        }
         Roster roster = gate.newestRoster(mine);
         if (roster.isLoneVoter(seat) ? mayGoOnAlone(mine) : gate.hasEnoughWitnesses(roster)) {
             gate.introduce();

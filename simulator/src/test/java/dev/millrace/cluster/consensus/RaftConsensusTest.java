@@ -218,17 +218,20 @@ class RaftConsensusTest {
         List<String> founders = Group.addresses(2);
         List<String> successors = List.of("n2", "n3", "n4");
         startSettled(founders);
-        FakeDisk.Image old = world.machine("n1").disk().copy();
+        String firstToLeave = follower();
+        String lastToLeave = leader();
+        FakeDisk.Image old = world.machine(lastToLeave).disk().copy();
         successors.forEach(group::start);
         moveTo(successors);
-        restartWiped("n0");
+        world.runFor(1_000);
+        restartWiped(firstToLeave);
         world.runFor(1_000);
 
         world.network().partition(founders, successors);
-        world.machine("n1").kill();
-        world.machine("n1").disk().restore(old);
-        world.network().partitionOneWay(List.of("n0"), List.of("n1"));
-        group.start("n1");
+        world.machine(lastToLeave).kill();
+        world.machine(lastToLeave).disk().restore(old);
+        world.network().partitionOneWay(List.of(firstToLeave), List.of(lastToLeave));
+        group.start(lastToLeave);
         world.runFor(500);
         world.network().heal();
         world.network().partition(founders, successors);
