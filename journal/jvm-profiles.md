@@ -1,0 +1,53 @@
+# JVM flags, and a launcher that runs from a copy
+
+All figures are from JDK 17.0.15 on a shared 32-core VM whose load average was 25 to 50, so small differences mean nothing.
+
+## The collector of a large node
+
+Every stage waits for its slowest node, so pauses add up. One storm each: 3 nodes on 3 cores, 400,000 records/s, 5,000 queries, 8 s
+of calm and 10 s of storm. The seeds differed.
+
+| Collector | Nodes' cores in the storm | Ack p50 / p99, ms | Safepoints, sum / longest, ms | MB a node | Storm |
+|---|---|---|---|---|---|
+| ZGC | 2.43 | 24 / 124 | 284 / 56 | 1,224 | Passed |
+| ZGC, soft limit of 1 GB | 2.37 | 24 / 138 | 370 / 51 | 1,056 | Failed |
+| G1, 8 ms goal | 2.97 | 35 / 108 | 1,465 / 108 | 327 | Failed |
+| Shenandoah | 2.98 | 67 / 226 | 398 / 52 | 819 | Failed |
+
+ZGC was the first choice, and spent the least time stopped here. But the evidence is weak: the cores were nearly full, and no
+collector kept every safepoint under 10 ms. ZGC also took almost four times G1's memory, and with half of a 125 GB machine as its
+heap, it warned that Linux allows too few memory mappings.
+
+The baseline changed to G1 with huge pages and a 20 ms goal, because at the full storm's rate ZGC's small pages cost more than its
+short pauses saved. So the aim of pauses under 10 ms is not met.
+
+## Small nodes
+
+Forty idle nodes had 17 threads and 50 MB (PSS) each, although they used a class-data archive. We had assumed that JDK 17 maps the
+archive at a fixed address. A node's memory map showed that it had been moved, which makes its pages private.
+`-XX:ArchiveRelocationMode=0` brought a node to 34 MB.
+
+A small node plans on 64 to 256 MiB but may grow to 768 MiB, because any node must take a 32 MiB SQL request.
+
+## Client start-up
+
+`millrace status`, median of five, without the launcher's own work:
+
+| Flags | ms |
+|---|---|
+| Defaults | 504 |
+| Serial collector, quick compiler only | 432 |
+| And a class-data archive | 273 |
+
+The archive's class list comes from a rehearsal after each build, which runs a node and the client commands in one process.
+
+## Where builds go
+
+Running from `target/` would let any Maven run replace jars under live nodes. File times cannot say whether a build is current,
+since copying a tree changes them. So the launcher names each build by a checksum of the sources, and compiles a copy of them. The
+price is a full build for every change: 12 s on four cores, with the rehearsal and the archive.
+
+## Finding a cluster's processes
+
+A pid in a file may have been reused, and is missing if `cluster start` was killed just after it started a node. So each node
+carries its folder and id on its command line, and `start` and `stop` look for that.
