@@ -171,7 +171,9 @@ public final class LocalCluster {
     }
 
     private @Nullable String cpusOf(int id) {
-        return coreEach && cpus != null ? Integer.toString(Machine.coresIn(cpus)[id]) : cpus;
+        return coreEach && cpus != null
+                ? Integer.toString(CoreList.parse(cpus).stream().toArray()[id])
+                : cpus;
     }
 
     private NodeConfig configOf(Path home, int id, int founders) {

@@ -10,7 +10,6 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -35,20 +34,9 @@ final class Machine {
 
     /** How many cores a list such as {@code 0-3,8} names, or for null, how many this process has. */
     static int cores(@Nullable String cpus) {
-        return cpus == null ? Runtime.getRuntime().availableProcessors() : coresIn(cpus).length;
-    }
-
-    static int[] coresIn(String cpus) {
-        if (!cpus.matches("\\d{1,4}(-\\d{1,4})?(,\\d{1,4}(-\\d{1,4})?)*")) {
-            throw new CommandFailure("--cpus takes a list such as 0-3,8, not '" + cpus + "'");
-        }
-        BitSet cores = new BitSet();
-        for (String range : cpus.split(",", -1)) {
-            int first = Integer.parseInt(range.replaceFirst("-.*", ""));
-            int last = Integer.parseInt(range.replaceFirst(".*-", ""));
-            cores.set(first, Math.max(first, last) + 1);
-        }
-        return cores.stream().toArray();
+        return cpus == null
+                ? Runtime.getRuntime().availableProcessors()
+                : CoreList.parse(cpus).cardinality();
     }
 
     static boolean hasProgram(String name) {

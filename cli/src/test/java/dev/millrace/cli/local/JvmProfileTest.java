@@ -39,6 +39,6 @@ class JvmProfileTest {
     @Test
     void countsTheCoresOfAList() {
         assertThat(Machine.cores("0-3,2,8")).isEqualTo(5);
-        assertThatThrownBy(() -> Machine.cores("all")).hasMessageContaining("--cpus");
+        assertThatThrownBy(() -> Machine.cores("all")).hasMessageContaining("not a list of cores");
     }
 }

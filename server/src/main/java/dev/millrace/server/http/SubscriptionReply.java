@@ -49,7 +49,6 @@ final class SubscriptionReply implements Reply.Streamed, Subscriber {
             out.send(new ResultText(lines, escapedNames), () -> {
                 sent.run();
                 if (isLast) {
-                    cancel();
                     out.end();
                 }
             });
