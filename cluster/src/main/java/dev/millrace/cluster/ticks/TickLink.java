@@ -55,7 +55,10 @@ public final class TickLink implements Ticks {
     private boolean followingEagerly;
     private int silentParents;
     private long advancedAtMs;
-    private long followedSinceMs;
+    /** A former parent goes on pushing for a while, so that ticks come is no sign that the present one lives. */
+private long parentServedAtMs;
+
+private long followedSinceMs;
     private long heartbeatAtMs;
     private long rewoundAtMs;
     private long eagerUntilMs;
@@ -66,7 +69,7 @@ public final class TickLink implements Ticks {
         this.root = root;
         startId = environment.random().nextLong();
         parent = environment.address();
-        advancedAtMs = followedSinceMs = heartbeatAtMs = rewoundAtMs = eagerUntilMs = nowMs();
+        advancedAtMs = parentServedAtMs = followedSinceMs = heartbeatAtMs = rewoundAtMs = eagerUntilMs = nowMs();
         recent = new RecentTicks(memoryBytes / 16);
         children = new Children(environment, messenger, view, recent, this::leader);
         parentChoice = new ParentChoice(environment.address(), seeds, view, environment.clock());
@@ -154,8 +157,9 @@ public final class TickLink implements Ticks {
 
     /** Takes a tick from this node's own sequencer, whose view is used if this one has fallen behind it. */
     public void offer(Tick tick, ClusterView sequencerView) {
-        // These ticks would hide a dead parent's silence, and they show that the leader itself is in reach.
-        parentChoice.endDetour();
+        // These ticks show that the leader, which is a voter's natural parent, is in reach.
+parentChoice.endDetour();
+parentServedAtMs = nowMs();
         if (tick.index() == view.tickIndex() + 1) {
             advance(List.of(tick), List.of(TICKS.encode(tick)));
         } else if (tick.index() > view.tickIndex()) {
@@ -165,6 +169,7 @@ public final class TickLink implements Ticks {
 
     private void onRun(String from, TickRun run) {
         long known = view.tickIndex() + 1 - run.firstIndex();
+if (known >= 0 && from.equals(parent)) { parentServedAtMs = nowMs(); }
         if (known < 0) {
             if (from.equals(parent) && nowMs() - rewoundAtMs > EAGER_CHECK_GAP_MS) {
                 heartbeat(true);
@@ -193,7 +198,8 @@ public final class TickLink implements Ticks {
     }
 
     private void replaceView(ClusterView.Snapshot snapshot) {
-        view.restore(snapshot);
+        parentServedAtMs = nowMs();
+view.restore(snapshot);
         recent.restartAt(view.tickIndex() + 1);
         noteProgress();
         listeners.forEach(Listener::onViewReplaced);
@@ -222,7 +228,7 @@ public final class TickLink implements Ticks {
         long nowMs = nowMs();
         long pushGapMs = view.roles().tickPeriodMs() + (followingEagerly ? 0 : 2 * Children.IDLE_PUSH_GAP_MS);
         long patienceMs = (pushGapMs + PARENT_GRACE_MS) << Math.min(silentParents, MOST_PATIENCE_DOUBLINGS);
-        boolean silent = nowMs - Math.max(advancedAtMs, followedSinceMs) > patienceMs;
+        boolean silent = nowMs - Math.max(parentServedAtMs, followedSinceMs) > patienceMs;
         if (silent) {
             silentParents++;
             parentChoice.giveUpOnParent();
