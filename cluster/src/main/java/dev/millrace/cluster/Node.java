@@ -1,5 +1,7 @@
 package dev.millrace.cluster;
 
+import dev.millrace.cluster.admission.Admission;
+import dev.millrace.cluster.admission.StrainMeter;
 import dev.millrace.cluster.consensus.Consensus;
 import dev.millrace.cluster.consensus.RaftConsensus;
 import dev.millrace.cluster.definitions.SqlRequests;
@@ -14,6 +16,9 @@ import dev.millrace.cluster.fold.ShardMail;
 import dev.millrace.cluster.log.Log;
 import dev.millrace.cluster.log.LogPage;
 import dev.millrace.cluster.routing.Dispatcher;
+import dev.millrace.cluster.routing.Entrance;
+import dev.millrace.cluster.routing.Ingest;
+import dev.millrace.cluster.routing.OwnLoad;
 import dev.millrace.cluster.routing.PartialRouter;
 import dev.millrace.cluster.routing.Router;
 import dev.millrace.cluster.routing.Routers;
@@ -52,6 +57,9 @@ public final class Node implements NodeApi {
     private final Log log;
     private final FoldStage folds;
     private final Dispatcher dispatcher;
+    private final Admission admission;
+    private final Entrance entrance;
+    private final StrainMeter strain;
     private final PartialRouter partials;
     private final Combiner combiner;
     private final RerunService reruns;
@@ -68,22 +76,29 @@ public final class Node implements NodeApi {
         this.environment = environment;
         rack = Objects.requireNonNullElse(options.rack(), environment.address());
         long memory = options.memoryBytes();
-        Router router = Routers.named(options.router());
         messenger = new Messenger(environment);
         Sequencer sequencer = new Sequencer(environment);
         ticks = new TickLink(environment, messenger, sequencer, options.join(), memory);
-        log = new Log(environment, messenger, ticks, memory, this::retryAfterMs);
+        log = new Log(environment, messenger, ticks, memory);
         ShardMail mail = new ShardMail(messenger, ticks.view());
         partials = new PartialRouter(messenger, environment.clock(), ticks, mail);
         folds = new FoldStage(environment, ticks, memory, partials::send);
         combiner = new Combiner(environment.loop(), messenger, ticks, folds, mail);
-        dispatcher = new Dispatcher(environment, messenger, ticks, log.batches(), folds, mail, router, memory);
+        OwnLoad load = new OwnLoad(environment.clock(), folds, log::parseWaitMs);
+        Router.Context routing = new Router.Context(environment, messenger, ticks, mail, load::soon, memory);
+        dispatcher =
+                new Dispatcher(routing, Routers.named(options.router()).apply(routing), log.batches(), folds, load);
+        admission = new Admission(environment.clock(), ticks.view(), dispatcher::waitMs, folds::isFull);
+        entrance = new Entrance(routing, log, admission, dispatcher, load);
         reruns = new RerunService(
                 environment.loop(), messenger, ticks, log.batches(), folds, dispatcher::isRouting, memory);
         delivery = new Delivery(environment, messenger, ticks, memory / 4);
         shards = new ShardHost(environment, messenger, ticks, log, delivery, memory);
+        strain = new StrainMeter(shards::progress);
         sql = new SqlRequests(environment, ticks);
         status = new StatusService(messenger, ticks, sequencer);
+        ticks.addListener(admission);
+        ticks.addListener(strain);
         ticks.addListener(dispatcher);
         ticks.addListener(shards);
         consensus = sequencer.start(ticks, state -> new RaftConsensus(environment, messenger, options.join(), state));
@@ -104,7 +119,10 @@ public final class Node implements NodeApi {
     @Override
     public CompletableFuture<Ack> ingest(
             String stream, RecordFormat format, Bytes body, @Nullable ProducerNumber number) {
-        return onLoop(reply -> log.ingest(stream, format, body, number, reply));
+        return onLoop(reply -> {
+            backlogMs = Math.round(dispatcher.waitMs());
+            entrance.ingest(new Ingest(stream, format, body, number), reply);
+        });
     }
 
     @Override
@@ -137,11 +155,6 @@ public final class Node implements NodeApi {
         return backlogMs;
     }
 
-    private long retryAfterMs() {
-        backlogMs = Math.round(folds.backlogMs());
-        return dispatcher.retryAfterMs();
-    }
-
     private boolean isCaughtUp() {
         return ticks.self() != null
                 && ticks.silenceMs() < FRESH_WITHIN_MS
@@ -152,6 +165,7 @@ public final class Node implements NodeApi {
 
     private NodeReport report(long startId, boolean joining) {
         List<ClusterStatus.StepCounts> steps = List.of(
+                entrance.counts(),
                 dispatcher.counts(),
                 new ClusterStatus.StepCounts("rerun", 0, 0, reruns.rowsRun()),
                 partials.counts(combiner));
@@ -159,12 +173,13 @@ public final class Node implements NodeApi {
                 isCaughtUp(),
                 log.auditedThrough(),
                 log.copiesShort(),
-                Math.round(folds.backlogMs()),
+                Math.round(dispatcher.waitMs()),
                 log.recordsEntered(),
-                log.requestsRefused(),
+                log.requestsRefused() + admission.requestsRefused(),
                 messenger.framesSent(),
                 environment.clock().cpuMs(),
                 messenger.recentPeers(),
+                strain.strain(admission.heaviestProducerRate()),
                 steps,
                 shards.progress(),
                 Stream.concat(log.problems().stream(), shards.problems().stream())

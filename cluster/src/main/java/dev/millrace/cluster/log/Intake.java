@@ -12,6 +12,8 @@ import dev.millrace.records.MillraceException;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +35,6 @@ final class Intake {
 
     private final Environment environment;
     private final Ticks ticks;
-    private final Admission admission;
     private final BatchStore store;
     private final Copier copier;
     private final Packer packer;
@@ -41,22 +42,18 @@ final class Intake {
     private long unansweredBytes;
     private long unparsedBytes;
 
+    /** The requests that are with the CPU pool, oldest first. */
+    private final Set<Ticket> unparsed = new LinkedHashSet<>();
+
     /** A moving average, and so about how long the requests that are now in hand will take to leave. */
     private double answerMs;
 
     private long recordsEntered;
     private long requestsRefused;
 
-    Intake(
-            Environment environment,
-            Messenger messenger,
-            Ticks ticks,
-            long memoryBytes,
-            Admission admission,
-            BatchStore store) {
+    Intake(Environment environment, Messenger messenger, Ticks ticks, long memoryBytes, BatchStore store) {
         this.environment = environment;
         this.ticks = ticks;
-        this.admission = admission;
         this.store = store;
         this.copier = new Copier(environment, messenger, ticks.view());
         this.packer = new Packer(environment, ticks, copier);
@@ -74,6 +71,12 @@ final class Intake {
 
     long requestsRefused() {
         return requestsRefused;
+    }
+
+    long parseWaitMs() {
+        return unparsed.isEmpty()
+                ? 0
+                : environment.clock().steadyMs() - unparsed.iterator().next().arrivedMs;
     }
 
     void ingest(
@@ -100,10 +103,6 @@ final class Intake {
         if (store.isFull() || copier.areHoldersFull()) {
             return Copier.diskFull();
         }
-        long queriesBehindMs = admission.retryAfterMs();
-        if (queriesBehindMs > 0) {
-            return new MillraceException(ErrorCode.OVERLOADED, "queries are behind the log", queriesBehindMs);
-        }
         if (unansweredBytes > unansweredLimitBytes || unparsedBytes > UNPARSED_BYTES_PER_CPU * environment.cpuCount()) {
             long retryMs = Math.max(MIN_RETRY_MS, Math.min(MAX_RETRY_MS, Math.round(answerMs)));
             return new MillraceException(ErrorCode.OVERLOADED, "too many records are waiting on this node", retryMs);
@@ -125,10 +124,12 @@ final class Intake {
             return;
         }
         unparsedBytes += body.length();
+        unparsed.add(ticket);
         environment.cpu().execute(() -> {
             Runnable nextStep = parseNow(stream, format, body, number, ticket);
             environment.loop().execute(() -> {
                 unparsedBytes -= body.length();
+                unparsed.remove(ticket);
                 nextStep.run();
             });
         });

@@ -8,6 +8,7 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.records.Ack;
+import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
@@ -31,7 +32,7 @@ public final class Log {
     private final PageReader pages;
 
     /** {@code memoryBytes} is the node's whole heap. The log's caches and queues each take an eighth at most. */
-    public Log(Environment environment, Messenger messenger, Ticks ticks, long memoryBytes, Admission admission) {
+    public Log(Environment environment, Messenger messenger, Ticks ticks, long memoryBytes) {
         address = environment.address();
         loop = environment.loop();
         view = ticks.view();
@@ -39,7 +40,7 @@ public final class Log {
         cache = new BatchCache(environment.clock(), memoryBytes / 8);
         batches = new Batches(loop, messenger, view, store, cache);
         history = new History(environment, messenger, ticks);
-        intake = new Intake(environment, messenger, ticks, memoryBytes, admission, store);
+        intake = new Intake(environment, messenger, ticks, memoryBytes, store);
         auditor = new Auditor(environment, ticks, history, store, batches, memoryBytes);
         pages = new PageReader(ticks, history, batches, memoryBytes);
         ticks.addListener(new Ticks.Listener() {
@@ -72,6 +73,19 @@ public final class Log {
     /** The page is empty only at the end of the stream. The reply fails only with a {@link MillraceException}. */
     public void read(StreamInfo stream, long fromOffset, CompletableFuture<LogPage> reply) {
         pages.read(stream, fromOffset, reply);
+    }
+
+    /** The reply to a request that may or may not be in the log, because someone did not answer. */
+    public static MillraceException inDoubt(String who, boolean numbered) {
+        String what = who + " did not answer in time, so the records may or may not be in the log";
+        return numbered
+                ? new MillraceException(ErrorCode.UNAVAILABLE, what + "; send them again with the same Producer-Seq")
+                : new MillraceException(ErrorCode.OUTCOME_UNKNOWN, what + "; a Producer-Id would make a retry safe");
+    }
+
+    /** How long the oldest request that has yet to be parsed has waited. */
+    public long parseWaitMs() {
+        return intake.parseWaitMs();
     }
 
     public TickHistory history() {

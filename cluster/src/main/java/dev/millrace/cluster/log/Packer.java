@@ -10,7 +10,6 @@ import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.records.Ack;
-import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.wire.ByteWriter;
@@ -144,7 +143,7 @@ final class Packer {
         } else {
             Invariants.check(outcome instanceof Outcome.Unknown, "a batch is logged, refused or in doubt");
             for (int i = 0; i < requests.size(); i++) {
-                answers.get(i).fail(inDoubt(requests.get(i)));
+                answers.get(i).fail(Log.inDoubt("the sequencer", requests.get(i).number() != null));
             }
         }
     }
@@ -171,12 +170,5 @@ final class Packer {
         } else {
             answer.fail(Objects.requireNonNull(leftOut.refusal()).toException());
         }
-    }
-
-    private static MillraceException inDoubt(Submission.Request request) {
-        String what = "the sequencer did not answer in time, so the records may or may not be in the log";
-        return request.number() != null
-                ? new MillraceException(ErrorCode.UNAVAILABLE, what + "; send them again with the same Producer-Seq")
-                : new MillraceException(ErrorCode.OUTCOME_UNKNOWN, what + "; a Producer-Id would make a retry safe");
     }
 }

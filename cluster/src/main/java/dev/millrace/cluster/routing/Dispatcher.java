@@ -3,8 +3,6 @@ package dev.millrace.cluster.routing;
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.fold.FoldStage;
 import dev.millrace.cluster.fold.LoadedBatch;
-import dev.millrace.cluster.fold.ShardMail;
-import dev.millrace.cluster.log.Admission;
 import dev.millrace.cluster.log.BatchSource;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
@@ -20,12 +18,11 @@ import java.util.Deque;
 import java.util.List;
 
 /** When a tick takes in batches that entered here, sends each on to the fold step with the lowest expected delay. */
-public final class Dispatcher implements Ticks.Listener, Admission {
-    /** About a millisecond or two of folding: small enough to spread, and large enough to be worth a hop. */
-    private static final int ROWS_PER_JOB = 48_000;
+public final class Dispatcher implements Ticks.Listener {
+    /** Small enough to spread, and large enough to be worth a hop. */
+    private static final double JOB_MS = 3;
 
-    private static final long REFUSE_AFTER_MS = 120;
-    private static final long OVERLOADED_RETRY_MS = 250;
+    private static final int MOST_ROWS_IN_JOB = 48_000;
     private static final long HEDGE_AFTER_MS = 20;
     private static final long GIVE_UP_ON_HOP_MS = 200;
 
@@ -51,6 +48,7 @@ public final class Dispatcher implements Ticks.Listener, Admission {
     private final Ticks ticks;
     private final BatchSource source;
     private final FoldStage stage;
+    private final OwnLoad load;
     private final Router router;
     private final Neighbourhood neighbourhood;
     private final HopService hops;
@@ -59,28 +57,21 @@ public final class Dispatcher implements Ticks.Listener, Admission {
     /** The batches that are waiting to be routed, or are with a neighbour that has yet to ack. */
     private final LongSet inHand = new LongOpenHashSet();
 
-    private double enteringShareOfCpu;
+    private long unroutedWork;
     private double hedgesSaved = MOST_HEDGES_SAVED;
     private long rowsRunHere;
     private long rowsRoutedOn;
 
-    public Dispatcher(
-            Environment environment,
-            Messenger messenger,
-            Ticks ticks,
-            BatchSource source,
-            FoldStage stage,
-            ShardMail mail,
-            Router router,
-            long memoryBytes) {
-        this.environment = environment;
-        this.messenger = messenger;
-        this.ticks = ticks;
+    public Dispatcher(Router.Context node, Router router, BatchSource source, FoldStage stage, OwnLoad load) {
+        this.router = router;
         this.source = source;
         this.stage = stage;
-        this.router = router;
-        neighbourhood = new Neighbourhood(environment, messenger, ticks.view(), memoryBytes);
-        hops = new HopService(messenger, source, stage, mail);
+        this.load = load;
+        environment = node.environment();
+        messenger = node.messenger();
+        ticks = node.ticks();
+        neighbourhood = new Neighbourhood(environment, messenger, ticks.view(), router.mostNeighbours(node.memoryBytes()));
+        hops = new HopService(messenger, source, stage, node.mail(), () -> router.advertised(load.soon()));
     }
 
     @Override
@@ -92,14 +83,10 @@ public final class Dispatcher implements Ticks.Listener, Admission {
                 : BatchRef.allOf(tick).stream()
                         .filter(ref -> ref.batch().id().incarnation() == self.incarnation())
                         .toList();
-        double share = BatchRef.rowsIn(entered)
-                * stage.msPerRow()
-                / ticks.view().roles().tickPeriodMs();
-        enteringShareOfCpu += (share - enteringShareOfCpu) / 4;
-        for (List<BatchRef> run : BatchRef.inRunsOf(ROWS_PER_JOB, entered)) {
+        int rowsInJob = (int) Math.min(MOST_ROWS_IN_JOB, JOB_MS / stage.msPerRow());
+        for (List<BatchRef> run : BatchRef.inRunsOf(rowsInJob, entered)) {
             run.forEach(ref -> inHand.add(ref.key()));
-            LoadedBatch.loadAll(
-                    run, source, batches -> unrouted.add(new Job(batches, nowMs())), (ref, fetched) -> release(run));
+            LoadedBatch.loadAll(run, source, this::enqueue, (ref, fetched) -> release(run));
         }
         if (!entered.isEmpty()) {
             neighbourhood.probeIfDue();
@@ -112,15 +99,14 @@ public final class Dispatcher implements Ticks.Listener, Admission {
         stage.onViewReplaced();
     }
 
-    @Override
-    public long retryAfterMs() {
-        if (ticks.view().isOverloaded()) {
-            return OVERLOADED_RETRY_MS;
+    /** How long a new job would wait on this node. The neighbours that are working for it share what is unrouted. */
+    public double waitMs() {
+        double waitMs = Math.max(load.now().backlogMs(), (double) stage.oldestWaitMs());
+        if (unrouted.isEmpty()) {
+            return waitMs;
         }
-        long waitMs = Math.max(stage.oldestWaitMs(), unrouted.isEmpty() ? 0 : nowMs() - unrouted.element().madeAtMs);
-        return waitMs > REFUSE_AFTER_MS || stage.isFull()
-                ? Math.max(20, Math.min(1000, waitMs - REFUSE_AFTER_MS / 2))
-                : 0;
+        double unroutedMs = unroutedWork * stage.msPerRow() / (1 + neighbourhood.busyCount());
+        return waitMs + Math.max(unroutedMs, (double) (nowMs() - unrouted.element().madeAtMs));
     }
 
     public boolean isRouting(BatchRef batch) {
@@ -131,6 +117,20 @@ public final class Dispatcher implements Ticks.Listener, Admission {
         return new ClusterStatus.StepCounts("fold", rowsRunHere, rowsRoutedOn, hops.rowsRun());
     }
 
+    Router router() {
+        return router;
+    }
+
+    Neighbourhood neighbourhood() {
+        return neighbourhood;
+    }
+
+    private void enqueue(List<LoadedBatch> batches) {
+        Job job = new Job(batches, nowMs());
+        unrouted.add(job);
+        unroutedWork += FoldStage.workOf(job.refs);
+    }
+
     private void route() {
         while (!unrouted.isEmpty()) {
             Job job = unrouted.element();
@@ -139,10 +139,14 @@ public final class Dispatcher implements Ticks.Listener, Admission {
                 break;
             }
             unrouted.remove();
+            unroutedWork -= FoldStage.workOf(job.refs);
             if (choice instanceof Router.Choice.SendTo send) {
                 rowsRoutedOn += BatchRef.rowsIn(job.refs);
                 hedgesSaved = Math.min(MOST_HEDGES_SAVED, hedgesSaved + HEDGES_PER_SEND);
                 send(job, send.neighbour(), false);
+            } else if (choice instanceof Router.Choice.Carry carry) {
+                rowsRoutedOn += BatchRef.rowsIn(job.refs);
+                carry.carrier().accept(job.batches, () -> release(job.refs));
             } else {
                 rowsRunHere += BatchRef.rowsIn(job.refs);
                 runHere(job, false);
@@ -158,17 +162,17 @@ public final class Dispatcher implements Ticks.Listener, Admission {
 
     private void send(Job job, Neighbour to, boolean spare) {
         Router.Job described = describe(job);
-        long expectedMs = (long) (to.waitMs(described) + described.work() * to.msPerRow(described) + 2 * to.oneWayMs());
+        long expectedMs = (long) (to.delayMs(described) + to.oneWayMs());
         Loop.Timer hedge = environment.loop().schedule(expectedMs + HEDGE_AFTER_MS, () -> {
             if (!spare && router.hedges() && nowMs() - to.heardAtMs() >= HEDGE_AFTER_MS) {
                 to.onSilence();
                 hedge(job);
             }
         });
-        to.addUnacked(described.work());
+        to.onSent(described.work());
         Runnable settle = () -> {
             hedge.cancel();
-            to.addUnacked(-described.work());
+            to.onSettled(described.work(), (double) (nowMs() - described.nowMs() - expectedMs), nowMs());
             release(job.refs);
         };
         messenger.ask(
@@ -179,6 +183,7 @@ public final class Dispatcher implements Ticks.Listener, Admission {
                 ack -> {
                     settle.run();
                     to.onLoad(ack.load(), nowMs());
+                    router.onAck(to, ack.load());
                     if (!ack.folded()) {
                         runHere(job, spare);
                     }
@@ -208,11 +213,11 @@ public final class Dispatcher implements Ticks.Listener, Admission {
     private Router.Job describe(Job job) {
         long nowMs = nowMs();
         return new Router.Job(
+                Router.Step.FOLD,
                 FoldStage.workOf(job.refs),
-                nowMs - job.madeAtMs,
-                stage.backlogMs(),
-                stage.msPerRow(),
-                enteringShareOfCpu > 1,
+                (double) (nowMs - job.madeAtMs),
+                load.now(),
+                load.isHot(),
                 nowMs);
     }
 

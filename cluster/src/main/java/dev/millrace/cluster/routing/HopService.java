@@ -10,22 +10,25 @@ import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Folds the jobs that other nodes route here. */
 final class HopService {
     private final BatchSource source;
     private final FoldStage stage;
     private final ShardMail mail;
+    private final Supplier<Load> load;
     private long rowsRun;
 
-    HopService(Messenger messenger, BatchSource source, FoldStage stage, ShardMail mail) {
+    HopService(Messenger messenger, BatchSource source, FoldStage stage, ShardMail mail, Supplier<Load> load) {
+        this.load = load;
         this.source = source;
         this.stage = stage;
         this.mail = mail;
         messenger.answer(Hop.class, Hop.HopAck.class, (from, hop, reply) -> take(hop, reply));
         messenger.answer(Neighbourhood.LoadProbe.class, Load.class, (from, probe, reply) -> {
             stage.prepare();
-            reply.accept(load());
+            reply.accept(load.get());
         });
     }
 
@@ -51,7 +54,7 @@ final class HopService {
                     ? cargo.rows()
                     : source.cached(cargo.ref().batch().id());
             if (rows == null || stage.isFull()) {
-                reply.accept(new Hop.HopAck(false, load()));
+                reply.accept(new Hop.HopAck(false, load.get()));
                 return;
             }
             batches.add(new LoadedBatch(cargo.ref(), rows));
@@ -60,12 +63,8 @@ final class HopService {
             rowsRun += batches.stream()
                     .mapToLong(batch -> batch.ref().batch().rowCount())
                     .sum();
-            reply.accept(new Hop.HopAck(true, load()));
+            reply.accept(new Hop.HopAck(true, load.get()));
         });
         stage.run();
-    }
-
-    private Load load() {
-        return new Load(stage.backlogMs(), stage.msPerRow());
     }
 }

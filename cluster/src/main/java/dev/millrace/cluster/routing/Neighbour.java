@@ -1,19 +1,24 @@
 package dev.millrace.cluster.routing;
 
+import dev.millrace.cluster.admission.FadingSum;
 import dev.millrace.cluster.view.Member;
 import org.jspecify.annotations.Nullable;
 
-/** What this node knows of another's fold step, from the link between the two alone. */
+/** What this node knows of another's load, from the link between the two alone. */
 public final class Neighbour {
     /** Other senders are likely to pick the same node for the same reasons, so work in flight counts twice. */
     private static final int SENDERS_ASSUMED = 2;
 
+    private static final double LATENESS_MEMORY_MS = 2000;
+
     private final int memberId;
     private final String address;
+    private final FadingSum latenessMs = new FadingSum(LATENESS_MEMORY_MS);
     private @Nullable Load load;
     private long heardAtMs;
     private double roundTripMs = 1;
     private long unackedWork;
+    private int unackedJobs;
     private boolean unresponsive;
 
     Neighbour(Member member) {
@@ -36,12 +41,22 @@ public final class Neighbour {
         return backlogMs + SENDERS_ASSUMED * unackedWork * msPerRow(job);
     }
 
-    public double msPerRow(Router.Job job) {
-        return load == null ? job.ownMsPerRow() : load.msPerRow();
+    /** Until the job would be done there. */
+    public double delayMs(Router.Job job) {
+        return waitMs(job) + job.work() * msPerRow(job) + oneWayMs();
+    }
+
+    /** By how much it has lately been slower than it said. A node that is short of CPU is the last to know. */
+    public double latenessMs(long nowMs) {
+        return latenessMs.at(nowMs);
     }
 
     public double oneWayMs() {
         return roundTripMs / 2;
+    }
+
+    public int unackedJobs() {
+        return unackedJobs;
     }
 
     boolean isUnresponsive() {
@@ -52,8 +67,16 @@ public final class Neighbour {
         return heardAtMs;
     }
 
-    void addUnacked(long work) {
+    void onSent(long work) {
         unackedWork += work;
+        unackedJobs++;
+    }
+
+    /** The job was answered or given up on, this much later than expected. */
+    void onSettled(long work, double lateMs, long nowMs) {
+        unackedWork -= work;
+        unackedJobs--;
+        latenessMs.add(Math.max(0, lateMs - latenessMs.at(nowMs)) / 4, nowMs);
     }
 
     void onLoad(Load news, long nowMs) {
@@ -69,5 +92,9 @@ public final class Neighbour {
 
     void onSilence() {
         unresponsive = true;
+    }
+
+    private double msPerRow(Router.Job job) {
+        return (load == null ? job.own() : load).msPerRow();
     }
 }

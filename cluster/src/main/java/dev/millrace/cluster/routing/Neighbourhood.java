@@ -13,12 +13,6 @@ import java.util.Objects;
 
 /** The few nodes that this one may route to. Their number stays the same however large the cluster grows. */
 final class Neighbourhood {
-    private static final int MOST_NEIGHBOURS = 64;
-
-    /** A neighbour must keep a graph of all queries ready, which is a third of a small node's memory. */
-    private static final int MOST_SMALL_NEIGHBOURS = 4;
-
-    private static final long SMALL_BELOW_BYTES = 96 << 20;
     private static final long PROBE_ROUND_GAP_MS = 250;
     private static final int PROBES_PER_ROUND = 4;
     private static final long PROBE_AFTER_MS = 2000;
@@ -30,17 +24,17 @@ final class Neighbourhood {
     private final Clock clock;
     private final Messenger messenger;
     private final ClusterView view;
+    private final int mostNeighbours;
     private final long salt;
-    private final int size;
     private List<Neighbour> neighbours = List.of();
     private long layoutVersion = -1;
     private long probeAtMs = Long.MIN_VALUE;
     private int nextToProbe;
 
-    Neighbourhood(Environment environment, Messenger messenger, ClusterView view, long memoryBytes) {
+    Neighbourhood(Environment environment, Messenger messenger, ClusterView view, int mostNeighbours) {
+        this.mostNeighbours = mostNeighbours;
         this.messenger = messenger;
         this.view = view;
-        size = memoryBytes < SMALL_BELOW_BYTES ? MOST_SMALL_NEIGHBOURS : MOST_NEIGHBOURS;
         clock = environment.clock();
         salt = environment.random().nextLong();
     }
@@ -51,6 +45,13 @@ final class Neighbourhood {
         return neighbours.stream()
                 .filter(neighbour -> !neighbour.isUnresponsive())
                 .toList();
+    }
+
+    /** How many have work from this node. */
+    long busyCount() {
+        return neighbours.stream()
+                .filter(neighbour -> neighbour.unackedJobs() > 0)
+                .count();
     }
 
     /** Call while work is entering this node. One that takes none has no use for links. */
@@ -97,7 +98,7 @@ final class Neighbourhood {
         neighbours = view.roles().active().stream()
                 .filter(member -> member.up() && !member.address().equals(messenger.address()))
                 .sorted(Comparator.comparingLong(member -> HashCommon.murmurHash3(member.id() + salt)))
-                .limit(size)
+                .limit(mostNeighbours)
                 .map(member -> Objects.requireNonNullElseGet(known.get(member.id()), () -> new Neighbour(member)))
                 .toList();
     }

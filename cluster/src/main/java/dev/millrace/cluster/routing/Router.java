@@ -1,8 +1,15 @@
 package dev.millrace.cluster.routing;
 
+import dev.millrace.cluster.fold.LoadedBatch;
+import dev.millrace.cluster.fold.ShardMail;
+import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.ticks.TickLink;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 
-/** A rule for where the fold step runs. Each node has its own. */
+/** A rule for where the next step runs. Each node has its own. */
 public interface Router {
     Choice choose(Job job, List<Neighbour> neighbours);
 
@@ -11,16 +18,44 @@ public interface Router {
         return true;
     }
 
+    /** A neighbour must keep a graph of all queries ready, which is a third of a small node's memory. */
+    default int mostNeighbours(long memoryBytes) {
+        return memoryBytes < 96 << 20 ? 4 : 64;
+    }
+
+    /** What this node tells others of its load. */
+    default Load advertised(Load present) {
+        return present;
+    }
+
+    /** A neighbour has answered for a job. */
+    default void onAck(Neighbour neighbour, Load load) {}
+
+    /** What a rule may use of its node. Only rules that need more than the acks do. */
+    record Context(
+            Environment environment,
+            Messenger messenger,
+            TickLink ticks,
+            ShardMail mail,
+            Supplier<Load> load,
+            long memoryBytes) {}
+
+    enum Step {
+        /** A request that nobody has read. It cannot wait, so any choice but {@code SendTo} means here. */
+        INGEST,
+        FOLD
+    }
+
     /**
      * A job, and this node's own state.
      *
-     * @param work its cost in rows
+     * @param work its cost in rows folded
      * @param ageMs how long it has waited to be routed
-     * @param hot more work is entering this node than it could do itself
+     * @param hot about as much work is entering this node as it could do itself, or more
      */
-    record Job(long work, double ageMs, double ownBacklogMs, double ownMsPerRow, boolean hot, long nowMs) {
+    record Job(Step step, long work, double ageMs, Load own, boolean hot, long nowMs) {
         public double ownDelayMs() {
-            return ownBacklogMs + work * ownMsPerRow;
+            return own.backlogMs() + work * own.msPerRow();
         }
     }
 
@@ -34,5 +69,8 @@ public interface Router {
         record Later() implements Choice {}
 
         record SendTo(Neighbour neighbour) implements Choice {}
+
+        /** The rule has the batches folded by its own means, and then calls back. */
+        record Carry(BiConsumer<List<LoadedBatch>, Runnable> carrier) implements Choice {}
     }
 }

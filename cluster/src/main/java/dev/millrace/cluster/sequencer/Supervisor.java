@@ -1,5 +1,6 @@
 package dev.millrace.cluster.sequencer;
 
+import dev.millrace.cluster.admission.Throttle;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
@@ -9,9 +10,11 @@ import dev.millrace.engine.Lane;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
-/** The leader's housekeeping: who is up, how far the log may be cut, and whether the windows are overloaded. */
+/** The leader's housekeeping: who is up, how far the log may be cut, and how much input the windows can take. */
 final class Supervisor {
     private static final int MISSED_REPORTS_WHEN_DOWN = 6;
 
@@ -23,6 +26,7 @@ final class Supervisor {
 
     private final ClusterView view;
     private final Reports reports;
+    private final Throttle throttle = new Throttle();
     private long archivedThrough;
 
     Supervisor(ClusterView view, Reports reports) {
@@ -49,6 +53,35 @@ final class Supervisor {
         if (overloaded != view.isOverloaded()) {
             decide.accept(new Decision.Make(new Change.OverloadChanged(overloaded)));
         }
+        long limit = throttle.review(view.producerLimit(), readStrain());
+        if (limit != view.producerLimit()) {
+            decide.accept(new Decision.Make(new Change.ProducerLimitChanged(limit)));
+        }
+    }
+
+    /** It goes by the median partition's best replica, so that neither one query nor one node can slow the input. */
+    private Throttle.Reading readStrain() {
+        LongStream overdueMs = IntStream.range(0, ClusterView.PARTITIONS)
+                .mapToLong(partition -> healthOf(view.replicaMembers(partition))
+                        .mapToLong(health -> health.strain().overdueMs()[partition])
+                        .min()
+                        .orElse(0));
+        List<Member> all = view.roles().active();
+        return new Throttle.Reading(
+                reachedBy(ClusterView.PARTITIONS / 2 + 1, overdueMs),
+                healthOf(all)
+                        .mapToLong(health -> health.strain().heaviestProducerRate())
+                        .max()
+                        .orElse(0),
+                healthOf(all).mapToLong(NodeReport.Health::requestsRefused).sum());
+    }
+
+    private Stream<NodeReport.Health> healthOf(List<Member> members) {
+        return members.stream()
+                .filter(Member::up)
+                .map(reports::of)
+                .filter(Objects::nonNull)
+                .map(NodeReport::health);
     }
 
     private void reviewPresence(Consumer<Decision> decide) {

@@ -154,6 +154,11 @@ public final class StatusService {
     private List<String> problems() {
         List<String> problems = new ArrayList<>();
         addIf(view.isOverloaded(), "The windows are behind, so records are being refused.", problems);
+        addIf(
+                view.producerLimit() > 0,
+                "The windows are late, so each producer is held to about " + view.producerLimit()
+                        + " binary records a second.",
+                problems);
         for (Member member : view.members()) {
             healthOf(member).problems().forEach(problem -> problems.add(member.address() + ": " + problem));
         }

@@ -2,6 +2,7 @@ package dev.millrace.cluster.ticks;
 
 import dev.millrace.cluster.log.TickHistory;
 import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.ShardId;
 import java.util.List;
 
@@ -29,10 +30,24 @@ public record NodeReport(
             long messagesSent,
             long cpuMs,
             int peers,
+            Strain strain,
             List<ClusterStatus.StepCounts> steps,
             List<ShardProgress> shards,
             List<String> problems) {
-        public static final Health UNKNOWN = new Health(false, 0, 0, 0, 0, 0, 0, 0, 0, List.of(), List.of(), List.of());
+        public static final Health UNKNOWN = new Health(
+                false,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                new Strain(0, new long[ClusterView.PARTITIONS]),
+                List.of(),
+                List.of(),
+                List.of());
     }
 
     /**
@@ -42,6 +57,14 @@ public record NodeReport(
      * @param savedThrough its checkpoint and results are on disk through this time
      */
     public record ShardProgress(ShardId shard, long lagMs, long savedThrough, List<QueryCount> arithmeticFaults) {}
+
+    /**
+     * What the leader needs to limit the input.
+     *
+     * @param heaviestProducerRate in rows of work a second
+     * @param overdueMs by partition, the longest that this node's replicas have lately been past an epoch's end
+     */
+    public record Strain(long heaviestProducerRate, long[] overdueMs) {}
 
     public record QueryCount(long queryId, long count) {}
 }

@@ -25,4 +25,7 @@ public sealed interface Change {
 
     /** Whether the windows are so far behind that all nodes should refuse ingest. */
     record OverloadChanged(boolean overloaded) implements Change {}
+
+    /** The most rows of work a second that any one producer may send, or 0 for no limit. */
+    record ProducerLimitChanged(long rate) implements Change {}
 }

@@ -30,6 +30,7 @@ public final class ClusterView {
     private List<String> voters = List.of();
     private Change.Cut cut = new Change.Cut(0, 1);
     private boolean overloaded;
+    private long producerLimit;
     private long layoutVersion;
     private long standingsSinceTick;
     private final Roles roles = new Roles(this);
@@ -89,6 +90,11 @@ public final class ClusterView {
         return overloaded;
     }
 
+    /** See {@link Change.ProducerLimitChanged}. */
+    public long producerLimit() {
+        return producerLimit;
+    }
+
     /** Rises whenever members, replicas or voters change, so that what is derived from them can be cached. */
     public long layoutVersion() {
         return layoutVersion;
@@ -124,6 +130,8 @@ public final class ClusterView {
             catalog.forgetExpiredBy(cut.time());
         } else if (change instanceof Change.OverloadChanged changed) {
             overloaded = changed.overloaded();
+        } else if (change instanceof Change.ProducerLimitChanged changed) {
+            producerLimit = changed.rate();
         } else {
             applyToLayout(change);
         }
@@ -151,6 +159,7 @@ public final class ClusterView {
         List<Change> changes = new ArrayList<>();
         changes.add(cut);
         changes.add(new Change.OverloadChanged(overloaded));
+        changes.add(new Change.ProducerLimitChanged(producerLimit));
         changes.add(new Change.VotersChanged(voters));
         members.forEach(member -> changes.add(new Change.MemberChanged(member)));
         for (int partition = 0; partition < PARTITIONS; partition++) {

@@ -85,15 +85,6 @@ class IngestTest {
     }
 
     @Test
-    void refusesWhileQueriesAreBehind() {
-        cluster.queriesBehindMs = 250;
-        MillraceException refusal = cluster.awaitError(cluster.send(0, 1));
-        assertThat(refusal.code()).isEqualTo(ErrorCode.OVERLOADED);
-        assertThat(refusal.retryAfterMs()).isEqualTo(250);
-        assertThat(cluster.log(0).requestsRefused()).isOne();
-    }
-
-    @Test
     void refusesPastItsMemoryAndAppliesNothingThatItRefused() {
         List<CompletableFuture<Ack>> replies = IntStream.range(0, 40)
                 .mapToObj(i -> cluster.send(0, "other", cluster.newValues(50_000), null))

@@ -44,7 +44,6 @@ final class LogCluster {
     final World world;
     final FakeSequencer sequencer;
     final StreamInfo stream;
-    long queriesBehindMs;
 
     private final List<String> racks;
     private final Map<Integer, Log> logs = new TreeMap<>();
@@ -85,7 +84,7 @@ final class LogCluster {
     void start(int node) {
         Environment environment = machine(node).start();
         Ticks ticks = sequencer.admit(machine(node), racks.get(node));
-        logs.put(node, new Log(environment, new Messenger(environment), ticks, MEMORY_BYTES, () -> queriesBehindMs));
+        logs.put(node, new Log(environment, new Messenger(environment), ticks, MEMORY_BYTES));
     }
 
     StreamInfo createStream(String name, long retentionMs) {

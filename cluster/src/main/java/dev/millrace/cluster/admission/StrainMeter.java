@@ -1,0 +1,49 @@
+package dev.millrace.cluster.admission;
+
+import dev.millrace.cluster.ticks.NodeReport;
+import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Tick;
+import dev.millrace.engine.Lane;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Watches how late this node's replicas are. A report alone would miss the moments when most windows close. */
+public final class StrainMeter implements Ticks.Listener {
+    /** A report carries the peak of this span and the last, so between them reports miss nothing. */
+    private static final long SPAN_MS = 250;
+
+    private final Supplier<List<NodeReport.ShardProgress>> progress;
+    private long[] overdueMs = new long[ClusterView.PARTITIONS];
+    private long[] overdueBeforeMs = new long[ClusterView.PARTITIONS];
+    private long span;
+
+    public StrainMeter(Supplier<List<NodeReport.ShardProgress>> progress) {
+        this.progress = progress;
+    }
+
+    @Override
+    public void onTick(Tick tick) {
+        if (tick.time() / SPAN_MS != span) {
+            span = tick.time() / SPAN_MS;
+            overdueBeforeMs = overdueMs;
+            overdueMs = new long[ClusterView.PARTITIONS];
+        }
+        for (NodeReport.ShardProgress replica : progress.get()) {
+            Lane lane = replica.shard().lane();
+            long oldestOpenEnd = lane.epochEnd(lane.epochStart(tick.time()) - replica.lagMs());
+            int partition = replica.shard().partition();
+            overdueMs[partition] = Math.max(overdueMs[partition], tick.time() - oldestOpenEnd);
+        }
+    }
+
+    @Override
+    public void onViewReplaced() {}
+
+    public NodeReport.Strain strain(long heaviestProducerRate) {
+        long[] peaksMs = new long[ClusterView.PARTITIONS];
+        Arrays.setAll(peaksMs, partition -> Math.max(overdueMs[partition], overdueBeforeMs[partition]));
+        return new NodeReport.Strain(heaviestProducerRate, peaksMs);
+    }
+}

@@ -1,0 +1,90 @@
+package dev.millrace.cluster.admission;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LongSummaryStatistics;
+
+/**
+ * The leader's limit on each producer's rate, which holds the input to what the shards can take. One limit for all
+ * means that the light producers never meet it. It is revised once a second, which takes in a close of every window.
+ */
+public final class Throttle {
+    public static final long NO_LIMIT = 0;
+
+    private static final int READINGS_PER_STEP = 5;
+
+    /** Leaves the rest of the 300 ms for the ack and for delivery. */
+    private static final long TARGET_MS = 170;
+
+    /** Lateness that stays above this for a whole step is more than a burst or a failover. */
+    private static final long STANDING_MS = 300;
+
+    /** If this many cuts in a row miss the target, it is not the input that makes the shards late. */
+    private static final int MOST_CUTS_FOR_TARGET = 4;
+
+    private static final int STEPS_WITHOUT_TARGET = 30;
+    private static final double DEEPEST_CUT = 0.6;
+    private static final double SLIGHTEST_CUT = 0.94;
+    private static final double FIRST_GROWTH = 0.03;
+    private static final long LOWEST_LIMIT = 1000;
+
+    /**
+     * What the nodes last reported.
+     *
+     * @param overdueMs how late the typical shard has lately been at worst
+     * @param heaviestRate of any producer, in rows of work a second
+     * @param requestsRefused by all nodes since they started
+     */
+    public record Reading(long overdueMs, long heaviestRate, long requestsRefused) {}
+
+    private final Deque<Reading> readings = new ArrayDeque<>();
+    private double growth = FIRST_GROWTH;
+    private int cutsInARow;
+    private int readingsWithoutTarget;
+
+    /** Call every 200 ms with the limit that is in force. Gives the one that should be. */
+    public long review(long limit, Reading reading) {
+        readingsWithoutTarget = Math.max(0, readingsWithoutTarget - 1);
+        readings.add(reading);
+        if (readings.size() < READINGS_PER_STEP) {
+            return limit;
+        }
+        long next = step(limit);
+        if (next == limit) {
+            readings.remove();
+        } else {
+            readings.clear();
+        }
+        return next;
+    }
+
+    private long step(long limit) {
+        LongSummaryStatistics overdueMs =
+                readings.stream().mapToLong(Reading::overdueMs).summaryStatistics();
+        long heaviest = readings.stream().mapToLong(Reading::heaviestRate).max().orElseThrow();
+        boolean standing = overdueMs.getMin() > STANDING_MS;
+        boolean missesTarget = overdueMs.getMax() > TARGET_MS && readingsWithoutTarget == 0 && keepsRefusing();
+        if (standing || (missesTarget && cutsInARow < MOST_CUTS_FOR_TARGET)) {
+            cutsInARow = standing ? 0 : cutsInARow + 1;
+            growth = FIRST_GROWTH;
+            double cut = Math.sqrt((double) TARGET_MS / readings.getLast().overdueMs());
+            double from = (double) (limit == NO_LIMIT ? heaviest : Math.min(limit, heaviest));
+            return Math.max(LOWEST_LIMIT, Math.round(from * Math.max(DEEPEST_CUT, Math.min(SLIGHTEST_CUT, cut))));
+        }
+        if (missesTarget) {
+            readingsWithoutTarget = STEPS_WITHOUT_TARGET * READINGS_PER_STEP;
+        }
+        cutsInARow = 0;
+        if (limit == NO_LIMIT || missesTarget || !keepsRefusing()) {
+            return NO_LIMIT;
+        }
+        long grown = Math.round(limit * (1 + growth));
+        growth = Math.min(1, 2 * growth);
+        return grown > 2 * heaviest ? NO_LIMIT : grown;
+    }
+
+    /** Reports come a little less often than readings, so one reading may show no news. */
+    private boolean keepsRefusing() {
+        return readings.stream().mapToLong(Reading::requestsRefused).distinct().count() >= READINGS_PER_STEP - 1;
+    }
+}

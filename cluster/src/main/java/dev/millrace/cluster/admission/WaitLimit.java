@@ -1,0 +1,47 @@
+package dev.millrace.cluster.admission;
+
+/**
+ * How long work may wait on a node before requests are refused. A burst is better queued than refused, so the limit is
+ * loose until the queue has stood for a while. After a gap in the ticks, as in a failover, it is looser still.
+ */
+final class WaitLimit {
+    private static final long LOOSE_MS = 120;
+    private static final long TIGHT_MS = 30;
+    private static final long STANDING_AFTER_MS = 200;
+    private static final long STAYS_TIGHT_MS = 300;
+    private static final long USUAL_TICK_GAP_MS = 150;
+    private static final long MOST_LEEWAY_MS = 1000;
+
+    /** The work that a gap held up takes several times as long to clear, since new work keeps coming. */
+    private final FadingSum leewayMs = new FadingSum(1500);
+
+    private long shortAtMs;
+    private long tightUntilMs = Long.MIN_VALUE;
+    private long tickAtMs;
+    private boolean ticking;
+
+    WaitLimit(long nowMs) {
+        shortAtMs = nowMs;
+    }
+
+    void onTick(double waitMs, long nowMs) {
+        if (ticking && nowMs - tickAtMs > USUAL_TICK_GAP_MS) {
+            leewayMs.raiseTo((double) Math.min(MOST_LEEWAY_MS, nowMs - tickAtMs - USUAL_TICK_GAP_MS), nowMs);
+            shortAtMs = nowMs;
+        }
+        ticking = true;
+        tickAtMs = nowMs;
+        excessMs(waitMs, nowMs);
+    }
+
+    /** By how much this wait is over the limit. It is negative if under. */
+    double excessMs(double waitMs, long nowMs) {
+        double countedMs = waitMs - leewayMs.at(nowMs);
+        if (countedMs <= TIGHT_MS) {
+            shortAtMs = nowMs;
+        } else if (nowMs < tightUntilMs || nowMs - shortAtMs > STANDING_AFTER_MS) {
+            tightUntilMs = nowMs + STAYS_TIGHT_MS;
+        }
+        return countedMs - (nowMs < tightUntilMs ? TIGHT_MS : LOOSE_MS);
+    }
+}

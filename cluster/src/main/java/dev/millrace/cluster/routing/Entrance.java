@@ -1,0 +1,87 @@
+package dev.millrace.cluster.routing;
+
+import dev.millrace.cluster.admission.Admission;
+import dev.millrace.cluster.log.Log;
+import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.records.Ack;
+import dev.millrace.records.MillraceException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+
+/** The first hop: a request is refused, taken into the log here, or passed on unread to a neighbour. */
+public final class Entrance {
+    /** Passing on a smaller body costs about as much as taking it in. */
+    private static final int SMALLEST_ROUTED_BYTES = 16 << 10;
+
+    private final Clock clock;
+    private final Log log;
+    private final Admission admission;
+    private final Router router;
+    private final Neighbourhood neighbourhood;
+    private final OwnLoad load;
+    private final Forwarding forwarding;
+    private long rowsRunHere;
+    private long rowsRoutedOn;
+    private long rowsRunForOthers;
+
+    public Entrance(Router.Context node, Log log, Admission admission, Dispatcher dispatcher, OwnLoad load) {
+        this.log = log;
+        this.admission = admission;
+        this.load = load;
+        clock = node.environment().clock();
+        router = dispatcher.router();
+        neighbourhood = dispatcher.neighbourhood();
+        forwarding = new Forwarding(
+                node, router, (request, reply) -> runHere(request, counting(reply, rows -> rowsRunForOthers += rows)));
+    }
+
+    /** The reply fails only with a {@link MillraceException}. */
+    public void ingest(Ingest request, CompletableFuture<Ack> reply) {
+        MillraceException refusal = admission.clusterRefusal(request.number());
+        if (refusal != null) {
+            reply.completeExceptionally(refusal);
+            return;
+        }
+        load.onOffered(request.work());
+        if (choose(request) instanceof Router.Choice.SendTo send) {
+            admission.charge(request.number(), request.work());
+            forwarding.send(request, send.neighbour(), counting(reply, rows -> rowsRoutedOn += rows));
+        } else {
+            runHere(request, counting(reply, rows -> rowsRunHere += rows));
+        }
+    }
+
+    public ClusterStatus.StepCounts counts() {
+        return new ClusterStatus.StepCounts("ingest", rowsRunHere, rowsRoutedOn, rowsRunForOthers);
+    }
+
+    /** A binary body is cheap to take in, so short of being hot, a node does that and routes only the fold. */
+    private Router.Choice choose(Ingest request) {
+        int bytes = request.body().length();
+        if (bytes < SMALLEST_ROUTED_BYTES || !forwarding.hasRoomFor(bytes) || !(request.isText() || load.isHot())) {
+            return Router.Choice.HERE;
+        }
+        neighbourhood.probeIfDue();
+        Router.Job job =
+                new Router.Job(Router.Step.INGEST, request.work(), 0, load.soon(), load.isHot(), clock.steadyMs());
+        return router.choose(job, neighbourhood.usable());
+    }
+
+    private void runHere(Ingest request, CompletableFuture<Ack> reply) {
+        MillraceException refusal = admission.nodeRefusal(request.number());
+        if (refusal != null) {
+            reply.completeExceptionally(refusal);
+            return;
+        }
+        admission.charge(request.number(), request.work());
+        load.onLetIn(request.work());
+        log.ingest(request.stream(), request.format(), request.body(), request.number(), reply);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // A failure goes to whoever holds the reply.
+    private static CompletableFuture<Ack> counting(CompletableFuture<Ack> reply, LongConsumer count) {
+        reply.thenAccept(ack -> count.accept(ack.duplicate() ? 0 : ack.accepted()));
+        return reply;
+    }
+}

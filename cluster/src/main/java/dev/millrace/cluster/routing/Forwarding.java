@@ -1,0 +1,132 @@
+package dev.millrace.cluster.routing;
+
+import dev.millrace.cluster.log.Log;
+import dev.millrace.cluster.view.Member;
+import dev.millrace.records.Ack;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Both ends of passing a request on. The neighbour becomes its entry node, and its answer is the client's. A request is
+ * run at most once however the network repeats it, or a refusal could not promise that nothing was applied.
+ */
+final class Forwarding {
+    private static final int LARGEST_BODY_BYTES = 4 << 20;
+
+    /** A numbered request is safe to send again, so its producer is soon told to. Others get every chance. */
+    private static final long NUMBERED_PATIENCE_MS = 1000;
+
+    private static final long UNNUMBERED_PATIENCE_MS = 10_000;
+
+    /** It is meant for one start of one node, and serials rise within one start of its sender. */
+    record ForwardedIngest(int toIncarnation, int fromIncarnation, long serial, Ingest request) {}
+
+    record Declined(ErrorCode code, String message, long retryAfterMs) {}
+
+    record ForwardReply(@Nullable Ack ack, @Nullable Declined declined, Load load) {}
+
+    private record Newest(int incarnation, long serial) {}
+
+    private final Router.Context node;
+    private final Router router;
+    private final BiConsumer<Ingest, CompletableFuture<Ack>> runHere;
+    private final Map<String, Newest> newestBySender = new HashMap<>();
+    private long lastSerial;
+    private long unansweredBytes;
+
+    /** A moving average over all neighbours, against which each one's answers count as late. */
+    private double usualAnswerMs = 50;
+
+    Forwarding(Router.Context node, Router router, BiConsumer<Ingest, CompletableFuture<Ack>> runHere) {
+        this.node = node;
+        this.router = router;
+        this.runHere = runHere;
+        node.messenger().answer(ForwardedIngest.class, ForwardReply.class, this::take);
+    }
+
+    boolean hasRoomFor(int bytes) {
+        return node.ticks().self() != null
+                && bytes <= LARGEST_BODY_BYTES
+                && unansweredBytes + bytes <= node.memoryBytes() / 8;
+    }
+
+    void send(Ingest request, Neighbour to, CompletableFuture<Ack> reply) {
+        long work = request.work();
+        int bytes = request.body().length();
+        boolean numbered = request.number() != null;
+        long sentAtMs = nowMs();
+        to.onSent(work);
+        unansweredBytes += bytes;
+        Runnable settle = () -> {
+            unansweredBytes -= bytes;
+            to.onSettled(work, nowMs() - sentAtMs - usualAnswerMs, nowMs());
+        };
+        int toIncarnation = node.ticks().view().member(to.memberId()).incarnation();
+        int ownIncarnation = Objects.requireNonNull(node.ticks().self()).incarnation();
+        node.messenger()
+                .ask(
+                        to.address(),
+                        new ForwardedIngest(toIncarnation, ownIncarnation, ++lastSerial, request),
+                        ForwardReply.class,
+                        numbered ? NUMBERED_PATIENCE_MS : UNNUMBERED_PATIENCE_MS,
+                        answer -> {
+                            settle.run();
+                            to.onLoad(answer.load(), nowMs());
+                            router.onAck(to, answer.load());
+                            pass(answer, nowMs() - sentAtMs, reply);
+                        },
+                        () -> {
+                            settle.run();
+                            to.onSilence();
+                            reply.completeExceptionally(Log.inDoubt(to.address(), numbered));
+                        });
+    }
+
+    private void pass(ForwardReply answer, long tookMs, CompletableFuture<Ack> reply) {
+        Declined declined = answer.declined();
+        if (declined == null) {
+            usualAnswerMs += (tookMs - usualAnswerMs) / 32;
+            reply.complete(Objects.requireNonNull(answer.ack()));
+        } else {
+            reply.completeExceptionally(
+                    new MillraceException(declined.code(), declined.message(), declined.retryAfterMs()));
+        }
+    }
+
+    /** One that may be a repeat gets no answer, since the first copy may have been applied. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The outcome goes to the sender.
+    private void take(String from, ForwardedIngest forwarded, Consumer<ForwardReply> reply) {
+        Member self = node.ticks().self();
+        if (self == null || self.incarnation() != forwarded.toIncarnation() || !isNew(from, forwarded)) {
+            return;
+        }
+        newestBySender.put(from, new Newest(forwarded.fromIncarnation(), forwarded.serial()));
+        node.ticks().hurry();
+        CompletableFuture<Ack> outcome = new CompletableFuture<>();
+        outcome.whenComplete((ack, failure) -> reply.accept(new ForwardReply(
+                ack,
+                failure instanceof MillraceException error
+                        ? new Declined(error.code(), error.getMessage(), error.retryAfterMs())
+                        : null,
+                router.advertised(node.load().get()))));
+        runHere.accept(forwarded.request(), outcome);
+    }
+
+    private boolean isNew(String from, ForwardedIngest forwarded) {
+        Newest newest = newestBySender.get(from);
+        return newest == null
+                || forwarded.fromIncarnation() > newest.incarnation()
+                || (forwarded.fromIncarnation() == newest.incarnation() && forwarded.serial() > newest.serial());
+    }
+
+    private long nowMs() {
+        return node.environment().clock().steadyMs();
+    }
+}
