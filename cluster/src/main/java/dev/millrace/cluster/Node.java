@@ -88,7 +88,7 @@ public final class Node implements NodeApi {
         Router.Context routing = new Router.Context(environment, messenger, ticks, mail, load::soon, memory);
         dispatcher =
                 new Dispatcher(routing, Routers.named(options.router()).apply(routing), log.batches(), folds, load);
-        admission = new Admission(environment.clock(), ticks.view(), dispatcher::waitMs, folds::isFull);
+        admission = new Admission(environment.clock(), ticks.view(), this::measureWaitMs, folds::isFull);
         entrance = new Entrance(routing, log, admission, dispatcher, load);
         reruns = new RerunService(
                 environment.loop(), messenger, ticks, log.batches(), folds, dispatcher::isRouting, memory);
@@ -119,10 +119,7 @@ public final class Node implements NodeApi {
     @Override
     public CompletableFuture<Ack> ingest(
             String stream, RecordFormat format, Bytes body, @Nullable ProducerNumber number) {
-        return onLoop(reply -> {
-            backlogMs = Math.round(dispatcher.waitMs());
-            entrance.ingest(new Ingest(stream, format, body, number), reply);
-        });
+        return onLoop(reply -> entrance.ingest(new Ingest(stream, format, body, number), reply));
     }
 
     @Override
@@ -153,6 +150,12 @@ public final class Node implements NodeApi {
     @Override
     public long backlogMs() {
         return backlogMs;
+    }
+
+    private double measureWaitMs() {
+        double waitMs = dispatcher.waitMs();
+        backlogMs = Math.round(waitMs);
+        return waitMs;
     }
 
     private boolean isCaughtUp() {

@@ -12,8 +12,6 @@ import dev.millrace.records.MillraceException;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +24,6 @@ final class Intake {
 
     private static final int TEXT_BYTES_ON_LOOP = 1 << 10;
 
-    /** About a tenth of a second of parsing. */
-    private static final long UNPARSED_BYTES_PER_CPU = 8 << 20;
-
     private static final int REQUEST_OVERHEAD_BYTES = 512;
     private static final long MIN_RETRY_MS = 10;
     private static final long MAX_RETRY_MS = 2_000;
@@ -37,13 +32,10 @@ final class Intake {
     private final Ticks ticks;
     private final BatchStore store;
     private final Copier copier;
+    private final ParseQueue parsing;
     private final Packer packer;
     private final long unansweredLimitBytes;
     private long unansweredBytes;
-    private long unparsedBytes;
-
-    /** The requests that are with the CPU pool, oldest first. */
-    private final Set<Ticket> unparsed = new LinkedHashSet<>();
 
     /** A moving average, and so about how long the requests that are now in hand will take to leave. */
     private double answerMs;
@@ -56,6 +48,7 @@ final class Intake {
         this.ticks = ticks;
         this.store = store;
         this.copier = new Copier(environment, messenger, ticks.view());
+        this.parsing = new ParseQueue(environment);
         this.packer = new Packer(environment, ticks, copier);
         this.unansweredLimitBytes = Math.min(memoryBytes / 8, 128 << 20);
     }
@@ -73,10 +66,8 @@ final class Intake {
         return requestsRefused;
     }
 
-    long parseWaitMs() {
-        return unparsed.isEmpty()
-                ? 0
-                : environment.clock().steadyMs() - unparsed.iterator().next().arrivedMs;
+    double parseWaitMs() {
+        return parsing.waitMs();
     }
 
     void ingest(
@@ -103,7 +94,7 @@ final class Intake {
         if (store.isFull() || copier.areHoldersFull()) {
             return Copier.diskFull();
         }
-        if (unansweredBytes > unansweredLimitBytes || unparsedBytes > UNPARSED_BYTES_PER_CPU * environment.cpuCount()) {
+        if (unansweredBytes > unansweredLimitBytes || parsing.isFull()) {
             long retryMs = Math.max(MIN_RETRY_MS, Math.min(MAX_RETRY_MS, Math.round(answerMs)));
             return new MillraceException(ErrorCode.OVERLOADED, "too many records are waiting on this node", retryMs);
         }
@@ -123,16 +114,7 @@ final class Intake {
             parseNow(stream, format, body, number, ticket).run();
             return;
         }
-        unparsedBytes += body.length();
-        unparsed.add(ticket);
-        environment.cpu().execute(() -> {
-            Runnable nextStep = parseNow(stream, format, body, number, ticket);
-            environment.loop().execute(() -> {
-                unparsedBytes -= body.length();
-                unparsed.remove(ticket);
-                nextStep.run();
-            });
-        });
+        parsing.submit(body.length(), () -> parseNow(stream, format, body, number, ticket));
     }
 
     /** Safe on any thread. Gives what is left to do on the loop. */

@@ -83,8 +83,8 @@ public final class Log {
                 : new MillraceException(ErrorCode.OUTCOME_UNKNOWN, what + "; a Producer-Id would make a retry safe");
     }
 
-    /** How long the oldest request that has yet to be parsed has waited. */
-    public long parseWaitMs() {
+    /** How long a request would wait to be parsed. */
+    public double parseWaitMs() {
         return intake.parseWaitMs();
     }
 

@@ -70,7 +70,8 @@ public final class Dispatcher implements Ticks.Listener {
         environment = node.environment();
         messenger = node.messenger();
         ticks = node.ticks();
-        neighbourhood = new Neighbourhood(environment, messenger, ticks.view(), router.mostNeighbours(node.memoryBytes()));
+        neighbourhood =
+                new Neighbourhood(environment, messenger, ticks.view(), router.mostNeighbours(node.memoryBytes()));
         hops = new HopService(messenger, source, stage, node.mail(), () -> router.advertised(load.soon()));
     }
 

@@ -18,7 +18,7 @@ public record Ingest(
 
     /** Roughly its cost, counted in rows folded. */
     long work() {
-        return 1 + body.length() / (isText() ? TEXT_BYTES_PER_ROW_OF_WORK : BINARY_BYTES_PER_ROW_OF_WORK);
+        return 1L + body.length() / (isText() ? TEXT_BYTES_PER_ROW_OF_WORK : BINARY_BYTES_PER_ROW_OF_WORK);
     }
 
     boolean isText() {

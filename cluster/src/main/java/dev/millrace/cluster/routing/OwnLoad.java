@@ -3,7 +3,7 @@ package dev.millrace.cluster.routing;
 import dev.millrace.cluster.admission.FadingSum;
 import dev.millrace.cluster.fold.FoldStage;
 import dev.millrace.cluster.runtime.Clock;
-import java.util.function.LongSupplier;
+import java.util.function.DoubleSupplier;
 
 /** What is waiting on this node, and what is coming at it. */
 public final class OwnLoad {
@@ -15,11 +15,11 @@ public final class OwnLoad {
 
     private final Clock clock;
     private final FoldStage stage;
-    private final LongSupplier parseWaitMs;
+    private final DoubleSupplier parseWaitMs;
     private final FadingSum offeredWork = new FadingSum(OFFERED_MEMORY_MS);
     private final FadingSum workInIngest = new FadingSum(INGEST_MS);
 
-    public OwnLoad(Clock clock, FoldStage stage, LongSupplier parseWaitMs) {
+    public OwnLoad(Clock clock, FoldStage stage, DoubleSupplier parseWaitMs) {
         this.clock = clock;
         this.stage = stage;
         this.parseWaitMs = parseWaitMs;
@@ -27,7 +27,7 @@ public final class OwnLoad {
 
     /** As a job that is ready to fold would find it. */
     Load now() {
-        return new Load(stage.backlogMs() + parseWaitMs.getAsLong(), stage.msPerRow());
+        return new Load(stage.backlogMs() + parseWaitMs.getAsDouble(), stage.msPerRow());
     }
 
     /** With the requests that have been let in, and will soon be folded. */

@@ -6,7 +6,6 @@ import dev.millrace.cluster.view.BatchId;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.records.Ack;
 import dev.millrace.records.ErrorCode;
-import dev.millrace.records.MillraceException;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;

@@ -1,0 +1,201 @@
+package dev.millrace.simulator.storm;
+
+import dev.millrace.cluster.Node;
+import dev.millrace.cluster.NodeApi;
+import dev.millrace.cluster.NodeOptions;
+import dev.millrace.cluster.delivery.Cursor;
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.routing.Ingest;
+import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.engine.Lane;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.Invariants;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.ResultValues;
+import dev.millrace.records.encoding.RowsWriter;
+import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.simulator.world.Machine;
+import dev.millrace.simulator.world.World;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One-core nodes, and streams that each have a query that counts their records. Every window is checked against the
+ * acks. A CPU task costs the same whatever it holds, so load is a matter of how many tasks there are.
+ */
+public final class CountingCluster {
+    private static final long WINDOW_MS = 200;
+    private static final long START_WITHIN_MS = 120_000;
+    private static final long SETTLE_WITHIN_MS = 60_000;
+
+    private record WindowName(String stream, long end) {}
+
+    private final World world;
+    private final List<NodeApi> nodes = new ArrayList<>();
+    private final Map<WindowName, Long> acknowledged = new HashMap<>();
+    private final Map<WindowName, Long> counted = new HashMap<>();
+    private final Map<Long, Long> latenessByEnd = new HashMap<>();
+    private final TreeMap<Long, Long> longestWaitByEnd = new TreeMap<>();
+    private long progress;
+    private long rowsInDoubt;
+    private int unanswered;
+
+    public CountingCluster(long seed, int size, String router, int streams) {
+        world = new World(seed);
+        List<String> founders = IntStream.range(0, Math.min(5, size))
+                .mapToObj(CountingCluster::addressOf)
+                .toList();
+        for (int number = 0; number < size; number++) {
+            Machine machine = world.machine(addressOf(number));
+            machine.setCpuCount(1);
+            Environment environment = machine.start();
+            machine.execute(() -> nodes.add(new Node(environment, new NodeOptions(founders, null, router, 256 << 20))));
+            world.runFor(1);
+        }
+        for (long waitedMs = 0; !isReady(size); waitedMs += 500) {
+            Invariants.check(waitedMs < START_WITHIN_MS, "the cluster starts");
+            world.runFor(500);
+        }
+        define(streams);
+    }
+
+    public static String streamName(int number) {
+        return "s" + number;
+    }
+
+    /** Rows of the streams' one column. */
+    public static Bytes body(RecordFormat format, int rows) {
+        Bytes text = Bytes.of("{\"k\":1}\n".repeat(rows).getBytes(StandardCharsets.UTF_8));
+        if (format == RecordFormat.NDJSON) {
+            return text;
+        }
+        RowsWriter writer = new RowsWriter(List.of(ColumnType.BIGINT));
+        for (int row = 0; row < rows; row++) {
+            writer.putLong(0, 1);
+            writer.endRow();
+        }
+        return writer.finish().bytes();
+    }
+
+    public World world() {
+        return world;
+    }
+
+    public List<NodeApi> nodes() {
+        return List.copyOf(nodes);
+    }
+
+    public Machine machine(int number) {
+        return world.machine(addressOf(number));
+    }
+
+    public ClusterStatus status() {
+        return await(nodes.get(0).status());
+    }
+
+    /** Sends a request once. {@code then} gets null if it was accepted. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The reply is handled in a step of its own, where errors surface.
+    public void send(int node, Ingest request, int rows, long dueAt, Consumer<@Nullable MillraceException> then) {
+        unanswered++;
+        nodes.get(node)
+                .ingest(request.stream(), request.format(), request.body(), request.number())
+                .whenComplete((ack, failure) -> world.after(0, () -> {
+                    unanswered--;
+                    MillraceException error = (MillraceException) failure;
+                    if (error == null) {
+                        long end = Lane.LONG_PANES.epochEnd(ack.acceptedAt());
+                        acknowledged.merge(new WindowName(request.stream(), end), (long) rows, Long::sum);
+                        latenessByEnd.merge(end, Math.max(0, ack.acceptedAt() - dueAt), Math::max);
+                    } else if (error.code() != ErrorCode.OVERLOADED) {
+                        rowsInDoubt += rows;
+                    }
+                    then.accept(error);
+                }));
+    }
+
+    /** Waits for the last results. Each must hold what was acknowledged, and no more than was left in doubt besides. */
+    public void settleAndCheck() {
+        Invariants.check(world.runUntil(() -> unanswered == 0, SETTLE_WITHIN_MS), "every request is answered");
+        long end = world.wallMs() + WINDOW_MS;
+        Invariants.check(world.runUntil(() -> progress >= end, SETTLE_WITHIN_MS), "the results catch up");
+        acknowledged.forEach((window, rows) -> Invariants.check(
+                counted.getOrDefault(window, 0L) >= rows, window + " holds all that was acknowledged"));
+        Invariants.check(sum(counted) - sum(acknowledged) <= rowsInDoubt, "nothing refused or repeated is counted");
+    }
+
+    public int windowsChecked() {
+        return counted.size();
+    }
+
+    /** By window end, the delay of its slowest result. As in the storm, it includes how late records were accepted. */
+    public NavigableMap<Long, Long> delaysMs() {
+        NavigableMap<Long, Long> delays = new TreeMap<>(longestWaitByEnd);
+        delays.replaceAll((end, waitMs) -> waitMs + latenessByEnd.getOrDefault(end, 0L));
+        return delays;
+    }
+
+    private boolean isReady(int size) {
+        CompletableFuture<ClusterStatus> status = nodes.get(0).status();
+        world.runUntil(status::isDone, START_WITHIN_MS);
+        return !status.isCompletedExceptionally()
+                && status.join().ready()
+                && status.join().nodes().size() == size;
+    }
+
+    private void define(int streams) {
+        StringBuilder sql = new StringBuilder();
+        List<Cursor> cursors = new ArrayList<>();
+        for (int number = 0; number < streams; number++) {
+            String name = streamName(number);
+            sql.append("CREATE STREAM %s (k BIGINT); CREATE QUERY n_%s AS SELECT COUNT(*) AS n".formatted(name, name))
+                    .append(" FROM TUMBLE(%s, accepted_at, INTERVAL '200' MILLISECOND) GROUP BY window_end;"
+                            .formatted(name));
+            cursors.add(new Cursor("n_" + name, null));
+        }
+        await(nodes.get(0).sql(sql.toString(), null));
+        await(nodes.get(0).subscribe(cursors, (lines, sent) -> {
+                    lines.forEach(this::hear);
+                    sent.run();
+                }))
+                .start();
+        world.runFor(2 * WINDOW_MS);
+    }
+
+    private void hear(ResultLine line) {
+        if (line instanceof ResultLine.Window window) {
+            Long count = (Long) ResultValues.read(new ByteReader(window.rows()));
+            WindowName name = new WindowName(window.query().name().written().substring("n_".length()), window.end());
+            Invariants.check(counted.put(name, Objects.requireNonNull(count)) == null, name + " comes once");
+            longestWaitByEnd.merge(window.end(), world.wallMs() - window.end(), Math::max);
+        } else {
+            progress = ((ResultLine.Progress) line).time();
+        }
+    }
+
+    private <T> T await(CompletableFuture<T> reply) {
+        Invariants.check(world.runUntil(reply::isDone, START_WITHIN_MS), "a call is answered");
+        return reply.join();
+    }
+
+    private static long sum(Map<WindowName, Long> rows) {
+        return rows.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    private static String addressOf(int number) {
+        return "n" + number + ":7000";
+    }
+}
