@@ -24,6 +24,7 @@ import java.util.Map;
  * @param fleet what nodes used in the storm by their own account: all of them, and those in each role
  * @param failures why the run did not pass
  * @param routedShare by step, how much of its work was sent to another node; empty if the status was not followed
+ * @param heldRate the highest rate that was accepted in full, and kept the bound, for 5 s on end
  */
 public record Report(
         long offered,
@@ -45,7 +46,8 @@ public record Report(
         List<Recovery> faults,
         Map<String, FleetMeter.Usage> fleet,
         Admissions.Summary admission,
-        Map<String, Double> routedShare) {
+        Map<String, Double> routedShare,
+        long heldRate) {
 
     /** The settings, as given or defaulted. */
     public record Run(

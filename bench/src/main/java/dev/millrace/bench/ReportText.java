@@ -75,6 +75,7 @@ public final class ReportText {
                     "Overload  %,d records a second accepted in the storm; the last refusal came %,d ms after it",
                     report.admission().stormRate(), report.admission().lastRefusalAfterStormMs());
         }
+        line("Held      %,d records a second for 5 s on end", report.heldRate());
         if (!report.routedShare().isEmpty()) {
             line("Routed    share of each step sent to another node: %s", report.routedShare());
         }

@@ -23,6 +23,7 @@ import dev.millrace.bench.workload.StormQuery;
 import dev.millrace.bench.workload.Workload;
 import dev.millrace.client.ClientOptions;
 import dev.millrace.client.MillraceClient;
+import dev.millrace.client.ProducerOptions;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import java.nio.file.Path;
@@ -82,11 +83,7 @@ public final class StormRun {
                 cluster.urls(), ClientOptions.DEFAULTS.withThreads(Math.min(cores, MOST_CLIENT_THREADS)));
         session = new Session(client, workload, ledger);
         standing = new StandingQueries(session);
-        producers = new Producers(
-                session,
-                region -> settings.scenario().producerOptions(region, workload.schedule(), cluster.urls()),
-                settings.format(),
-                cores);
+        producers = new Producers(session, this::producerOptions, settings.format(), cores);
         stall = new Stall(settings.scenario().stalledSubscribers(), cluster.urls());
         churn = new Churn(session, observer);
         nodeMeter = new ProcessMeter(cluster::pids);
@@ -96,6 +93,12 @@ public final class StormRun {
     public static Report run(Settings settings, Cluster cluster, Path scratch, Observer observer)
             throws InterruptedException {
         return new StormRun(settings, cluster, scratch, observer).run();
+    }
+
+    /** A ramp is meant to pass what the cluster can take, so it does not queue up what is refused. */
+    private ProducerOptions producerOptions(int region) {
+        ProducerOptions options = settings.scenario().producerOptions(region, workload.schedule(), cluster.urls());
+        return settings.load().doublingMs() > 0 ? options.withRetryOnRefusal(false) : options;
     }
 
     private Report run() throws InterruptedException {
@@ -284,6 +287,7 @@ public final class StormRun {
                 Recovery.of(disruptions, delays),
                 fleetMeter.usage(),
                 ledger.admissions().summary(),
-                nodeSamples.routedShares());
+                nodeSamples.routedShares(),
+                measured.heldRate());
     }
 }

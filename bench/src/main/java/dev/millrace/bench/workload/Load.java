@@ -9,6 +9,7 @@ import dev.millrace.records.MillraceException;
  * @param peakRate records a second in the storm
  * @param warmupMs how long the calm lasts before the storm
  * @param calmAfterMs how long the calm goes on after the storm
+ * @param doublingMs 0 for a steady storm. Otherwise the whole load doubles this often, and peaks as the storm ends
  * @param shortestPeriodMs with {@code longestPeriodMs}, the range from which each producer draws its time between sends
  */
 public record Load(
@@ -16,6 +17,7 @@ public record Load(
         long warmupMs,
         long stormMs,
         long calmAfterMs,
+        long doublingMs,
         int producers,
         int shortestPeriodMs,
         int longestPeriodMs) {
@@ -24,6 +26,7 @@ public record Load(
     public Load {
         require(peakRate >= 1 && peakRate <= 1_000_000_000, "the rate must be from 1 to 1,000,000,000");
         require(warmupMs >= 0, "the warm-up cannot be negative");
+        require(doublingMs >= 0, "the ramp cannot be negative");
         require(stormMs >= 1000, "the storm must last at least a second");
         require(producers >= Grid.REGIONS, "there must be a producer for each of the " + Grid.REGIONS + " regions");
         require(
@@ -33,7 +36,7 @@ public record Load(
 
     /** A load that ends with its storm. */
     public Load(long peakRate, long warmupMs, long stormMs, int producers, int shortestPeriodMs, int longestPeriodMs) {
-        this(peakRate, warmupMs, stormMs, 0, producers, shortestPeriodMs, longestPeriodMs);
+        this(peakRate, warmupMs, stormMs, 0, 0, producers, shortestPeriodMs, longestPeriodMs);
     }
 
     public double calmRate() {
@@ -43,6 +46,12 @@ public record Load(
     /** What the storm adds, all of it in one region. */
     public double extraRate() {
         return peakRate - calmRate();
+    }
+
+    /** What the rates are multiplied by at this time. */
+    public double scaleAt(long timeMs) {
+        long toPeakMs = Math.max(0, stormEndMs() - Math.max(warmupMs, timeMs));
+        return doublingMs == 0 ? 1 : Math.pow(2, (double) -toPeakMs / doublingMs);
     }
 
     public long stormEndMs() {

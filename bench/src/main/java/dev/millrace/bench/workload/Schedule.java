@@ -113,7 +113,7 @@ public final class Schedule {
     private long rowsAt(double regionRate, int producer, long beat) {
         Rhythm rhythm = rhythms.get(producer);
         int producersInRegion = (load.producers() - regionOf(producer) + Grid.REGIONS - 1) / Grid.REGIONS;
-        double perBeat = regionRate / producersInRegion * rhythm.periodMs / 1000;
+        double perBeat = regionRate * load.scaleAt(dueMs(producer, beat)) / producersInRegion * rhythm.periodMs / 1000;
         return (long) (perBeat * (beat + 1) + rhythm.carry) - (long) (perBeat * beat + rhythm.carry);
     }
 }

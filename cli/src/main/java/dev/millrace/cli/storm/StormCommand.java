@@ -40,6 +40,12 @@ final class StormCommand implements Callable<Integer> {
     @Option(names = "--seconds", paramLabel = "S", description = "The storm's length (30).")
     private @Nullable Integer seconds;
 
+    @Option(
+            names = "--ramp",
+            paramLabel = "S",
+            description = "Double the load this often, to find the rate that holds.")
+    private int ramp;
+
     @Option(names = "--warmup", paramLabel = "S", description = "The calm before it, at a fifth of the rate (60).")
     private @Nullable Integer warmup;
 
@@ -154,6 +160,7 @@ final class StormCommand implements Callable<Integer> {
                 1000L * requireNonNullElse(warmup, defaults.warmup()),
                 1000L * requireNonNullElse(seconds, defaults.seconds()),
                 scenario.calmAfterMs(),
+                1000L * ramp,
                 requireNonNullElse(producers, defaults.producers()),
                 periodsMs.get(0),
                 periodsMs.get(periodsMs.size() - 1));
