@@ -58,6 +58,8 @@ public final class Simulation {
                         ? fleet.dice().between(60_000, 130_000)
                         : fleet.dice().between(15_000, 40_000));
         nemesis.heal();
+        // A crash that waits for a disk call may have yet to land.
+        world.runFor(POLL_MS);
         workload.stopChangingQueries();
         recover();
         fleet.note("all is calm");

@@ -159,8 +159,7 @@ final class NodeProcess implements Loop, Clock, Network {
 
     private void runNow(Runnable task) {
         try {
-            task.run();
-        } catch (ProcessEnded | FakeDisk.Failure e) {
+ task.run(); } catch (ProcessEnded | FakeDisk.Failure e) {
             if (alive) {
                 machine.kill();
             }
