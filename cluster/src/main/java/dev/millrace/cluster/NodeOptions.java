@@ -10,5 +10,10 @@ import org.jspecify.annotations.Nullable;
  * @param rack this node's failure domain, or null for one of its own
  * @param router the name of the routing rule
  * @param memoryBytes the heap that the node may plan on; each cache and queue takes a share of it
+ * @param shardBudget the units of work a second that the large queries of an ordinary shard may cost together, past
+ *     which the costliest moves to a heavy lane
  */
-public record NodeOptions(List<String> join, @Nullable String rack, String router, long memoryBytes) {}
+public record NodeOptions(List<String> join, @Nullable String rack, String router, long memoryBytes, long shardBudget) {
+    /** About 50 ms of a core. */
+    public static final long DEFAULT_SHARD_BUDGET = 300_000;
+}

@@ -1,12 +1,15 @@
 package dev.millrace.engine;
 
 import dev.millrace.sql.plan.QueryPlan;
+import java.util.List;
 
 /**
  * A class of queries with its own coverage and window state, so that one class cannot hold up another.
  *
  * <p>A lane cuts {@code accepted_at} into <em>epochs</em>. A partial holds records of one epoch, and no window of the
  * lane starts or ends inside one. Stored by position, so new ones go last.
+ *
+ * <p>Each ordinary lane has a <em>heavy</em> twin, which works the same way, for the queries that cost too much.
  */
 public enum Lane {
     ALERTS(1),
@@ -14,7 +17,12 @@ public enum Lane {
     /** Windows with an edge off the 200 ms grid. Each tick is an epoch. */
     SHORT_PANES(1),
 
-    LONG_PANES(200);
+    LONG_PANES(200),
+    HEAVY_ALERTS(1),
+    HEAVY_SHORT_PANES(1),
+    HEAVY_LONG_PANES(200);
+
+    public static final List<Lane> ORDINARY = List.of(ALERTS, SHORT_PANES, LONG_PANES);
 
     private final long epochMs;
 
@@ -28,6 +36,22 @@ public enum Lane {
             return windowed.slideMs() % grid == 0 && windowed.sizeMs() % grid == 0 ? LONG_PANES : SHORT_PANES;
         }
         return ALERTS;
+    }
+
+    public boolean isHeavy() {
+        return this == heavyTwin();
+    }
+
+    public Lane heavyTwin() {
+        return switch (this) {
+            case ALERTS, HEAVY_ALERTS -> HEAVY_ALERTS;
+            case SHORT_PANES, HEAVY_SHORT_PANES -> HEAVY_SHORT_PANES;
+            case LONG_PANES, HEAVY_LONG_PANES -> HEAVY_LONG_PANES;
+        };
+    }
+
+    public boolean hasWindows() {
+        return heavyTwin() != HEAVY_ALERTS;
     }
 
     /** The exclusive end of the epoch that holds this instant. */

@@ -10,8 +10,15 @@ import dev.millrace.sql.plan.QueryPlan;
  * @param id never reused, and rising in order of registration
  * @param partition which of its lane's shards has its windows
  * @param startsAt it sees the records accepted at or after this instant, which may be inside an epoch
+ * @param takesOver the query is moving here from another shard, which gives the windows that began before {@code startsAt}
  */
-public record RegisteredQuery(long id, int streamId, Lane lane, int partition, long startsAt, byte[] encodedPlan) {
+public record RegisteredQuery(
+        long id, int streamId, Lane lane, int partition, long startsAt, byte[] encodedPlan, boolean takesOver) {
+    /** A query where it is created. */
+    public RegisteredQuery(long id, int streamId, Lane lane, int partition, long startsAt, byte[] encodedPlan) {
+        this(id, streamId, lane, partition, startsAt, encodedPlan, false);
+    }
+
     public QueryPlan plan() {
         return Codec.of(QueryPlan.class).decode(Bytes.of(encodedPlan));
     }

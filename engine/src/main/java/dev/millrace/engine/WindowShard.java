@@ -14,6 +14,9 @@ import java.util.Map;
  * before its first partial.
  */
 public interface WindowShard {
+    /** Merging weighs little, since it also grows with the number of nodes that fold, which is no query's doing. */
+    int MERGED_BYTES_PER_UNIT = 512;
+
     /** Queries come in order of id. */
     void add(RegisteredQuery query);
 
@@ -37,6 +40,15 @@ public interface WindowShard {
 
     /** For each live query that met any: how often division by zero, overflow or a non-finite result gave NULL. */
     Map<Long, Long> arithmeticFaults();
+
+    /**
+     * From now on, counts the work of each step that takes at least this many units. A unit is a group read for a
+     * window, a result row written, or {@value #MERGED_BYTES_PER_UNIT} bytes of a partial merged.
+     */
+    void countWorkFrom(long leastUnits);
+
+    /** The units counted for each query since the last call. The queries of a fold share its merging evenly. */
+    Map<Long, Long> takeWork();
 
     /** The state just after an {@link #advanceTo}, without the queries. */
     Bytes checkpoint();

@@ -50,6 +50,11 @@ public record NodeConfig(
 
     NodeOptions toOptions(long memoryBytes) {
         List<Address> known = join.isEmpty() ? List.of(address) : join;
-        return new NodeOptions(known.stream().map(Address::toString).toList(), rack, router, memoryBytes);
+        return new NodeOptions(
+                known.stream().map(Address::toString).toList(),
+                rack,
+                router,
+                memoryBytes,
+                NodeOptions.DEFAULT_SHARD_BUDGET);
     }
 }

@@ -33,7 +33,11 @@ final class Scene {
     final List<ResultLine> lines = new ArrayList<>();
 
     Scene(int nodes, String select) {
-        fleet = new Fleet(world, Shape.ofNodes(nodes), line -> {});
+        this(Shape.ofNodes(nodes), select);
+    }
+
+    Scene(Shape shape, String select) {
+        fleet = new Fleet(world, shape, line -> {});
         awaitReady();
         await(node(0).sql(STREAM.sql() + "; CREATE QUERY q AS " + select, null));
     }

@@ -25,6 +25,10 @@ record StatusReport(Map<String, Object> status, PrintWriter out) {
         section(List.of("STEP", "NODE", "RAN WHERE IT ARRIVED", "ROUTED ON", "RAN FOR OTHERS"), stepRows());
         section(List.of("SLOWEST SHARDS", "LAG MS", "REPLICAS"), slowestShards());
         section(
+                List.of("HEAVY QUERY", "SHARD", "MOVING", "COST", "LAG MS"),
+                Json.objects(
+                        status, "heavy_queries", query -> cells(query, "query", "shard", "moving", "cost", "lag_ms")));
+        section(
                 List.of("QUERY", "ARITHMETIC FAULTS"),
                 Json.objects(status, "arithmetic_faults", query -> cells(query, "query", "count")));
         List<?> problems = Json.field(status, "problems", List.class);

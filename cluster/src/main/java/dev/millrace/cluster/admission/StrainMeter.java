@@ -32,6 +32,9 @@ public final class StrainMeter implements Ticks.Listener {
         }
         for (NodeReport.ShardProgress replica : progress.get()) {
             Lane lane = replica.shard().lane();
+            if (lane.isHeavy()) {
+                continue; // It may be as late as it likes.
+            }
             long oldestOpenEnd = lane.epochEnd(lane.epochStart(tick.time()) - replica.lagMs());
             int partition = replica.shard().partition();
             overdueMs[partition] = Math.max(overdueMs[partition], tick.time() - oldestOpenEnd);

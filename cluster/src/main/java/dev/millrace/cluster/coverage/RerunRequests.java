@@ -21,6 +21,9 @@ public final class RerunRequests {
     private static final long REPLY_WITHIN_MS = 80;
     private static final long ASK_AGAIN_AFTER_MS = 200;
 
+    /** A heavy rerun waits for idle time, and to pass its holder over too soon would have it done twice. */
+    private static final long ASK_AGAIN_FOR_HEAVY_AFTER_MS = 500;
+
     /** A holder that answers but never delivers is passed over after this many requests. */
     private static final int ASKS_PER_HOLDER = 8;
 
@@ -97,7 +100,7 @@ public final class RerunRequests {
                         .put(chase, new Rerun(wanted.lane(), due, chase.batches));
                 chase.asks++;
                 chase.askedMask |= due;
-                chase.askAtMs = nowMs + ASK_AGAIN_AFTER_MS;
+                chase.askAtMs = nowMs + (wanted.lane().isHeavy() ? ASK_AGAIN_FOR_HEAVY_AFTER_MS : ASK_AGAIN_AFTER_MS);
             }
             chase.partitionMask = 0;
         });

@@ -5,9 +5,7 @@ import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.ticks.Ticks;
-import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.ShardId;
-import dev.millrace.engine.Lane;
 import dev.millrace.records.MillraceException;
 import java.util.HashMap;
 import java.util.List;
@@ -20,7 +18,6 @@ public final class Delivery {
     /** A subscription ends when its node has been cut off from something that it needs for this long. */
     static final long CUT_OFF_MS = 2_000;
 
-    private static final int SHARDS = Lane.values().length * ClusterView.PARTITIONS;
     private static final long MOST_BYTES_PER_SHARD = 8 << 20;
 
     private final Environment environment;
@@ -40,7 +37,7 @@ public final class Delivery {
         Feeds feeds = new Feeds(environment, messenger, ticks.view());
         publisher = new Publisher(environment, messenger, span -> feeds.onSpan(messenger.address(), span));
         subscriptions = new Subscriptions(environment, messenger, ticks, feeds, memoryBytes / 2);
-        bytesPerShard = Math.min(MOST_BYTES_PER_SHARD, memoryBytes / 2 / SHARDS);
+        bytesPerShard = Math.min(MOST_BYTES_PER_SHARD, memoryBytes / 2 / ShardId.ORDINARY.size());
         ticks.addListener(subscriptions);
     }
 
@@ -55,12 +52,9 @@ public final class Delivery {
 
     /** Deletes the results of shards that moved away while this node was down. */
     public void discardOthers(Set<ShardId> hosted) {
-        for (Lane lane : Lane.values()) {
-            for (int partition = 0; partition < ClusterView.PARTITIONS; partition++) {
-                ShardId shard = new ShardId(lane, partition);
-                if (!hosted.contains(shard) && !publisher.hosts(shard)) {
-                    ResultStore.delete(shard, environment.disk(), diskQueue(shard));
-                }
+        for (ShardId shard : ticks.view().shards()) {
+            if (!hosted.contains(shard) && !publisher.hosts(shard)) {
+                ResultStore.delete(shard, environment.disk(), diskQueue(shard));
             }
         }
     }

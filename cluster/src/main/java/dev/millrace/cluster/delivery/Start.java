@@ -51,6 +51,6 @@ record Start(List<QueryInfo> lives, long after, boolean fromNow) {
 
     /** Where the subscription begins in one of the lives. */
     long afterIn(QueryInfo life) {
-        return Math.max(after, life.startsAt());
+        return Math.max(after, life.givesAfter());
     }
 }

@@ -33,7 +33,7 @@ final class Track {
         newestId = lives.lastKey();
         key = life.name().key();
         clientAfter = after;
-        this.after = Math.max(after, life.startsAt());
+        this.after = Math.max(after, life.givesAfter());
     }
 
     String key() {
@@ -114,17 +114,20 @@ final class Track {
         }
         if (life.isDropped() && (stopped || through >= life.endsAt()) && lives.remove(life.id()) != null) {
             leaveLeg();
-            subscription.send(new ResultLine.Ended(life));
+            if (!life.handedOver()) {
+                subscription.send(new ResultLine.Ended(life));
+            }
         }
         if (lives.isEmpty()) {
             return false;
         }
         if (!lives.containsKey(life.id())) {
+            boolean sameQuery = life.handedOver();
             life = lives.firstEntry().getValue();
             // A page may have taken the old life far past its end, which says nothing about this one.
-            after = Math.max(clientAfter, life.startsAt());
+            after = Math.max(clientAfter, life.givesAfter());
             stop = null;
-            stopped = false;
+            stopped &= sameQuery;
         }
         return life.isDropped() || (stop != null && !stopped);
     }

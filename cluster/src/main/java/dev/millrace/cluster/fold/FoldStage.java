@@ -27,7 +27,6 @@ public final class FoldStage {
     /** What a job costs besides its rows, counted in rows. */
     private static final int ROWS_PER_JOB = 2000;
 
-    private static final int MOST_FOLDERS = 6;
     private static final double BACKLOG_PER_FOLDER_MS = 10;
 
     /** A spare job has lanes of its own, and its result goes to its caller. */
@@ -55,9 +54,10 @@ public final class FoldStage {
 
     private final Environment environment;
     private final TickLink ticks;
+    private final Remit remit;
     private final ClusterView view;
     private final Consumer<LanePartial> output;
-    private final long budgetBytes;
+
     private final List<Folder> folders = new ArrayList<>();
     private final PriorityQueue<Job> live =
             new PriorityQueue<>(Comparator.comparingLong(job -> job.first().key()));
@@ -66,22 +66,28 @@ public final class FoldStage {
     /** For each batch that is queued or in an open partial here, the lanes whose partials have yet to go out. */
     private final Long2IntOpenHashMap unsentLanes = new Long2IntOpenHashMap();
 
+    private Consumer<List<LoadedBatch>> sharer = batches -> {};
     private boolean spareIsNext;
     private long unfinishedWork;
     private long queuedBytes;
     private double nanosPerRow = 100;
 
-    public FoldStage(Environment environment, TickLink ticks, long memoryBytes, Consumer<LanePartial> output) {
+    public FoldStage(Environment environment, TickLink ticks, Remit remit, Consumer<LanePartial> output) {
         this.environment = environment;
         this.ticks = ticks;
         this.output = output;
         view = ticks.view();
-        budgetBytes = memoryBytes / 8;
+        this.remit = remit;
     }
 
     /** The cost of one job of these batches, in rows. */
     public static long workOf(List<BatchRef> batches) {
         return ROWS_PER_JOB + BatchRef.rowsIn(batches);
+    }
+
+    /** Shows each live job to others too, who fold its batches for the lanes outside this stage's remit. */
+    public void shareJobsWith(Consumer<List<LoadedBatch>> others) {
+        sharer = others;
     }
 
     /** Folds batches of one tick into the partials that go to the shards when their epochs end. */
@@ -92,8 +98,8 @@ public final class FoldStage {
             done.run();
             return;
         }
-        batches.forEach(
-                batch -> unsentLanes.put(batch.ref().key(), batch.ref().batch().laneMask()));
+        sharer.accept(batches);
+        batches.forEach(this::markUnsent);
         enqueue(live, batches, null, partials -> {
             partials.forEach(this::send);
             done.run();
@@ -127,7 +133,7 @@ public final class FoldStage {
     }
 
     public boolean isFull() {
-        return queuedBytes > budgetBytes;
+        return queuedBytes > remit.budgetBytes();
     }
 
     /** How long a new job would wait. */
@@ -149,7 +155,7 @@ public final class FoldStage {
     /** Builds the graphs. In a large cluster most nodes never fold, so it waits for a sign that this one will. */
     public void prepare() {
         while (folders.size() < folderCount()) {
-            folders.add(new Folder(environment.newCpuQueue(), view));
+            folders.add(new Folder(remit, view));
         }
     }
 
@@ -167,11 +173,7 @@ public final class FoldStage {
     public void onViewReplaced() {
         folders.clear();
         unsentLanes.clear();
-        for (Job job : live) {
-            job.batches()
-                    .forEach(batch -> unsentLanes.put(
-                            batch.ref().key(), batch.ref().batch().laneMask()));
-        }
+        live.forEach(job -> job.batches().forEach(this::markUnsent));
     }
 
     /** Starts the jobs that can start, and sends the partials that nothing more will be added to. */
@@ -262,6 +264,13 @@ public final class FoldStage {
         return live.isEmpty() ? sealed : Math.min(sealed, live.element().first().acceptedAt());
     }
 
+    private void markUnsent(LoadedBatch batch) {
+        int lanes = batch.ref().batch().laneMask() & remit.laneMask();
+        if (lanes != 0) {
+            unsentLanes.put(batch.ref().key(), lanes);
+        }
+    }
+
     private void send(LanePartial partial) {
         for (long key : partial.covered()) {
             int rest = unsentLanes.remove(key) & ~TickBatch.bitOf(partial.lane());
@@ -273,6 +282,6 @@ public final class FoldStage {
     }
 
     private int folderCount() {
-        return Math.min(MOST_FOLDERS, Math.max(1, environment.cpuCount()));
+        return remit.folders();
     }
 }

@@ -54,12 +54,15 @@ final class Folder {
     private record Step(LoggedRows rows, List<OpenPartial> into) {}
 
     private final WorkQueue queue;
+    private final Remit remit;
     private final MegaGraph graph = Engine.newGraph(ClusterView.PARTITIONS);
     private final List<OpenPartial> open = new ArrayList<>();
 
-    Folder(WorkQueue queue, ClusterView view) {
-        this.queue = queue;
-        List<QueryInfo> queries = List.copyOf(view.catalog().queries());
+    Folder(Remit remit, ClusterView view) {
+        this.remit = remit;
+        queue = remit.newQueue().get();
+        List<QueryInfo> queries =
+                view.catalog().queries().stream().filter(remit::includes).toList();
         queue.run(
                 () -> {
                     queries.forEach(query -> graph.add(query.registration()));
@@ -77,7 +80,7 @@ final class Folder {
     void apply(List<Change> changes) {
         queue.post(() -> {
             for (Change change : changes) {
-                if (change instanceof Change.QueryCreated created) {
+                if (change instanceof Change.QueryCreated created && remit.includes(created.query())) {
                     graph.add(created.query().registration());
                 } else if (change instanceof Change.QueryDropped dropped) {
                     graph.end(dropped.queryId(), dropped.endsAt());
@@ -90,7 +93,7 @@ final class Folder {
 
     /** Adds the batches to the open partials, then finishes those whose epochs end by {@code closedThrough}. */
     void fold(List<LoadedBatch> batches, Catalog catalog, long closedThrough, Consumer<List<LanePartial>> then) {
-        List<Step> steps = plan(batches, catalog, TickBatch.ALL_LANES, open);
+        List<Step> steps = plan(batches, catalog, remit.laneMask(), open);
         List<OpenPartial> closing = open.stream()
                 .filter(partial -> partial.epochEnd <= closedThrough)
                 .toList();

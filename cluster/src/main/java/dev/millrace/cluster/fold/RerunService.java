@@ -1,61 +1,30 @@
 package dev.millrace.cluster.fold;
 
 import dev.millrace.cluster.coverage.BatchRef;
-import dev.millrace.cluster.coverage.LanePartial;
 import dev.millrace.cluster.coverage.Rerun;
 import dev.millrace.cluster.log.BatchSource;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.TickLink;
-import dev.millrace.cluster.view.TickBatch;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import dev.millrace.cluster.view.ShardId;
 import java.util.HashMap;
-import java.util.List;
+import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.LongStream;
 
-/** Runs batches again for shards that lack them. Each run serves every replica that asks for it around that time. */
+/** Runs batches again for shards that lack them. Each heavy shard's reruns wait apart, where they hold up no others. */
 public final class RerunService {
-    private static final int MOST_WAITING = 1024;
     private static final int MOST_RUNNING = 4;
-    private static final int MOST_GONE_REMEMBERED = 1024;
-    private static final long KEEP_RESULT_MS = 1000;
+    private static final int MOST_RUNNING_FOR_HEAVY_SHARD = 1;
 
-    private record RunName(String lane, List<Long> keys) {}
-
-    private static final class Run {
-        final Rerun rerun;
-
-        /** The partitions that each node wants. */
-        final Map<String, Integer> askers = new TreeMap<>();
-
-        @Nullable
-        LanePartial result;
-
-        Run(Rerun rerun) {
-            this.rerun = rerun;
-        }
-    }
-
-    private final Loop loop;
-    private final Messenger messenger;
-    private final TickLink ticks;
-    private final BatchSource source;
-    private final FoldStage stage;
-    private final Predicate<BatchRef> isBeingRouted;
-    private final long budgetBytes;
-    private final Map<RunName, Run> runs = new HashMap<>();
-    private final Deque<RunName> waiting = new ArrayDeque<>();
-    private final LongLinkedOpenHashSet gone = new LongLinkedOpenHashSet();
-    private int running;
-    private long keptBytes;
-    private long rowsRun;
+    private final RerunQueue ordinary;
+    private final Map<ShardId, RerunQueue> heavy = new HashMap<>();
+    private final Function<ShardId, RerunQueue> newHeavyQueue;
 
     public RerunService(
             Loop loop,
@@ -63,113 +32,53 @@ public final class RerunService {
             TickLink ticks,
             BatchSource source,
             FoldStage stage,
+            HeavyFolds heavyFolds,
             Predicate<BatchRef> isBeingRouted,
             long memoryBytes) {
-        this.loop = loop;
-        this.messenger = messenger;
-        this.ticks = ticks;
-        this.source = source;
-        this.stage = stage;
-        this.isBeingRouted = isBeingRouted;
-        budgetBytes = memoryBytes / 16;
-        messenger.answer(Rerun.RerunRequest.class, Rerun.RerunReply.class, (from, request, reply) -> {
-            request.reruns().forEach(rerun -> take(from, rerun));
-            reply.accept(new Rerun.RerunReply(goneAmong(request.reruns(), gone)));
-            startRuns();
-        });
+        ordinary = new RerunQueue(loop, messenger, ticks, source, stage, isBeingRouted, MOST_RUNNING, memoryBytes / 16);
+        newHeavyQueue = shard -> new RerunQueue(
+                loop,
+                messenger,
+                ticks,
+                source,
+                heavyFolds.stageOf(shard),
+                isBeingRouted,
+                MOST_RUNNING_FOR_HEAVY_SHARD,
+                memoryBytes / 256);
+        messenger.answer(Rerun.RerunRequest.class, Rerun.RerunReply.class, this::onRequest);
     }
 
     public long rowsRun() {
-        return rowsRun;
+        return ordinary.rowsRun()
+                + heavy.values().stream().mapToLong(RerunQueue::rowsRun).sum();
     }
 
-    private void take(String asker, Rerun rerun) {
-        BatchRef newest = rerun.batches().get(rerun.batches().size() - 1);
-        if (newest.tickIndex() > ticks.view().tickIndex()) {
-            ticks.hurry();
-            return;
-        }
-        List<BatchRef> batches = rerun.batches().stream()
-                .filter(batch -> !stage.isWorkingOn(batch, rerun.lane()) && !isBeingRouted.test(batch))
-                .toList();
-        RunName name = new RunName(
-                rerun.lane().name(), batches.stream().map(BatchRef::key).toList());
-        Run run = runs.get(name);
-        if (run == null) {
-            if (batches.isEmpty() || waiting.size() >= MOST_WAITING) {
-                return;
-            }
-            run = new Run(new Rerun(rerun.lane(), rerun.partitionMask(), batches));
-            runs.put(name, run);
-            waiting.add(name);
-        }
-        run.askers.merge(asker, rerun.partitionMask(), (before, now) -> before | now);
-        answerAskers(run);
-    }
-
-    private void startRuns() {
-        while (running < MOST_RUNNING && !waiting.isEmpty()) {
-            RunName name = waiting.remove();
-            Run run = Objects.requireNonNull(runs.get(name));
-            running++;
-            LoadedBatch.loadAll(
-                    run.rerun.batches(),
-                    source,
-                    loaded -> {
-                        loaded.forEach(batch -> gone.remove(batch.ref().key()));
-                        stage.foldAlone(
-                                loaded, TickBatch.bitOf(run.rerun.lane()), partials -> finish(name, run, partials));
-                        stage.run();
-                    },
-                    (batch, fetched) -> {
-                        noteFailure(batch, fetched);
-                        finish(name, run, List.of());
-                    });
-        }
-    }
-
-    private void noteFailure(BatchRef batch, BatchSource.Fetched fetched) {
-        if (fetched instanceof BatchSource.Fetched.Gone) {
-            gone.add(batch.key());
-        }
-        if (gone.size() > MOST_GONE_REMEMBERED) {
-            gone.removeFirstLong();
-        }
-    }
-
-    private void finish(RunName name, Run run, List<LanePartial> partials) {
-        running--;
-        long bytes = partials.stream().mapToLong(LanePartial::byteCount).sum();
-        if (!partials.isEmpty()) {
-            rowsRun += BatchRef.rowsIn(run.rerun.batches());
-            run.result = partials.get(0);
-            answerAskers(run);
-        }
-        if (partials.isEmpty() || keptBytes + bytes > budgetBytes) {
-            runs.remove(name);
-        } else {
-            keptBytes += bytes;
-            loop.schedule(KEEP_RESULT_MS, () -> {
-                keptBytes -= bytes;
-                runs.remove(name);
+    private void onRequest(String asker, Rerun.RerunRequest request, Consumer<Rerun.RerunReply> reply) {
+        Set<RerunQueue> asked = new LinkedHashSet<>();
+        LongStream.Builder gone = LongStream.builder();
+        for (Rerun rerun : request.reruns()) {
+            split(rerun, (queue, part) -> {
+                queue.take(asker, part);
+                asked.add(queue);
+                part.batches().stream()
+                        .mapToLong(BatchRef::key)
+                        .filter(queue::isGone)
+                        .forEach(gone);
             });
         }
-        startRuns();
+        reply.accept(new Rerun.RerunReply(gone.build().toArray()));
+        asked.forEach(RerunQueue::startRuns);
     }
 
-    private void answerAskers(Run run) {
-        LanePartial result = run.result;
-        if (result != null) {
-            run.askers.forEach((asker, partitionMask) -> messenger.send(asker, result.only(partitionMask)));
-            run.askers.clear();
+    private void split(Rerun rerun, BiConsumer<RerunQueue, Rerun> action) {
+        if (!rerun.lane().isHeavy()) {
+            action.accept(ordinary, rerun);
+            return;
         }
-    }
-
-    private static long[] goneAmong(List<Rerun> reruns, LongSet gone) {
-        return reruns.stream()
-                .flatMap(rerun -> rerun.batches().stream())
-                .mapToLong(BatchRef::key)
-                .filter(gone::contains)
-                .toArray();
+        ShardId.allOf(rerun.lane())
+                .filter(shard -> (rerun.partitionMask() & 1 << shard.partition()) != 0)
+                .forEach(shard -> action.accept(
+                        heavy.computeIfAbsent(shard, newHeavyQueue),
+                        new Rerun(rerun.lane(), 1 << shard.partition(), rerun.batches())));
     }
 }

@@ -27,7 +27,11 @@ public final class ShardMail {
             layoutVersion = view.layoutVersion();
             findOwners();
         }
-        ownersByPartitionMask.forEach((mask, owners) -> messenger.sendAll(owners, partial.only(mask)));
+        ownersByPartitionMask.forEach((mask, owners) -> {
+            if ((mask & partial.partitionMask()) != 0) {
+                messenger.sendAll(owners, partial.only(mask));
+            }
+        });
     }
 
     private void findOwners() {

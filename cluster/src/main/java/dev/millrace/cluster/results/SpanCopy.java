@@ -55,12 +55,13 @@ final class SpanCopy {
         from = span.from();
         to = span.to();
         List<QueryInfo> queries = view.catalog().queries().stream()
-                .filter(query ->
-                        query.shard().equals(context.shard()) && query.startsAt() < to && query.endsAt() > from)
+                .filter(query -> query.shard().equals(context.shard())
+                        && query.registration().startsAt() < to
+                        && query.endsAt() > from)
                 .toList();
         queryIds = queries.stream().mapToLong(QueryInfo::id).toArray();
         afters = queries.stream()
-                .mapToLong(query -> Math.max(from, query.startsAt()))
+                .mapToLong(query -> Math.max(from, query.registration().startsAt()))
                 .toArray();
     }
 

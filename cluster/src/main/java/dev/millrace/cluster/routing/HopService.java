@@ -38,7 +38,7 @@ final class HopService {
 
     void fold(List<LoadedBatch> batches, boolean spare, Runnable done) {
         if (spare) {
-            stage.foldAlone(batches, TickBatch.ALL_LANES, partials -> {
+            stage.foldAlone(batches, TickBatch.ORDINARY_LANES, partials -> {
                 partials.forEach(mail::send);
                 done.run();
             });

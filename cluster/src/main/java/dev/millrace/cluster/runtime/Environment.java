@@ -5,11 +5,12 @@ import java.util.random.RandomGenerator;
 
 /**
  * Everything that differs between a real process and the simulator. An exception that escapes a task, on the loop or
- * on either executor, stops the node.
+ * on any executor, stops the node.
  *
  * @param address this node's identity, as host:port of its HTTP listener
  * @param random for the loop alone
  * @param cpu runs computation on {@code cpuCount} threads
+ * @param background the same, but only while nothing else wants the CPU
  * @param io runs calls to the disk, several at once
  */
 public record Environment(
@@ -21,10 +22,15 @@ public record Environment(
         Disk disk,
         Executor cpu,
         int cpuCount,
+        Executor background,
         Executor io) {
 
     public WorkQueue newCpuQueue() {
         return new WorkQueue(cpu, loop);
+    }
+
+    public WorkQueue newBackgroundQueue() {
+        return new WorkQueue(background, loop);
     }
 
     public WorkQueue newIoQueue() {

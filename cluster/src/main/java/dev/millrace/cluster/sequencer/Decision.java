@@ -18,4 +18,7 @@ sealed interface Decision {
 
     /** A change that holds whatever was applied since it was decided. */
     record Make(Change change) implements Decision {}
+
+    /** Begins to move a query to the heavy twin of its lane, or back from there. */
+    record MoveQuery(long queryId) implements Decision {}
 }

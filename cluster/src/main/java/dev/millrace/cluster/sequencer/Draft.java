@@ -2,10 +2,12 @@ package dev.millrace.cluster.sequencer;
 
 import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Definition;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.engine.Lane;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
@@ -34,6 +36,7 @@ final class Draft {
     private final List<StatementResult> results = new ArrayList<>();
     private long nextQueryId;
     private int liveQueries;
+    private int suspects;
 
     Draft(Catalog catalog, Registry registry, long time) {
         this.catalog = catalog;
@@ -104,8 +107,7 @@ final class Draft {
         if (++liveQueries > Limits.QUERIES) {
             throw refusal(ErrorCode.LIMIT_EXCEEDED, create.line(), "past the limit of " + Limits.QUERIES + " queries");
         }
-        RegisteredQuery registration = new RegisteredQuery(
-                nextQueryId++, stream.definition().id(), create.lane(), create.partition(), time, create.encodedPlan());
+        RegisteredQuery registration = register(create, stream.definition().id());
         QueryInfo query = new QueryInfo(
                 create.name(),
                 registration,
@@ -116,6 +118,17 @@ final class Draft {
         touchedQueries.put(create.name().key(), new Written<>(query, create.text()));
         steps.add(new Step(new Change.QueryCreated(query), create.text()));
         return query;
+    }
+
+    private RegisteredQuery register(Definition.OfQuery create, int streamId) {
+        RegisteredQuery usual = new RegisteredQuery(
+                nextQueryId++, streamId, create.lane(), create.partition(), time, create.encodedPlan());
+        if (!registry.heavy().suspects(usual)) {
+            return usual;
+        }
+        Lane lane = create.lane().heavyTwin();
+        int partition = (registry.heavy().emptiestShard(lane).partition() + suspects++) % ClusterView.PARTITIONS;
+        return new RegisteredQuery(usual.id(), streamId, lane, partition, time, create.encodedPlan());
     }
 
     private QueryInfo drop(Statement.DropQuery drop) {
@@ -133,6 +146,10 @@ final class Draft {
         liveQueries--;
         touchedQueries.put(drop.name().key(), new Written<>(dropped, ""));
         steps.add(new Step(new Change.QueryDropped(dropped.id(), dropped.shard(), time), ""));
+        QueryInfo understudy = catalog.understudy(drop.name());
+        if (understudy != null && understudy.startsAt() == dropped.startsAt()) {
+            steps.add(new Step(new Change.QueryDropped(understudy.id(), understudy.shard(), time), ""));
+        }
         return dropped;
     }
 

@@ -3,7 +3,10 @@ package dev.millrace.cluster.sequencer;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Definition;
+import dev.millrace.cluster.view.HeavyLane;
 import dev.millrace.cluster.view.Outcome;
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.RegisteredQuery;
@@ -27,6 +30,7 @@ final class Registry {
     private final List<String> streamTexts = new ArrayList<>();
     private final Map<Long, QueryText> queryTexts = new LinkedHashMap<>();
     private final List<Map<Lane, Integer>> liveQueriesByLane = new ArrayList<>();
+    private final HeavyQueries heavy = new HeavyQueries();
     private long nextQueryId;
 
     Registry(ClusterView view) {
@@ -49,11 +53,38 @@ final class Registry {
         } catch (MillraceException refusal) {
             return new Outcome.Refused(refusal.code(), refusal.getMessage());
         }
-        for (Draft.Step step : draft.steps()) {
-            make.accept(step.change());
-            record(step.change(), step.text());
-        }
+        draft.steps().forEach(step -> enact(step.change(), step.text(), make));
         return new Outcome.Defined(draft.results());
+    }
+
+    /** Registers an understudy for the query in its next shard, unless it has one or has been dropped meanwhile. */
+    void beginMove(Decision.MoveQuery move, Consumer<Change> make) {
+        QueryInfo query = view.catalog().query(move.queryId());
+        if (query == null || query.isDropped() || view.catalog().understudy(query.name()) != null) {
+            return;
+        }
+        ShardId to = heavy.destinationOf(query.registration());
+        if (to.lane().isHeavy() && view.heavyLane(to.lane()) == null) {
+            make.accept(new Change.HeavyLaneChanged(new HeavyLane(to.lane(), view.time(), view.tickIndex(), 0)));
+        }
+        enact(new Change.QueryCreated(query.understudy(nextQueryId, to, view.time())), queryText(query.id()), make);
+    }
+
+    /** An understudy takes over once every window that is still open began after it did. */
+    void finishMoves(Consumer<Change> make) {
+        long time = view.time();
+        for (QueryInfo understudy : List.copyOf(view.catalog().understudies())) {
+            if (time + 1 - understudy.sizeMs() >= understudy.registration().startsAt()) {
+                List<QueryInfo> lives = view.catalog().lives(understudy.name());
+                QueryInfo query = lives.get(lives.size() - 1);
+                make.accept(new Change.QueryHandedOver(query.id(), understudy.id(), time));
+                enact(new Change.QueryDropped(query.id(), query.shard(), time), "", make);
+            }
+        }
+    }
+
+    HeavyQueries heavy() {
+        return heavy;
     }
 
     long nextQueryId() {
@@ -76,18 +107,21 @@ final class Registry {
     void restore(Saved saved) {
         streamTexts.clear();
         queryTexts.clear();
+        heavy.clear();
         liveQueriesByLane.clear();
         saved.streamTexts().forEach(this::addStream);
         saved.queryTexts().forEach(this::addQuery);
         nextQueryId = saved.nextQueryId();
     }
 
-    private void record(Change change, String text) {
+    private void enact(Change change, String text, Consumer<Change> make) {
+        make.accept(change);
         if (change instanceof Change.QueryCreated created) {
             addQuery(new QueryText(nextQueryId++, text));
             Invariants.check(created.query().id() == nextQueryId - 1, "queries are numbered in order");
         } else if (change instanceof Change.QueryDropped dropped) {
             queryTexts.remove(dropped.queryId());
+            heavy.remove(dropped.queryId());
             count(dropped.queryId(), -1);
         } else {
             addStream(text);
@@ -102,6 +136,8 @@ final class Registry {
     private void addQuery(QueryText text) {
         queryTexts.put(text.queryId(), text);
         count(text.queryId(), 1);
+        heavy.addIfHeavy(
+                Objects.requireNonNull(view.catalog().query(text.queryId())).registration());
     }
 
     private void count(long queryId, int step) {

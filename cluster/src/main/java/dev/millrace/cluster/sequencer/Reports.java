@@ -5,10 +5,12 @@ import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.ShardId;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -59,9 +61,16 @@ public final class Reports {
 
     /** The lag of the replica that is up and furthest on. */
     public OptionalLong lagMs(ShardId shard, ClusterView view) {
+        return furthest(shard, view).stream()
+                .mapToLong(NodeReport.ShardProgress::lagMs)
+                .min();
+    }
+
+    /** What the replica that is up and furthest on last said. */
+    public Optional<NodeReport.ShardProgress> furthest(ShardId shard, ClusterView view) {
         List<Member> up = view.replicaMembers(shard.partition()).stream()
                 .filter(Member::up)
                 .toList();
-        return of(shard, up).stream().mapToLong(NodeReport.ShardProgress::lagMs).min();
+        return of(shard, up).stream().min(Comparator.comparingLong(NodeReport.ShardProgress::lagMs));
     }
 }

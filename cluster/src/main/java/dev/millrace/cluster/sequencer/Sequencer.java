@@ -39,6 +39,7 @@ public final class Sequencer implements Root {
     private final Reports reports;
     private final Staffing staffing;
     private final Supervisor supervisor;
+    private final Triage triage;
     private final AgreedClock agreedClock;
     private final Map<EnvelopeName, Envelope> waiting = new LinkedHashMap<>();
     private final Map<String, Decision> admissions = new LinkedHashMap<>();
@@ -53,11 +54,12 @@ public final class Sequencer implements Root {
     private long proposedAtMs;
     private long lastReviewTime;
 
-    public Sequencer(Environment environment) {
+    public Sequencer(Environment environment, long shardBudget) {
         this.environment = environment;
         reports = new Reports(environment.clock());
         staffing = new Staffing(state.view(), reports);
         supervisor = new Supervisor(state.view(), reports);
+        triage = new Triage(state.view(), state.heavyQueries(), reports, shardBudget);
         agreedClock = new AgreedClock(environment.clock(), environment.address());
         reviewAtMs = proposedAtMs = environment.clock().steadyMs();
     }
@@ -158,6 +160,8 @@ public final class Sequencer implements Root {
             reviewAtMs = proposedAtMs + REVIEW_GAP_MS;
             lastReviewTime = time;
             supervisor.review(raft.voters(), decisions::add);
+            triage.review(decisions::add);
+            staffing.review();
             staffing.nextSteps().forEach(step -> decisions.add(new Decision.Make(step)));
             raft.steerVoters(staffing.wantedVoters(raft.voters()));
         }

@@ -39,6 +39,10 @@ final class SequencerState {
         return view;
     }
 
+    HeavyQueries heavyQueries() {
+        return registry.heavy();
+    }
+
     boolean isNew(Envelope envelope) {
         return origins.isNew(envelope);
     }
@@ -73,6 +77,7 @@ final class SequencerState {
         changes = new ArrayList<>();
         others.forEach(envelope -> receipts.add(receipt(envelope, carryOut(envelope.submission()))));
         proposal.decisions().forEach(this::carryOut);
+        registry.finishMoves(this::make);
         producers.forgetIdle(time);
         Tick tick = new Tick(view.tickIndex(), time, batches, changes, receipts);
         keeper.add(tick);
@@ -193,6 +198,8 @@ final class SequencerState {
             if (saved.time() > view.cut().time()) {
                 make(keeper.cutAt(saved.time(), view));
             }
+        } else if (decision instanceof Decision.MoveQuery move) {
+            registry.beginMove(move, this::make);
         } else if (decision instanceof Decision.TicksArchived archived) {
             keeper.archivedThrough(archived.index());
         } else {

@@ -3,10 +3,7 @@ package dev.millrace.cluster.sequencer;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
-import dev.millrace.cluster.view.ShardId;
-import dev.millrace.engine.Lane;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -23,25 +20,39 @@ public final class Staffing {
     /** Longer than a restart, after which a node catches up faster than a new one could. */
     private static final long REPLACE_AFTER_MS = 20_000;
 
-    private static final long CAUGHT_UP_LAG_MS = 1000;
     private static final int MOST_VOTERS = 5;
 
-    /** A replica counts twice, so that being a voter only breaks ties. */
+    /** A replica counts twice, so that in a small cluster being a voter only breaks ties. */
     private static final int REPLICA_LOAD = 2;
+
+    /** More than any number of replicas, so that every other node is preferred to a straggler. */
+    private static final int STRAGGLER_LOAD = 100;
+
+    /** With this many nodes, every replica can have one to itself that is not a voter. */
+    private static final int ROOMY_NODES = ClusterView.PARTITIONS * ClusterView.COPIES + MOST_VOTERS;
 
     private final ClusterView view;
     private final Reports reports;
+    private final Stragglers stragglers;
 
     Staffing(ClusterView view, Reports reports) {
         this.view = view;
         this.reports = reports;
+        stragglers = new Stragglers(view, reports);
+    }
+
+    /** Call a few times a second. */
+    void review() {
+        stragglers.review();
     }
 
     /** At most one step for each partition. */
     List<Change.ReplicasChanged> nextSteps() {
         int[] loads = new int[view.members().size()];
+        int voterLoad = view.roles().active().size() >= ROOMY_NODES ? REPLICA_LOAD : 1;
         for (Member member : view.members()) {
-            loads[member.id()] = view.voters().contains(member.address()) ? 1 : 0;
+            loads[member.id()] = (view.voters().contains(member.address()) ? voterLoad : 0)
+                    + (stragglers.includes(member) ? STRAGGLER_LOAD : 0);
         }
         for (int partition = 0; partition < ClusterView.PARTITIONS; partition++) {
             view.replicas(partition).forEach(id -> loads[id] += REPLICA_LOAD);
@@ -167,11 +178,11 @@ public final class Staffing {
     /** Whether it could carry the partition on by itself, from its disk too. */
     private boolean holds(Member member, int partition) {
         return member.up()
-                && Arrays.stream(Lane.values())
-                        .allMatch(lane -> reports.of(new ShardId(lane, partition), List.of(member)).stream()
-                                .anyMatch(progress -> progress.lagMs() < CAUGHT_UP_LAG_MS
-                                        && progress.savedThrough()
-                                                >= Math.max(1, view.cut().time())));
+                && view.shards().stream()
+                        .filter(shard -> shard.partition() == partition)
+                        .allMatch(shard -> reports.of(shard, List.of(member)).stream()
+                                .anyMatch(progress ->
+                                        progress.isCaughtUp(view.cut().time())));
     }
 
     private static long rackmates(Member member, List<Member> group) {

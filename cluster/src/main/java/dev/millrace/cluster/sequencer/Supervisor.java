@@ -45,7 +45,7 @@ final class Supervisor {
             decide.accept(new Decision.TicksArchived(archived));
         }
         long savedThrough =
-                ShardId.ALL.stream().mapToLong(this::savedThrough).min().orElseThrow();
+                view.shards().stream().mapToLong(this::savedThrough).min().orElseThrow();
         if (savedThrough > view.cut().time()) {
             decide.accept(new Decision.ShardsSaved(savedThrough));
         }
@@ -119,10 +119,8 @@ final class Supervisor {
     /** The worst lane's median shard, so that one heavy query is no reason to refuse everybody's records. */
     private long typicalLagMs() {
         long worstMs = 0;
-        for (Lane lane : Lane.values()) {
-            LongStream lags = ShardId.ALL.stream()
-                    .filter(shard -> shard.lane() == lane)
-                    .flatMapToLong(shard -> reports.lagMs(shard, view).stream());
+        for (Lane lane : Lane.ORDINARY) {
+            LongStream lags = ShardId.allOf(lane).flatMapToLong(shard -> reports.lagMs(shard, view).stream());
             worstMs = Math.max(worstMs, reachedBy(ClusterView.PARTITIONS / 2 + 1, lags));
         }
         return worstMs;

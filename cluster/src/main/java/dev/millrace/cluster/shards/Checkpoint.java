@@ -1,5 +1,8 @@
 package dev.millrace.cluster.shards;
 
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.HeavyLane;
+import dev.millrace.engine.Lane;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
 
@@ -11,5 +14,12 @@ import dev.millrace.records.wire.Codec;
  */
 record Checkpoint(long time, long nextTickIndex, Bytes state) {
     static final Codec<Checkpoint> CODEC = Codec.of(Checkpoint.class);
-    static final Checkpoint BEGINNING = new Checkpoint(0, 1, Bytes.EMPTY);
+
+    /** Where a shard of this lane starts from nothing. */
+    static Checkpoint beginning(Lane lane, ClusterView view) {
+        HeavyLane heavy = view.heavyLane(lane);
+        return heavy == null
+                ? new Checkpoint(0, 1, Bytes.EMPTY)
+                : new Checkpoint(heavy.openedAt(), heavy.openedByTick() + 1, Bytes.EMPTY);
+    }
 }

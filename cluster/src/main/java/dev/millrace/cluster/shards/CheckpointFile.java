@@ -6,7 +6,6 @@ import dev.millrace.cluster.storage.SealedFile;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,11 +23,11 @@ final class CheckpointFile {
     }
 
     /** Clears away the checkpoints of shards that moved while this node was down. */
-    static void deleteOthers(Disk disk, WorkQueue io, Set<ShardId> hosted) {
+    static void deletePresent(Disk disk, WorkQueue io, List<ShardId> shards) {
         io.post(() -> {
             List<String> present = disk.list(FOLDER);
-            for (ShardId shard : ShardId.ALL) {
-                if (!hosted.contains(shard) && present.contains(shard.toString())) {
+            for (ShardId shard : shards) {
+                if (present.contains(shard.toString())) {
                     new CheckpointFile(disk, io, shard).file.delete();
                 }
             }

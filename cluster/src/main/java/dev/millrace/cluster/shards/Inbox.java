@@ -31,6 +31,11 @@ final class Inbox {
         }
     }
 
+    /** Whether a partial would find room in the epoch that follows so many open ones. */
+    boolean takesEpochAfter(int count) {
+        return count < ALWAYS_OPEN_EPOCHS || hasRoom();
+    }
+
     Epoch epoch(long end) {
         return epochsByEnd.computeIfAbsent(end, unused -> new Epoch());
     }

@@ -35,7 +35,12 @@ final class Replica {
 
     /** What all of a node's replicas share. */
     record Context(
-            Environment environment, Ticks ticks, TickHistory history, CheckpointTransfer transfer, long inboxBytes) {}
+            Environment environment,
+            Ticks ticks,
+            TickHistory history,
+            CheckpointTransfer transfer,
+            long inboxBytes,
+            long shardBudget) {}
 
     private final ShardId shard;
     private final Context context;
@@ -120,7 +125,13 @@ final class Replica {
                         .map(entry -> new NodeReport.QueryCount(entry.getKey(), entry.getValue()))
                         .toList();
         long lagMs = Math.max(0, shard.lane().epochStart(view.time()) - resultsThrough);
-        return new NodeReport.ShardProgress(shard, lagMs, savedThrough(), faults);
+        return new NodeReport.ShardProgress(
+                shard,
+                lagMs,
+                savedThrough(),
+                faults,
+                run == null ? List.of() : run.costs(),
+                run == null ? List.of() : run.stoppedQueryIds());
     }
 
     @Nullable
@@ -168,7 +179,7 @@ final class Replica {
     }
 
     private void startOnOwn(boolean nobodyHasOne) {
-        Checkpoint start = own != null ? own : Checkpoint.BEGINNING;
+        Checkpoint start = own != null ? own : Checkpoint.beginning(shard.lane(), view);
         if (start.time() >= view.cut().time()) {
             whenViewReaches(start, () -> startFrom(start));
         } else if (nobodyHasOne) {
@@ -221,14 +232,12 @@ final class Replica {
             inbox = inbox.reopenedAfter(start.time());
         }
         own = null;
-        run = new ShardRun(
-                shard,
-                start,
-                inbox,
-                context.ticks(),
-                context.history(),
-                context.environment().newCpuQueue(),
-                new RunOutput(inbox));
+        Windows.Output output = new RunOutput(inbox);
+        if (start.state().length() == 0 && start.time() > 0) {
+            // A heavy lane opens late, and has no earlier results for anyone to wait for.
+            output.results(0, start.time(), ResultBlock.EMPTY, List.of());
+        }
+        run = new ShardRun(shard, start, inbox, context, output);
         run.run();
     }
 

@@ -18,13 +18,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a {@link Replica} of each shard that the view gives this node, and feeds them ticks and partials. */
 public final class ShardHost implements Ticks.Listener {
-    private static final long CAUGHT_UP_LAG_MS = 1000;
 
     private final Environment environment;
     private final Ticks ticks;
@@ -36,14 +34,20 @@ public final class ShardHost implements Ticks.Listener {
     private long layoutVersion = -1;
 
     public ShardHost(
-            Environment environment, Messenger messenger, Ticks ticks, Log log, Delivery delivery, long memoryBytes) {
+            Environment environment,
+            Messenger messenger,
+            Ticks ticks,
+            Log log,
+            Delivery delivery,
+            long memoryBytes,
+            long shardBudget) {
         this.environment = environment;
         this.ticks = ticks;
         this.delivery = delivery;
         reruns = new RerunRequests(messenger, environment.clock(), ticks.view(), log.batches());
         checkpointIo = environment.newIoQueue();
         CheckpointTransfer transfer = new CheckpointTransfer(environment, messenger, this::freshCheckpoint);
-        context = new Replica.Context(environment, ticks, log.history(), transfer, memoryBytes / 64);
+        context = new Replica.Context(environment, ticks, log.history(), transfer, memoryBytes / 64, shardBudget);
         messenger.on(LanePartial.class, (from, partial) -> offer(partial));
     }
 
@@ -70,9 +74,9 @@ public final class ShardHost implements Ticks.Listener {
     }
 
     public boolean isCaughtUp() {
-        long cutTime = Math.max(1, ticks.view().cut().time());
+
         return progress().stream()
-                .allMatch(shard -> shard.lagMs() < CAUGHT_UP_LAG_MS && shard.savedThrough() >= cutTime);
+                .allMatch(shard -> shard.isCaughtUp(ticks.view().cut().time()));
     }
 
     public List<String> problems() {
@@ -104,7 +108,7 @@ public final class ShardHost implements Ticks.Listener {
     private void followPlacement(Member self) {
         boolean first = layoutVersion < 0;
         layoutVersion = ticks.view().layoutVersion();
-        for (ShardId shard : ShardId.ALL) {
+        for (ShardId shard : ticks.view().shards()) {
             boolean wanted = ticks.view().replicas(shard.partition()).contains(self.id());
             if (wanted && !replicas.containsKey(shard)) {
                 replicas.put(shard, new Replica(shard, context, delivery.open(shard), fileOf(shard)));
@@ -114,7 +118,12 @@ public final class ShardHost implements Ticks.Listener {
         }
         if (first) {
             delivery.discardOthers(replicas.keySet());
-            CheckpointFile.deleteOthers(environment.disk(), checkpointIo, Set.copyOf(replicas.keySet()));
+            CheckpointFile.deletePresent(
+                    environment.disk(),
+                    checkpointIo,
+                    ticks.view().shards().stream()
+                            .filter(shard -> !replicas.containsKey(shard))
+                            .toList());
         }
     }
 

@@ -5,13 +5,13 @@ import dev.millrace.cluster.coverage.Epoch;
 import dev.millrace.cluster.coverage.RerunRequests;
 import dev.millrace.cluster.log.TickHistory;
 import dev.millrace.cluster.runtime.WorkQueue;
+import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.TickBatch;
-import dev.millrace.engine.Lane;
 import dev.millrace.engine.RegisteredQuery;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -32,15 +32,23 @@ final class ShardRun {
     private static final long CHECKPOINT_BYTES_PER_GAP = 32 << 20;
 
     private static final int MOST_TICKS_AHEAD = 400;
-    private static final long MOST_ROWS_CHASED = 3_000_000;
+
     private static final int MOST_EPOCHS_CHASED = 64;
 
-    /** By then a healthy node has long since sent its partials. */
-    private static final long OVERDUE_AFTER_MS = 100;
+    /**
+     * How eagerly a shard asks for reruns.
+     *
+     * @param overdueAfterMs by then a healthy node has long since sent its partials
+     */
+    private record Pace(long overdueAfterMs, long mostRowsChased) {}
+
+    private static final Pace ORDINARY = new Pace(100, 3_000_000);
+    private static final Pace HEAVY = new Pace(400, 500_000);
 
     private final ShardId shard;
     private final Ticks ticks;
     private final TickHistory history;
+    private final Pace pace;
     private final Inbox inbox;
     private final Windows windows;
 
@@ -56,24 +64,23 @@ final class ShardRun {
     private boolean stopped;
 
     /** The view must have reached the checkpoint's time, and the log must not be cut past it. */
-    ShardRun(
-            ShardId shard,
-            Checkpoint start,
-            Inbox inbox,
-            Ticks ticks,
-            TickHistory history,
-            WorkQueue queue,
-            Windows.Output output) {
+    ShardRun(ShardId shard, Checkpoint start, Inbox inbox, Replica.Context context, Windows.Output output) {
         this.shard = shard;
         this.inbox = inbox;
-        this.ticks = ticks;
-        this.history = history;
-        windows = new Windows(queue, shard.lane(), output, this::run);
+        ticks = context.ticks();
+        history = context.history();
+        pace = shard.lane().isHeavy() ? HEAVY : ORDINARY;
+        WorkQueue queue = shard.lane().isHeavy()
+                ? context.environment().newBackgroundQueue()
+                : context.environment().newCpuQueue();
+        windows = new Windows(queue, shard.lane(), new CostMeter(context.shardBudget()), output, this::run);
         nextTickIndex = start.nextTickIndex();
         sealedThrough = advancedTo = start.time();
         inbox.closeThrough(start.time());
         for (QueryInfo query : ticks.view().catalog().queries()) {
-            if (isOurs(query.registration()) && query.startsAt() <= start.time() && start.time() < query.endsAt()) {
+            if (isOurs(query.registration())
+                    && query.registration().startsAt() <= start.time()
+                    && start.time() < query.endsAt()) {
                 windows.add(query.registration());
             }
         }
@@ -88,6 +95,14 @@ final class ShardRun {
 
     Map<Long, Long> arithmeticFaults() {
         return windows.arithmeticFaults();
+    }
+
+    List<NodeReport.QueryCount> costs() {
+        return windows.costs();
+    }
+
+    List<Long> stoppedQueryIds() {
+        return windows.stoppedQueryIds();
     }
 
     void checkpointSoon() {
@@ -115,7 +130,7 @@ final class ShardRun {
 
     /** Asks for the batches that are overdue, oldest first. Returns whether one of them seems lost for good. */
     boolean chase(RerunRequests reruns) {
-        long overdueThrough = Math.min(sealedThrough, ticks.view().time() - OVERDUE_AFTER_MS);
+        long overdueThrough = Math.min(sealedThrough, ticks.view().time() - pace.overdueAfterMs());
         boolean lost = false;
         long rows = 0;
         int count = 0;
@@ -123,7 +138,7 @@ final class ShardRun {
             List<BatchRef> missing = epoch.settle();
             lost |= reruns.want(shard, missing);
             rows += BatchRef.rowsIn(missing);
-            if (rows > MOST_ROWS_CHASED || ++count == MOST_EPOCHS_CHASED) {
+            if (rows > pace.mostRowsChased() || ++count == MOST_EPOCHS_CHASED || !inbox.takesEpochAfter(count)) {
                 break;
             }
         }
@@ -195,10 +210,10 @@ final class ShardRun {
         Epoch epoch = first.getValue();
         boolean covered = end <= sealedThrough && epoch.settle().isEmpty();
         // Alerts have no windows that could end between two ticks, which spares them a second advance for each.
-        if (shard.lane() != Lane.ALERTS && advanceIfLater(emptyUntil)) {
+        if (shard.lane().hasWindows() && advanceIfLater(emptyUntil)) {
             return true;
         }
-        if (covered || shard.lane() != Lane.ALERTS) {
+        if (covered || shard.lane().hasWindows()) {
             epoch.drainAccepted(nextTickIndex, partial -> windows.merge(end, partial));
         }
         return covered && advanceIfLater(end);

@@ -1,6 +1,7 @@
 package dev.millrace.cluster.shards;
 
 import dev.millrace.cluster.runtime.WorkQueue;
+import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.engine.Engine;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.QueryStop;
@@ -25,21 +26,29 @@ final class Windows {
         void checkpoint(Checkpoint checkpoint);
     }
 
-    private record Advanced(ResultBlock results, long nextWindowEnd, List<QueryStop> stops, Map<Long, Long> faults) {}
+    private record Advanced(
+            ResultBlock results,
+            long nextWindowEnd,
+            List<QueryStop> stops,
+            Map<Long, Long> faults,
+            Map<Long, Long> work) {}
 
     private final WorkQueue queue;
     private final WindowShard shard;
+    private final CostMeter meter;
     private final Output output;
     private final Runnable onRoom;
     private List<Runnable> steps = new ArrayList<>();
     private boolean changedSinceAdvance = true;
-    private Advanced latest = new Advanced(ResultBlock.EMPTY, 0, List.of(), Map.of());
+    private Advanced latest = new Advanced(ResultBlock.EMPTY, 0, List.of(), Map.of(), Map.of());
 
-    Windows(WorkQueue queue, Lane lane, Output output, Runnable onRoom) {
+    Windows(WorkQueue queue, Lane lane, CostMeter meter, Output output, Runnable onRoom) {
         this.queue = queue;
         this.output = output;
         this.onRoom = onRoom;
+        this.meter = meter;
         shard = Engine.newShard(lane);
+        shard.countWorkFrom(meter.leastCountedStep());
     }
 
     void add(RegisteredQuery query) {
@@ -66,9 +75,18 @@ final class Windows {
         return latest.faults();
     }
 
+    List<NodeReport.QueryCount> costs() {
+        return meter.costliest();
+    }
+
+    List<Long> stoppedQueryIds() {
+        return latest.stops().stream().map(QueryStop::queryId).toList();
+    }
+
     /** With a tick index, it also makes a checkpoint that goes on from that tick. */
     void advance(long from, long to, @Nullable Long checkpointTickIndex) {
         if (!changedSinceAdvance && queue.size() == 0 && to < latest.nextWindowEnd() && checkpointTickIndex == null) {
+            meter.add(from, to, Map.of());
             output.results(from, to, ResultBlock.EMPTY, latest.stops());
             return;
         }
@@ -82,10 +100,12 @@ final class Windows {
                             results,
                             shard.nextWindowEnd(),
                             List.copyOf(shard.stops()),
-                            new TreeMap<>(shard.arithmeticFaults()));
+                            new TreeMap<>(shard.arithmeticFaults()),
+                            shard.takeWork());
                 },
                 advanced -> {
                     latest = advanced;
+                    meter.add(from, to, advanced.work());
                     output.results(from, to, advanced.results(), advanced.stops());
                     onRoom.run();
                 });

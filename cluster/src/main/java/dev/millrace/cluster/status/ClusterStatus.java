@@ -18,6 +18,7 @@ public record ClusterStatus(
         int queries,
         List<NodeStatus> nodes,
         List<ShardStatus> shards,
+        List<HeavyQuery> heavyQueries,
         List<QueryFaults> arithmeticFaults,
         List<String> problems) {
 
@@ -49,6 +50,14 @@ public record ClusterStatus(
 
     /** The lag is that of the replica which is furthest on. */
     public record ShardStatus(String shard, List<String> replicas, long lagMs) {}
+
+    /**
+     * A query that has moved to a heavy lane, or is on its way.
+     *
+     * @param cost its units of work a second, or 0 if it is not among its shard's costliest at present
+     * @param lagMs that of its heavy shard
+     */
+    public record HeavyQuery(String query, String shard, boolean moving, long cost, long lagMs) {}
 
     public record QueryFaults(String query, long count) {}
 }

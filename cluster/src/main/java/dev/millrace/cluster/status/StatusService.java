@@ -21,7 +21,6 @@ import java.util.concurrent.CompletableFuture;
 public final class StatusService {
     private static final long LEADER_REPLY_WITHIN_MS = 2000;
     private static final int MOST_FAULTY_QUERIES = 100;
-    private static final long HOLDING_BACK_MS = 60_000;
 
     record StatusRequest(String askedOf) {}
 
@@ -29,12 +28,14 @@ public final class StatusService {
     private final TickLink ticks;
     private final ClusterView view;
     private final Sequencer sequencer;
+    private final Culprits culprits;
 
     public StatusService(Messenger messenger, TickLink ticks, Sequencer sequencer) {
         this.messenger = messenger;
         this.ticks = ticks;
         this.sequencer = sequencer;
         view = ticks.view();
+        culprits = new Culprits(view, sequencer.reports());
         messenger.answer(StatusRequest.class, ClusterStatus.class, (from, request, reply) -> {
             if (messenger.address().equals(sequencer.leader())) {
                 reply.accept(describe(request.askedOf()));
@@ -64,7 +65,7 @@ public final class StatusService {
         List<ClusterStatus.NodeStatus> nodes =
                 view.members().stream().map(this::describe).toList();
         List<ClusterStatus.ShardStatus> shards =
-                ShardId.ALL.stream().map(this::describe).toList();
+                view.shards().stream().map(this::describe).toList();
         boolean ready = view.roles().active().stream()
                         .allMatch(member -> stateOf(member).equals("up"))
                 && sequencer.staffing().isSettled();
@@ -77,6 +78,7 @@ public final class StatusService {
                 view.catalog().liveQueryCount(),
                 nodes,
                 shards,
+                culprits.heavyQueries(),
                 arithmeticFaults(),
                 problems());
     }
@@ -143,7 +145,7 @@ public final class StatusService {
         List<ClusterStatus.QueryFaults> faults = new ArrayList<>();
         counts.forEach((id, count) -> {
             QueryInfo query = view.catalog().query(id);
-            if (query != null) {
+            if (query != null && !query.isUnderstudy()) {
                 faults.add(new ClusterStatus.QueryFaults(query.name().written(), count));
             }
         });
@@ -162,16 +164,7 @@ public final class StatusService {
         for (Member member : view.members()) {
             healthOf(member).problems().forEach(problem -> problems.add(member.address() + ": " + problem));
         }
-        for (ShardId shard : ShardId.ALL) {
-            long lagMs = sequencer.reports().lagMs(shard, view).orElse(0);
-            if (lagMs > HOLDING_BACK_MS && lagMs < view.time()) {
-                view.catalog().queries().stream()
-                        .filter(query -> query.shard().equals(shard))
-                        .findFirst()
-                        .ifPresent(query -> problems.add("Query " + query.name().written() + " and the others of shard "
-                                + shard + " are " + lagMs / 1000 + " s behind, and are holding the log back."));
-            }
-        }
+        problems.addAll(culprits.problems());
         return problems;
     }
 

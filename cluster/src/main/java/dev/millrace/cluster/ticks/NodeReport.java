@@ -55,8 +55,23 @@ public record NodeReport(
      *
      * @param lagMs how far its results are behind the node's newest tick
      * @param savedThrough its checkpoint and results are on disk through this time
+     * @param costs the units of work a second of its costliest queries, the highest first
      */
-    public record ShardProgress(ShardId shard, long lagMs, long savedThrough, List<QueryCount> arithmeticFaults) {}
+    public record ShardProgress(
+            ShardId shard,
+            long lagMs,
+            long savedThrough,
+            List<QueryCount> arithmeticFaults,
+            List<QueryCount> costs,
+            List<Long> stoppedQueryIds) {
+        public static final int MOST_COSTS = 32;
+        private static final long CAUGHT_UP_LAG_MS = 1000;
+
+        /** Whether it could carry the shard on alone, from its disk too. A heavy shard may be late on every replica. */
+        public boolean isCaughtUp(long cutTime) {
+            return (lagMs < CAUGHT_UP_LAG_MS || shard.lane().isHeavy()) && savedThrough >= Math.max(1, cutTime);
+        }
+    }
 
     /**
      * What the leader needs to limit the input.

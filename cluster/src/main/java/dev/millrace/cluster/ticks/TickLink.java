@@ -56,9 +56,9 @@ public final class TickLink implements Ticks {
     private int silentParents;
     private long advancedAtMs;
     /** A former parent goes on pushing for a while, so that ticks come is no sign that the present one lives. */
-private long parentServedAtMs;
+    private long parentServedAtMs;
 
-private long followedSinceMs;
+    private long followedSinceMs;
     private long heartbeatAtMs;
     private long rewoundAtMs;
     private long eagerUntilMs;
@@ -158,8 +158,8 @@ private long followedSinceMs;
     /** Takes a tick from this node's own sequencer, whose view is used if this one has fallen behind it. */
     public void offer(Tick tick, ClusterView sequencerView) {
         // These ticks show that the leader, which is a voter's natural parent, is in reach.
-parentChoice.endDetour();
-parentServedAtMs = nowMs();
+        parentChoice.endDetour();
+        parentServedAtMs = nowMs();
         if (tick.index() == view.tickIndex() + 1) {
             advance(List.of(tick), List.of(TICKS.encode(tick)));
         } else if (tick.index() > view.tickIndex()) {
@@ -169,7 +169,9 @@ parentServedAtMs = nowMs();
 
     private void onRun(String from, TickRun run) {
         long known = view.tickIndex() + 1 - run.firstIndex();
-if (known >= 0 && from.equals(parent)) { parentServedAtMs = nowMs(); }
+        if (known >= 0 && from.equals(parent)) {
+            parentServedAtMs = nowMs();
+        }
         if (known < 0) {
             if (from.equals(parent) && nowMs() - rewoundAtMs > EAGER_CHECK_GAP_MS) {
                 heartbeat(true);
@@ -199,7 +201,7 @@ if (known >= 0 && from.equals(parent)) { parentServedAtMs = nowMs(); }
 
     private void replaceView(ClusterView.Snapshot snapshot) {
         parentServedAtMs = nowMs();
-view.restore(snapshot);
+        view.restore(snapshot);
         recent.restartAt(view.tickIndex() + 1);
         noteProgress();
         listeners.forEach(Listener::onViewReplaced);

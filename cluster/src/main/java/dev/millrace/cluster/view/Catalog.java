@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,6 +24,9 @@ public final class Catalog {
     private final Map<String, List<QueryInfo>> livesByKey = new Object2ObjectOpenHashMap<>();
     private final PriorityQueue<QueryInfo> droppedByExpiry =
             new PriorityQueue<>(Comparator.comparingLong(Catalog::expiry).thenComparingLong(QueryInfo::id));
+
+    private final Map<String, QueryInfo> understudiesByKey = new LinkedHashMap<>();
+    private int liveQueryCount;
 
     /** By id, from 0. */
     public List<StreamInfo> streams() {
@@ -52,10 +56,19 @@ public final class Catalog {
     }
 
     public int liveQueryCount() {
-        return queries.size() - droppedByExpiry.size();
+        return liveQueryCount;
     }
 
-    /** The queries that have had this name, oldest first. */
+    /** The registrations that are waiting to take over from a live query, in order of id. */
+    public Collection<QueryInfo> understudies() {
+        return Collections.unmodifiableCollection(understudiesByKey.values());
+    }
+
+    public @Nullable QueryInfo understudy(Name name) {
+        return understudiesByKey.get(name.key());
+    }
+
+    /** The registrations that have given windows under this name, oldest first. */
     public List<QueryInfo> lives(Name name) {
         return livesByKey.getOrDefault(name.key(), List.of());
     }
@@ -73,20 +86,42 @@ public final class Catalog {
 
     /** Adds the query, or replaces the one with its id. */
     void put(QueryInfo query) {
-        List<QueryInfo> lives = livesWithout(query);
-        lives.add(query);
-        livesByKey.put(query.name().key(), List.copyOf(lives));
-        queries.put(query.id(), query);
-        if (query.isDropped()) {
+        QueryInfo before = queries.put(query.id(), query);
+        liveQueryCount += countIfLive(query) - countIfLive(before);
+        String key = query.name().key();
+        understudiesByKey.remove(key, before);
+        if (!query.isUnderstudy()) {
+            List<QueryInfo> lives = new ArrayList<>(lives(query.name()));
+            lives.remove(before);
+            lives.add(query);
+            lives.sort(Comparator.comparingLong(QueryInfo::id));
+            livesByKey.put(key, List.copyOf(lives));
+        } else if (!query.isDropped()) {
+            understudiesByKey.put(key, query);
+        }
+        if (query.isDropped() && !query.handedOver()) {
             droppedByExpiry.add(query);
         }
     }
 
+    void handOver(Change.QueryHandedOver handover) {
+        put(queries.get(handover.queryId()).asHandedOver());
+        put(queries.get(handover.understudyId()).takingOverAt(handover.time()));
+    }
+
+    /** A registration that was handed over stays as long as its heir, so that a reader can learn what was deleted. */
     void forgetExpiredBy(long time) {
         while (!droppedByExpiry.isEmpty() && expiry(droppedByExpiry.element()) <= time) {
             QueryInfo query = droppedByExpiry.remove();
             queries.remove(query.id());
-            List<QueryInfo> lives = livesWithout(query);
+            List<QueryInfo> lives = new ArrayList<>();
+            for (QueryInfo life : lives(query.name())) {
+                if (life.startsAt() == query.startsAt()) {
+                    queries.remove(life.id());
+                } else {
+                    lives.add(life);
+                }
+            }
             if (lives.isEmpty()) {
                 livesByKey.remove(query.name().key());
             } else {
@@ -95,10 +130,8 @@ public final class Catalog {
         }
     }
 
-    private List<QueryInfo> livesWithout(QueryInfo query) {
-        List<QueryInfo> lives = new ArrayList<>(lives(query.name()));
-        lives.removeIf(life -> life.id() == query.id());
-        return lives;
+    private static int countIfLive(@Nullable QueryInfo query) {
+        return query == null || query.isDropped() || query.isUnderstudy() ? 0 : 1;
     }
 
     private static long expiry(QueryInfo dropped) {

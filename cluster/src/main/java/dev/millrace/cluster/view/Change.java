@@ -28,4 +28,10 @@ public sealed interface Change {
 
     /** The most rows of work a second that any one producer may send, or 0 for no limit. */
     record ProducerLimitChanged(long rate) implements Change {}
+
+    /** The understudy gives the windows that end after {@code time}. The query is dropped in the same tick. */
+    record QueryHandedOver(long queryId, long understudyId, long time) implements Change {}
+
+    /** Opens the lane, or replaces what was known of it. */
+    record HeavyLaneChanged(HeavyLane lane) implements Change {}
 }

@@ -1,13 +1,16 @@
 package dev.millrace.cluster.view;
 
+import dev.millrace.engine.Lane;
 import dev.millrace.records.Invariants;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster as of one tick. It is the same on every node that has applied that tick. */
@@ -27,6 +30,7 @@ public final class ClusterView {
     private final List<Member> members = new ArrayList<>();
     private final Map<String, Member> membersByAddress = new HashMap<>();
     private final List<List<Integer>> replicas = new ArrayList<>(Collections.nCopies(PARTITIONS, List.of()));
+    private final Map<Lane, HeavyLane> heavyLanes = new EnumMap<>(Lane.class);
     private List<String> voters = List.of();
     private Change.Cut cut = new Change.Cut(0, 1);
     private boolean overloaded;
@@ -74,6 +78,18 @@ public final class ClusterView {
         return replicas(partition).stream().map(members::get).toList();
     }
 
+    /** The ordinary shards, and those of each heavy lane that has ever had a query. */
+    public List<ShardId> shards() {
+        return Stream.concat(
+                        ShardId.ORDINARY.stream(), heavyLanes.keySet().stream().flatMap(ShardId::allOf))
+                .toList();
+    }
+
+    /** Null for an ordinary lane, or one that has never had a query. */
+    public @Nullable HeavyLane heavyLane(Lane lane) {
+        return heavyLanes.get(lane);
+    }
+
     public Roles roles() {
         return roles;
     }
@@ -95,7 +111,7 @@ public final class ClusterView {
         return producerLimit;
     }
 
-    /** Rises whenever members, replicas or voters change, so that what is derived from them can be cached. */
+    /** Rises whenever members, replicas, voters or the set of shards change, so that what is derived from them can be cached. */
     public long layoutVersion() {
         return layoutVersion;
     }
@@ -125,6 +141,10 @@ public final class ClusterView {
             catalog.put(created.query());
         } else if (change instanceof Change.QueryDropped dropped) {
             catalog.put(Objects.requireNonNull(catalog.query(dropped.queryId())).endingAt(dropped.endsAt()));
+        } else if (change instanceof Change.QueryHandedOver handover) {
+            catalog.handOver(handover);
+        } else if (change instanceof Change.HeavyLaneChanged changed) {
+            layoutVersion += heavyLanes.put(changed.lane().lane(), changed.lane()) == null ? 1 : 0;
         } else if (change instanceof Change.Cut newCut) {
             cut = newCut;
             catalog.forgetExpiredBy(cut.time());
@@ -165,6 +185,7 @@ public final class ClusterView {
         for (int partition = 0; partition < PARTITIONS; partition++) {
             changes.add(new Change.ReplicasChanged(partition, replicas(partition)));
         }
+        heavyLanes.values().forEach(lane -> changes.add(new Change.HeavyLaneChanged(lane)));
         catalog.streams().forEach(stream -> changes.add(new Change.StreamCreated(stream)));
         catalog.queries().forEach(query -> changes.add(new Change.QueryCreated(query)));
         return new Snapshot(tickIndex, time, nextOffsets.clone(), changes);
@@ -172,6 +193,7 @@ public final class ClusterView {
 
     public void restore(Snapshot snapshot) {
         catalog = new Catalog();
+        heavyLanes.clear();
         members.clear();
         membersByAddress.clear();
         snapshot.changes().forEach(this::apply);

@@ -5,20 +5,51 @@ import dev.millrace.records.Name;
 import java.util.List;
 
 /**
- * One life of a query's name, from its CREATE to its DROP.
+ * One life of a query's name in one shard: from its CREATE, or its move there, to its DROP or its move away.
+ *
+ * <p>A query moves with no handover of state. An <em>understudy</em> is registered in the new shard and gathers records
+ * beside it. Once every open window began after the understudy did, one tick ends the first and names the other its heir.
  *
  * @param sizeMs the length of its windows, which is 1 for an alert
+ * @param startsAt when the query was created, which is before this registration if it has moved
+ * @param givesAfter this registration gives the windows that end after this, and at or before {@code endsAt}
+ * @param handedOver it ended only because the next life carries the same query on
  */
 public record QueryInfo(
-        Name name, RegisteredQuery registration, List<String> columnNames, long sizeMs, long retentionMs, long endsAt) {
+        Name name,
+        RegisteredQuery registration,
+        List<String> columnNames,
+        long sizeMs,
+        long retentionMs,
+        long startsAt,
+        long givesAfter,
+        long endsAt,
+        boolean handedOver) {
     public static final long NOT_DROPPED = Long.MAX_VALUE;
+    private static final long NOT_YET = Long.MAX_VALUE;
+
+    /** A query where it was created. */
+    public QueryInfo(
+            Name name,
+            RegisteredQuery registration,
+            List<String> columnNames,
+            long sizeMs,
+            long retentionMs,
+            long endsAt) {
+        this(
+                name,
+                registration,
+                columnNames,
+                sizeMs,
+                retentionMs,
+                registration.startsAt(),
+                registration.startsAt(),
+                endsAt,
+                false);
+    }
 
     public long id() {
         return registration.id();
-    }
-
-    public long startsAt() {
-        return registration.startsAt();
     }
 
     public ShardId shard() {
@@ -29,7 +60,27 @@ public record QueryInfo(
         return endsAt != NOT_DROPPED;
     }
 
+    public boolean isUnderstudy() {
+        return givesAfter == NOT_YET;
+    }
+
     public QueryInfo endingAt(long time) {
-        return new QueryInfo(name, registration, columnNames, sizeMs, retentionMs, time);
+        return new QueryInfo(
+                name, registration, columnNames, sizeMs, retentionMs, startsAt, givesAfter, time, handedOver);
+    }
+
+    /** The same query in another shard, seeing records from this time on. */
+    public QueryInfo understudy(long id, ShardId shard, long time) {
+        RegisteredQuery there = new RegisteredQuery(
+                id, registration.streamId(), shard.lane(), shard.partition(), time, registration.encodedPlan(), true);
+        return new QueryInfo(name, there, columnNames, sizeMs, retentionMs, startsAt, NOT_YET, NOT_DROPPED, false);
+    }
+
+    QueryInfo takingOverAt(long time) {
+        return new QueryInfo(name, registration, columnNames, sizeMs, retentionMs, startsAt, time, endsAt, false);
+    }
+
+    QueryInfo asHandedOver() {
+        return new QueryInfo(name, registration, columnNames, sizeMs, retentionMs, startsAt, givesAfter, endsAt, true);
     }
 }

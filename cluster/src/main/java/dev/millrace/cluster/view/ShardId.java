@@ -1,18 +1,21 @@
 package dev.millrace.cluster.view;
 
 import dev.millrace.engine.Lane;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The windows of one lane and partition. All lanes of a partition live on the same replicas. */
 public record ShardId(Lane lane, int partition) {
-    public static final List<ShardId> ALL = Arrays.stream(Lane.values())
-            .flatMap(lane ->
-                    IntStream.range(0, ClusterView.PARTITIONS).mapToObj(partition -> new ShardId(lane, partition)))
-            .toList();
+    /** Those that exist from the start. See also {@link ClusterView#shards}. */
+    public static final List<ShardId> ORDINARY =
+            Lane.ORDINARY.stream().flatMap(ShardId::allOf).toList();
+
+    public static Stream<ShardId> allOf(Lane lane) {
+        return IntStream.range(0, ClusterView.PARTITIONS).mapToObj(partition -> new ShardId(lane, partition));
+    }
 
     /** Also the name of its folder on disk. */
     @Override

@@ -13,7 +13,8 @@ import dev.millrace.engine.LoggedRows;
  */
 public record TickBatch(
         BatchId id, int streamId, int[] holders, long firstOffset, int rowCount, int[] skipped, int laneMask) {
-    public static final int ALL_LANES = -1;
+    public static final int ORDINARY_LANES =
+            Lane.ORDINARY.stream().mapToInt(TickBatch::bitOf).sum();
 
     public boolean concerns(Lane lane) {
         return (laneMask & bitOf(lane)) != 0;

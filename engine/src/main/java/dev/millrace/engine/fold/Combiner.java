@@ -27,7 +27,7 @@ final class Combiner {
 
     static Bytes combine(Lane lane, List<Bytes> partials) {
         ByteWriter out = new ByteWriter();
-        if (lane == Lane.ALERTS) {
+        if (!lane.hasWindows()) {
             partials.forEach(out::putRaw);
             return out.view();
         }

@@ -25,7 +25,7 @@ final class LaneGraph {
     LaneGraph(Lane lane) {
         this.lane = lane;
         // An alert writes each of its rows anyway, so a ladder would save it nothing.
-        index = new PredicateIndex(lane != Lane.ALERTS);
+        index = new PredicateIndex(lane.hasWindows());
     }
 
     SharedFold add(FoldIdentity identity, Expr filter, FoldShape shape) {

@@ -60,7 +60,7 @@ final class Template {
         if (!spares.isEmpty()) {
             return spares.remove(spares.size() - 1);
         }
-        return lane == Lane.ALERTS ? new AlertTable(this) : new GroupTable(this);
+        return lane.hasWindows() ? new GroupTable(this) : new AlertTable(this);
     }
 
     /** Takes back an emptied table, so that the next epoch need not grow one again. */

@@ -65,6 +65,10 @@ final class PaneState extends FoldState {
             tidiedAt = query.nextEnd;
             groups().tidy(neededFrom(), this::paneStart, writer.scratch);
         }
+        if (query.isRehearsing()) {
+            return true;
+        }
+        results.work.charge(query, groups().size());
         return writer.write(query, groups(), results);
     }
 

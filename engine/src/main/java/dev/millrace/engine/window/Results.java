@@ -14,6 +14,7 @@ import java.util.TreeMap;
 /** What a shard has to report: the windows that it has not handed out yet, and its live queries' faults and stops. */
 final class Results {
     final WindowLimits limits;
+    final WorkMeter work = new WorkMeter();
     private final Long2LongOpenHashMap faults = new Long2LongOpenHashMap();
     private final NavigableMap<Long, QueryStop> stops = new TreeMap<>();
     private final LongArrayList queryIds = new LongArrayList();
@@ -33,6 +34,7 @@ final class Results {
 
     /** Ends the query's oldest open window. With too many rows it is withheld, and the query stops. */
     void endWindow(StandingQuery query, int rowCount) {
+        work.charge(query, rowCount);
         if (rowCount > limits.rows()) {
             rows.truncate(rowsEnds.isEmpty() ? 0 : rowsEnds.topInt());
             stop(query, query.nextEnd, limits.tooManyRows());

@@ -118,6 +118,16 @@ public final class Shard implements WindowShard {
         return results.faults();
     }
 
+    @Override
+    public void countWorkFrom(long leastUnits) {
+        results.work.countFrom(leastUnits);
+    }
+
+    @Override
+    public Map<Long, Long> takeWork() {
+        return results.work.take();
+    }
+
     /** Each fold that has rows is written as the count and ids of its queries, then the length and bytes of its state. */
     @Override
     public Bytes checkpoint() {
@@ -184,6 +194,7 @@ public final class Shard implements WindowShard {
         if (entry.body().length() == 0) {
             return;
         }
+        results.work.share(fold, entry.body().length() / MERGED_BYTES_PER_UNIT);
         if (fold.wokenFor != time) {
             fold.wokenFor = time;
             wake(fold, time);

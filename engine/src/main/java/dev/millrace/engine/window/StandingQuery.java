@@ -13,6 +13,7 @@ final class StandingQuery {
     final long slideMs;
     final long sizeMs;
     final FoldState fold;
+    private final boolean takesOver;
 
     /** Null for an alert, whose rows arrive finished. */
     final @Nullable Projection projection;
@@ -31,11 +32,17 @@ final class StandingQuery {
         slideMs = plan instanceof QueryPlan.Windowed windowed ? windowed.slideMs() : 1;
         sizeMs = plan instanceof QueryPlan.Windowed windowed ? windowed.sizeMs() : 1;
         this.fold = fold;
+        takesOver = query.takesOver();
         this.projection = projection;
     }
 
     boolean isScheduled() {
         return nextEnd != IDLE;
+    }
+
+    /** Whether its oldest open window is still for the registration that it takes over from to give. */
+    boolean isRehearsing() {
+        return takesOver && nextEnd - sizeMs < startsAt;
     }
 
     long firstEndAfter(long time) {

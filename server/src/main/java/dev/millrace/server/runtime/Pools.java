@@ -14,9 +14,23 @@ public final class Pools {
 
     /** The queue has no limit of its own, because each work queue has at most one task in it. */
     public static Executor newPool(String name, int threads, Consumer<Throwable> onFailure) {
+        return newPool(name, threads, () -> {}, onFailure);
+    }
+
+    /** A pool whose threads run only on cores that have nothing else to do, and yield them at once. */
+    public static Executor newIdleTimePool(String name, int threads, Consumer<Throwable> onFailure) {
+        return newPool(name, threads, IdleScheduling::enterOnThisThread, onFailure);
+    }
+
+    private static Executor newPool(String name, int threads, Runnable setUp, Consumer<Throwable> onFailure) {
         AtomicInteger started = new AtomicInteger();
         ThreadFactory factory = work -> {
-            Thread thread = new Thread(work, name + "-" + started.incrementAndGet());
+            Thread thread = new Thread(
+                    () -> {
+                        setUp.run();
+                        work.run();
+                    },
+                    name + "-" + started.incrementAndGet());
             thread.setDaemon(true);
             thread.setUncaughtExceptionHandler((failed, failure) -> onFailure.accept(failure));
             return thread;

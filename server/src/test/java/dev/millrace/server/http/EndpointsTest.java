@@ -76,7 +76,8 @@ class EndpointsTest extends HttpFixture {
         assertThat(client.sendHead("GET /v1/status").read().body())
                 .contains(
                         json("'ready':true"),
-                        json("'shards':[{'shard':'x','replicas':['a:1'],'lag_ms':3}],'arithmetic_faults':[]"));
+                        json("'shards':[{'shard':'x','replicas':['a:1'],'lag_ms':3}]"),
+                        json("'heavy_queries':[],'arithmetic_faults':[]"));
         assertThat(client.sendHead("GET /v1/ready").read().status()).isEqualTo(200);
         node.ready = false;
         assertError(client.sendHead("GET /v1/ready"), 503, "catching up");

@@ -113,6 +113,7 @@ final class FakeNode implements NodeApi {
                 List.of(),
                 List.of(new ClusterStatus.ShardStatus("x", List.of("a:1"), 3)),
                 List.of(),
+                List.of(),
                 List.of("p")));
     }
 

@@ -13,6 +13,7 @@ public enum Fault {
     SLOW_LINKS,
     CLOCK_JUMP,
     SLOW_CPU,
+    NO_IDLE_TIME,
     SLOW_DISK,
     FULL_DISK,
     FAILING_DISK,

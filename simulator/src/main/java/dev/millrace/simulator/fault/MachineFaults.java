@@ -7,6 +7,7 @@ import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.history.History;
 import dev.millrace.simulator.world.FakeDisk;
 import dev.millrace.simulator.world.Machine;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** What can happen to a machine without harm to anything that it has synced. */
@@ -78,6 +79,17 @@ final class MachineFaults {
                 "at " + micros + " us a task",
                 () -> victim.machine().setCpuTaskMicros(micros),
                 () -> victim.machine().setCpuTaskMicros(20));
+    }
+
+    /** The heavy lanes get little or no idle time anywhere, so they must drop live work and catch up from the log. */
+    void starveHeavyLanes() {
+        long micros = dice.anyScale(5000, 1_000_000);
+        List<Host> hosts = List.copyOf(fleet.hosts());
+        spells.cast(
+                "no idle time",
+                "for " + micros + " us a task,",
+                () -> hosts.forEach(host -> host.machine().setBackgroundWaitMicros(micros)),
+                () -> hosts.forEach(host -> host.machine().setBackgroundWaitMicros(0)));
     }
 
     void slowDisk(Host victim) {

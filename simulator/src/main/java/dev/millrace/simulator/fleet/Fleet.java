@@ -71,7 +71,8 @@ public final class Fleet {
         Machine machine = world.machine(addressOf(number));
         machine.setCpuCount(dice.between(1, shape.mostCpus()));
         String rack = shape.racks() == 0 ? null : "rack" + number % shape.racks();
-        Host host = new Host(machine, () -> new NodeOptions(seeds, rack, Routers.DEFAULT, shape.memoryBytes()));
+        Host host = new Host(
+                machine, () -> new NodeOptions(seeds, rack, Routers.DEFAULT, shape.memoryBytes(), shape.shardBudget()));
         hosts.add(host);
         world.after(dice.between(0, 100), host::startIfDue);
         return host;

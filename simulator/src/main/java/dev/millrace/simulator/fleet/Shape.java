@@ -1,11 +1,13 @@
 package dev.millrace.simulator.fleet;
 
+import dev.millrace.cluster.NodeOptions;
+
 /**
  * What a cluster is made of.
  *
  * @param racks 0 if every node is a failure domain of its own
  */
-public record Shape(int nodes, int racks, int mostCpus, long memoryBytes) {
+public record Shape(int nodes, int racks, int mostCpus, long memoryBytes, long shardBudget) {
     /** Far below a real heap, so that a small load fills the caches and queues. */
     private static final long LEAST_MEMORY_BYTES = 128 << 10;
 
@@ -18,10 +20,16 @@ public record Shape(int nodes, int racks, int mostCpus, long memoryBytes) {
                         ? 3
                         : roll <= 54 ? 4 : roll <= 80 ? 5 : roll <= 89 ? 7 : roll <= 95 ? 12 : dice.between(20, 24);
         int racks = dice.chance(0.3) ? dice.between(2, 4) : 0;
-        return new Shape(nodes, racks, dice.between(1, 4), dice.anyScale(LEAST_MEMORY_BYTES, 256 << 20));
+        // With a tiny budget, queries keep moving to the heavy lanes all through the faults.
+        long shardBudget = dice.chance(0.5) ? dice.anyScale(1, 100) : NodeOptions.DEFAULT_SHARD_BUDGET;
+        return new Shape(nodes, racks, dice.between(1, 4), dice.anyScale(LEAST_MEMORY_BYTES, 256 << 20), shardBudget);
+    }
+
+    public Shape withShardBudget(long budget) {
+        return new Shape(nodes, racks, mostCpus, memoryBytes, budget);
     }
 
     public static Shape ofNodes(int nodes) {
-        return new Shape(nodes, 0, 1, 256 << 20);
+        return new Shape(nodes, 0, 1, 256 << 20, NodeOptions.DEFAULT_SHARD_BUDGET);
     }
 }

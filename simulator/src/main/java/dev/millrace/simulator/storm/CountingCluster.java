@@ -63,7 +63,9 @@ public final class CountingCluster {
             Machine machine = world.machine(addressOf(number));
             machine.setCpuCount(1);
             Environment environment = machine.start();
-            machine.execute(() -> nodes.add(new Node(environment, new NodeOptions(founders, null, router, 256 << 20))));
+            machine.execute(() -> nodes.add(new Node(
+                    environment,
+                    new NodeOptions(founders, null, router, 256 << 20, NodeOptions.DEFAULT_SHARD_BUDGET))));
             world.runFor(1);
         }
         for (long waitedMs = 0; !isReady(size); waitedMs += 500) {

@@ -18,6 +18,7 @@ public final class Machine {
     private @Nullable NodeProcess process;
     private int cpuCount = 2;
     private long cpuTaskNanos = 20_000;
+    private long backgroundWaitNanos;
     private long clockErrorMs;
 
     Machine(World world, String address, SplittableRandom random) {
@@ -97,6 +98,11 @@ public final class Machine {
         cpuTaskNanos = micros * 1_000;
     }
 
+    /** How long each background task waits for an idle moment, on average. */
+    public void setBackgroundWaitMicros(long micros) {
+        backgroundWaitNanos = micros * 1_000;
+    }
+
     /** Makes the wall clock jump to this far from the true time. */
     public void setClockErrorMs(long errorMs) {
         clockErrorMs = errorMs;
@@ -104,6 +110,10 @@ public final class Machine {
 
     long wallMs() {
         return world.wallMs() + clockErrorMs;
+    }
+
+    long backgroundTaskNanos() {
+        return cpuTaskNanos + backgroundWaitNanos;
     }
 
     long cpuTaskNanos() {

@@ -47,9 +47,11 @@ final class NodeProcess implements Loop, Clock, Network {
         this.random = random;
         steadyOriginNanos = random.nextLong(-(1L << 50), 1L << 50);
         Pool cpu = new Pool(cpuCount, machine::cpuTaskNanos);
+        Pool background = new Pool(cpuCount, machine::backgroundTaskNanos);
         Pool io = new Pool(IO_THREADS, () -> 0);
         Disk disk = new MountedDisk(machine.disk(), this);
-        environment = new Environment(machine.address(), this, this, random.split(), this, disk, cpu, cpuCount, io);
+        environment = new Environment(
+                machine.address(), this, this, random.split(), this, disk, cpu, cpuCount, background, io);
     }
 
     Environment environment() {
@@ -159,7 +161,8 @@ final class NodeProcess implements Loop, Clock, Network {
 
     private void runNow(Runnable task) {
         try {
- task.run(); } catch (ProcessEnded | FakeDisk.Failure e) {
+            task.run();
+        } catch (ProcessEnded | FakeDisk.Failure e) {
             if (alive) {
                 machine.kill();
             }

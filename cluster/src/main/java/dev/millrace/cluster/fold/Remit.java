@@ -1,0 +1,47 @@
+package dev.millrace.cluster.fold;
+
+import dev.millrace.cluster.coverage.LanePartial;
+import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.WorkQueue;
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.TickBatch;
+import dev.millrace.engine.RegisteredQuery;
+import java.util.function.Supplier;
+
+/**
+ * What one {@link FoldStage} folds, and with what means.
+ *
+ * @param folders how many may work at once, each on a queue of its own
+ * @param budgetBytes the stage is full with this much waiting
+ */
+public record Remit(int laneMask, int partitionMask, Supplier<WorkQueue> newQueue, int folders, long budgetBytes) {
+    private static final int MOST_FOLDERS = 6;
+
+    /** Every query outside the heavy lanes. */
+    public static Remit ordinary(Environment environment, long memoryBytes) {
+        int folders = Math.min(MOST_FOLDERS, Math.max(1, environment.cpuCount()));
+        return new Remit(
+                TickBatch.ORDINARY_LANES,
+                LanePartial.ALL_PARTITIONS,
+                environment::newCpuQueue,
+                folders,
+                memoryBytes / 8);
+    }
+
+    /** One heavy shard's queries, in idle time. All such stages hold the same batches, so their budgets overlap. */
+    static Remit heavy(ShardId shard, Environment environment, long memoryBytes) {
+        return new Remit(
+                TickBatch.bitOf(shard.lane()),
+                1 << shard.partition(),
+                environment::newBackgroundQueue,
+                1,
+                memoryBytes / 32);
+    }
+
+    boolean includes(QueryInfo query) {
+        RegisteredQuery registration = query.registration();
+        return (laneMask & TickBatch.bitOf(registration.lane())) != 0
+                && (partitionMask & 1 << registration.partition()) != 0;
+    }
+}

@@ -1,0 +1,91 @@
+package dev.millrace.cluster.sequencer;
+
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.ShardId;
+import dev.millrace.engine.Engine;
+import dev.millrace.engine.Lane;
+import dev.millrace.engine.RegisteredQuery;
+import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.QueryPlan;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The live registrations in the heavy lanes, which decide where the next ones go. Part of the replicated state. */
+final class HeavyQueries {
+    /** A query's number of groups follows from its keys more than from anything else that is known before it runs. */
+    private record Grouping(int streamId, Lane lane, List<Expr> keys) {
+        static Grouping of(RegisteredQuery query) {
+            List<Expr> keys = query.plan() instanceof QueryPlan.Windowed windowed ? windowed.keys() : List.of();
+            return new Grouping(query.streamId(), query.lane().heavyTwin(), keys);
+        }
+    }
+
+    private record Entry(int partition, Grouping grouping) {}
+
+    private final Map<Long, Entry> byId = new TreeMap<>();
+
+    /** Never iterated. */
+    private final Map<Grouping, Integer> groupingCounts = new HashMap<>();
+
+    void addIfHeavy(RegisteredQuery query) {
+        if (query.lane().isHeavy()) {
+            Grouping grouping = Grouping.of(query);
+            byId.put(query.id(), new Entry(query.partition(), grouping));
+            groupingCounts.merge(grouping, 1, Integer::sum);
+        }
+    }
+
+    void remove(long queryId) {
+        Entry entry = byId.remove(queryId);
+        if (entry != null) {
+            groupingCounts.computeIfPresent(entry.grouping(), (grouping, count) -> count == 1 ? null : count - 1);
+        }
+    }
+
+    void clear() {
+        byId.clear();
+        groupingCounts.clear();
+    }
+
+    /** In rising order. */
+    Set<Long> ids() {
+        return Collections.unmodifiableSet(byId.keySet());
+    }
+
+    /**
+     * Whether a new query is grouped like a heavy one, and so should start in the heavy lane. Measuring and moving takes
+     * a second or two, in which a few such queries at once would stall everybody.
+     */
+    boolean suspects(RegisteredQuery query) {
+        if (byId.isEmpty()) {
+            return false;
+        }
+        Grouping grouping = Grouping.of(query);
+        return !grouping.keys().isEmpty() && groupingCounts.containsKey(grouping);
+    }
+
+    /** A heavy query goes back to where it would have been created. */
+    ShardId destinationOf(RegisteredQuery query) {
+        if (!query.lane().isHeavy()) {
+            return emptiestShard(query.lane().heavyTwin());
+        }
+        QueryPlan plan = query.plan();
+        return new ShardId(Lane.of(plan), Engine.partitionOf(plan, ClusterView.PARTITIONS));
+    }
+
+    /** Going by this, the queries of one hot shard split over the partitions, even if they shared a fold. */
+    ShardId emptiestShard(Lane heavyLane) {
+        int[] counts = new int[ClusterView.PARTITIONS];
+        for (Entry entry : byId.values()) {
+            counts[entry.partition()] += entry.grouping().lane() == heavyLane ? 1 : 0;
+        }
+        return ShardId.allOf(heavyLane)
+                .min(Comparator.comparingInt(shard -> counts[shard.partition()]))
+                .orElseThrow();
+    }
+}

@@ -1,0 +1,112 @@
+package dev.millrace.cluster.sequencer;
+
+import dev.millrace.cluster.ticks.NodeReport;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Member;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.ToLongFunction;
+
+/**
+ * Finds the nodes that stay slow while others are not, so that shards can move off them. Replicas of a shard do the same
+ * work, so one that trails the best is short of CPU, whatever the load is. A new leader starts with no suspicions.
+ */
+final class Stragglers {
+    /** Lags move in steps of an epoch, and healthy replicas may be seen one apart. */
+    private static final long TRAILING_MS = 200;
+
+    private static final long BACKLOGGED_MS = 100;
+
+    /** How much longer a node must have been slow than not. */
+    private static final long PATIENCE_MS = 3000;
+
+    /** With no shards a node cannot be seen to trail, so it is tried again: each time after twice as long. */
+    private static final long FIRST_SHUN_MS = 60_000;
+
+    private static final long LONGEST_SHUN_MS = 3_600_000;
+
+    /** The others must have room for what the stragglers leave. */
+    private static final int NODES_PER_STRAGGLER = 4;
+
+    /** A longer gap between two reviews says nothing about the time in it. */
+    private static final long LONGEST_STEP_MS = 400;
+
+    private static final class Suspicion {
+        long slowMs;
+        long shunnedUntil;
+        long nextShunMs = FIRST_SHUN_MS;
+    }
+
+    private final ClusterView view;
+    private final Reports reports;
+    private final Map<Integer, Suspicion> byMember = new TreeMap<>();
+    private long reviewedAt;
+
+    Stragglers(ClusterView view, Reports reports) {
+        this.view = view;
+        this.reports = reports;
+    }
+
+    boolean includes(Member member) {
+        Suspicion suspicion = byMember.get(member.id());
+        return suspicion != null && view.time() < suspicion.shunnedUntil;
+    }
+
+    void review() {
+        long stepMs = Math.min(LONGEST_STEP_MS, view.time() - reviewedAt);
+        reviewedAt = view.time();
+        Set<Integer> slow = new TreeSet<>();
+        for (int partition = 0; partition < ClusterView.PARTITIONS; partition++) {
+            addSlowReplicas(partition, slow);
+        }
+        slow.forEach(id -> byMember.computeIfAbsent(id, unused -> new Suspicion()));
+        byMember.forEach((id, suspicion) -> {
+            suspicion.slowMs =
+                    Math.max(0, Math.min(PATIENCE_MS, suspicion.slowMs + (slow.contains(id) ? stepMs : -stepMs)));
+            if (suspicion.slowMs == PATIENCE_MS && view.time() >= suspicion.shunnedUntil && hasRoomForAnother()) {
+                suspicion.shunnedUntil = view.time() + suspicion.nextShunMs;
+                suspicion.nextShunMs = Math.min(LONGEST_SHUN_MS, 2 * suspicion.nextShunMs);
+            }
+        });
+    }
+
+    private void addSlowReplicas(int partition, Set<Integer> slow) {
+        // One that is being added is last, and is behind through no fault of its own.
+        List<Member> replicas = view.replicaMembers(partition).stream()
+                .limit(ClusterView.COPIES)
+                .filter(member -> member.up() && reports.of(member) != null)
+                .toList();
+        addWorseThanBest(replicas, member -> lagMs(member, partition), TRAILING_MS, slow);
+        addWorseThanBest(replicas, member -> healthOf(member).backlogMs(), BACKLOGGED_MS, slow);
+    }
+
+    private static void addWorseThanBest(
+            List<Member> members, ToLongFunction<Member> delayMs, long marginMs, Set<Integer> slow) {
+        long bestMs = members.stream().mapToLong(delayMs).min().orElse(0);
+        members.stream()
+                .filter(member -> delayMs.applyAsLong(member) > 2 * bestMs + marginMs)
+                .forEach(member -> slow.add(member.id()));
+    }
+
+    private long lagMs(Member member, int partition) {
+        return healthOf(member).shards().stream()
+                .filter(progress -> progress.shard().partition() == partition
+                        && !progress.shard().lane().isHeavy())
+                .mapToLong(NodeReport.ShardProgress::lagMs)
+                .max()
+                .orElse(0);
+    }
+
+    private NodeReport.Health healthOf(Member member) {
+        return Objects.requireNonNull(reports.of(member)).health();
+    }
+
+    private boolean hasRoomForAnother() {
+        List<Member> active = view.roles().active();
+        return active.stream().filter(this::includes).count() < active.size() / NODES_PER_STRAGGLER;
+    }
+}

@@ -1,0 +1,81 @@
+package dev.millrace.cluster.status;
+
+import dev.millrace.cluster.sequencer.Reports;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.ShardId;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Names the queries that are heavy, those that cannot keep up, and those that are holding the log back. */
+final class Culprits {
+    private static final int MOST_LISTED = 100;
+    private static final int MOST_NAMED_IN_PROBLEM = 5;
+    private static final long BEHIND_MS = 2000;
+    private static final long HOLDING_BACK_MS = 60_000;
+
+    private final ClusterView view;
+    private final Reports reports;
+
+    Culprits(ClusterView view, Reports reports) {
+        this.view = view;
+        this.reports = reports;
+    }
+
+    /** The costliest first. */
+    List<ClusterStatus.HeavyQuery> heavyQueries() {
+        List<ShardId> heavy =
+                view.shards().stream().filter(shard -> shard.lane().isHeavy()).toList();
+        return heavy.stream()
+                .flatMap(shard -> describeQueries(shard).stream())
+                .sorted(Comparator.comparingLong(ClusterStatus.HeavyQuery::cost).reversed())
+                .limit(MOST_LISTED)
+                .toList();
+    }
+
+    List<String> problems() {
+        List<String> problems = new ArrayList<>();
+        for (ShardId shard : view.shards()) {
+            long lagMs = lagMs(shard);
+            if (lagMs > (shard.lane().isHeavy() ? BEHIND_MS : HOLDING_BACK_MS)) {
+                String names = describeQueries(shard).stream()
+                        .sorted(Comparator.comparingLong(ClusterStatus.HeavyQuery::cost)
+                                .reversed())
+                        .limit(MOST_NAMED_IN_PROBLEM)
+                        .map(ClusterStatus.HeavyQuery::query)
+                        .collect(Collectors.joining(", "));
+                if (!names.isEmpty()) {
+                    problems.add("Shard " + shard + " is " + lagMs / 1000
+                            + " s behind, and is holding the log back. Its costliest queries: " + names + ".");
+                }
+            }
+        }
+        return problems;
+    }
+
+    /** A dropped query counts until the shard has got past its end. */
+    private List<ClusterStatus.HeavyQuery> describeQueries(ShardId shard) {
+        long lagMs = lagMs(shard);
+        Map<Long, Long> costs = new HashMap<>();
+        reports.furthest(shard, view)
+                .ifPresent(progress -> progress.costs().forEach(cost -> costs.put(cost.queryId(), cost.count())));
+        return view.catalog().queries().stream()
+                .filter(query -> query.shard().equals(shard) && query.endsAt() > view.time() - lagMs)
+                .map(query -> new ClusterStatus.HeavyQuery(
+                        query.name().written(),
+                        shard.toString(),
+                        query.isUnderstudy(),
+                        costs.getOrDefault(query.id(), 0L),
+                        lagMs))
+                .toList();
+    }
+
+    /** A replica that has yet to give any results counts its lag from time 0, which means nothing here. */
+    private long lagMs(ShardId shard) {
+        long lagMs = reports.lagMs(shard, view).orElse(0);
+        return lagMs < view.time() / 2 ? lagMs : 0;
+    }
+}
