@@ -1,0 +1,56 @@
+# Simulating whole clusters
+
+## Problem
+
+The log, Raft, the tick tree, routing, shards and delivery were written side by side, each against fakes of the others. Their
+promises hold only together, and under overlapping faults that a test on real processes meets a few times an hour.
+
+## Decisions
+
+These were reasoned about, and only the chosen option was built.
+
+- **Judge only what clients see.** Checks that look inside nodes find a fault sooner, but they break with every change of design,
+  and they trust the structures that they inspect. The clients write a history through `NodeApi`, and the checks read it after the
+  run. The nodes' own invariants stay on, and caught three of the planted bugs first.
+- **Build the reference from the acknowledgments and the log read back.** Reading back alone cannot work where retention deletes
+  the log during the run. There every producer is numbered and retries until it is acknowledged, so its replies give the whole log.
+- **Doubles are multiples of 2^-20, up to 2^27.** Adding them in turn rounds, so a sum that depends on order shows. The reference
+  adds them as longs and rounds once, which needs no big numbers.
+- **Each run draws a subset of the kinds of fault.** With all of them in every run, the cluster would be down most of the time, and a
+  rare kind would seldom meet a working one.
+- **The product says when the next disk may be lost.** The simulator waits for `ready` and looks no further. If that word comes
+  too early, data is lost and the run fails.
+- **Half of the runs end by losing a disk or a node.** This was added when a bug that had been fixed was planted again, and 600
+  seeds missed it. That patch has not been run again since, so the gain is not measured.
+
+## Bugs that it found
+
+Seeds are not given, since every change to the cluster or the simulator changes what they mean.
+
+| Seen as | Cause | Fix |
+|---|---|---|
+| A node that was declared lost stayed "down", and the cluster was never ready. About half of the 18 failures in the first 400 seeds were of this kind | The leader took the node's last report, under 750 ms old, for its return | A lost node returns only by asking to, once it has seen that it is lost or has restarted |
+| `DATA_LOST` after the loss of one disk; 1 in 1,000 | Two replicas took the third's checkpoint and overwrote their own, while the results before it were on the third alone | A replica that could carry on alone copies those results before it jumps |
+| `DATA_LOST` after a join and a power cut, with no disk lost; 1 in 1,000 | A new replica with a checkpoint beyond a gap in its results counted as saved, so the one that had them could be removed | A checkpoint counts only with every result before it |
+| Results 2.8 s late in a healthy cluster; 1 in 1,000 | A voter on a detour had a dead parent. Raft still brought it ticks, so it never noticed, and its submissions were lost for 5 s | A tick from Raft ends the detour |
+| No leader for good, after the operator's word had been acknowledged; 1 in 1,000 | Raft keeps "declared lost" in memory, and the other voters restarted before the vote had moved | The reply waits until the vote has moved |
+| A node made slow refused 206 of 250 requests, and routed none away. Found by the rerouting test | With small jobs the cost estimate moved 1% a job, so the router still thought the work was quick | Long jobs weigh more. It then routed 90% of its records away, and refused 53 requests |
+| An acknowledgment took 1,016 ms after a relay froze, in 22 nodes; 1 in about 4,500 | The same kind as the dead parent above, which had been fixed too narrowly. A former parent was still pushing ticks | A parent is judged only by the ticks that it sends itself |
+
+## Wrong guesses
+
+- The first `DATA_LOST`, on a single node, was the simulator's own. A fake pool ran a task at once and delivered its result later,
+  so the next task of the same queue could overtake it. Real threads cannot do that. Pools now keep a queue's tasks apart.
+- "One wrong clock at a time" was too loose. The leader knows clocks by readings up to 3 s old, so two that went wrong 0.7 s apart
+  outvoted the third, and time ran 160 ms ahead. The faults now keep 5 s apart. The product was not changed: two large errors the
+  same way within 3 s, among three voters, would move time for good.
+- A node that joined after all three founders had died waited for ever, since its list named only them. The simulated operator
+  now keeps that list up to date, as a real one must.
+- A power cut that waits for the next disk call can land up to 50 ms after the faults "end". Once the cluster was called ready
+  just before it, and the recovery was judged as healthy time. The run now lets that blow land first.
+- Slow subscribers were at first counted in the delay of a healthy cluster, although the contract lets them fall behind.
+
+## Known and not checked
+
+A name is created again only if its results do not expire. If an earlier life has expired and been forgotten, a cursor inside it
+resumes at the new life with no 410, since nothing records that the old one existed.
