@@ -2,6 +2,7 @@ package dev.millrace.engine;
 
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
@@ -35,7 +36,8 @@ public final class EngineBenchmark {
     private final Random random = new Random(1);
     private final List<Bytes> batches = new ArrayList<>();
     private final List<RegisteredQuery> queries = new ArrayList<>();
-    private final MegaGraph graph = Engine.newGraph(PARTITIONS);
+    private final List<MegaGraph> graphs =
+            Stream.generate(() -> Engine.newGraph(PARTITIONS)).limit(PARTIALS).toList();
     private final Map<Lane, List<WindowShard>> shards = new EnumMap<>(Lane.class);
     private final Map<Lane, MegaGraph.Fold[]> folds = new EnumMap<>(Lane.class);
     private long now = START;
@@ -52,6 +54,21 @@ public final class EngineBenchmark {
         long partialBytes;
         long resultRows;
         final List<Long> bursts = new ArrayList<>();
+
+        /** The share of {@link #closing} that falls at whole seconds, when most windows end. */
+        final List<long[]> wholeSeconds = new ArrayList<>();
+
+        double medianBurstMs(int step) {
+            return wholeSeconds.stream()
+                            .mapToLong(burst -> burst[step])
+                            .sorted()
+                            .toArray()[wholeSeconds.size() / 2]
+                    / 1e6;
+        }
+
+        long[] closing() {
+            return new long[] {finish, merge, windows};
+        }
     }
 
     private EngineBenchmark(Workload workload) {
@@ -65,7 +82,7 @@ public final class EngineBenchmark {
         for (int i = 0; i < workload.queries(); i++) {
             queries.add(stream.query(i, START, PARTITIONS, workload.select().apply(i, random)));
         }
-        for (Lane lane : Lane.values()) {
+        for (Lane lane : Lane.ORDINARY) {
             shards.put(
                     lane,
                     Stream.generate(() -> Engine.newShard(lane))
@@ -86,9 +103,10 @@ public final class EngineBenchmark {
         liveHeap();
         long heapBefore = liveHeap();
         long started = System.nanoTime();
-        queries.forEach(graph::add);
+        queries.forEach(graphs.get(0)::add);
         long addNanos = System.nanoTime() - started;
         long graphBytes = liveHeap() - heapBefore;
+        graphs.stream().skip(1).forEach(graph -> queries.forEach(graph::add));
         queries.forEach(query -> shardOf(query).add(query));
         runFor(WARMUP_SECONDS);
         costs = new Costs();
@@ -103,7 +121,7 @@ public final class EngineBenchmark {
         Collections.sort(costs.bursts);
         System.out.printf(
                 "%-16s %5.1fM/s %6.1f ns (best second %.1f; fold %.1f, finish %.1f, merge %.1f, windows %.1f); %d rows/s; partials %.1f MB/s;"
-                        + " worst advance %.1f ms; add %d ms; graph %.1f MB; %s%n",
+                        + " burst %.1f + %.1f + %.1f ms; worst advance %.1f ms; add %d ms; graph %.1f MB; %s%n",
                 workload.name(),
                 1e3 / nanos,
                 nanos,
@@ -114,6 +132,9 @@ public final class EngineBenchmark {
                 costs.windows / records,
                 costs.resultRows / MEASURED_SECONDS,
                 costs.partialBytes / 1e6 / MEASURED_SECONDS,
+                costs.medianBurstMs(0) / PARTIALS,
+                costs.medianBurstMs(1),
+                costs.medianBurstMs(2),
                 costs.bursts.get(costs.bursts.size() - 1) / 1e6,
                 addNanos / 1_000_000,
                 graphBytes / 1e6,
@@ -127,43 +148,50 @@ public final class EngineBenchmark {
             }
             now += TICK_MS;
             foldTick();
-            for (Lane lane : Lane.values()) {
+            for (Lane lane : Lane.ORDINARY) {
                 if (lane.epochEnd(now - 1) == now) {
+                    long[] before = costs.closing();
                     closeEpoch(lane);
+                    if (lane == Lane.LONG_PANES && now % 1000 == 0) {
+                        long[] burst = costs.closing();
+                        Arrays.setAll(burst, step -> burst[step] - before[step]);
+                        costs.wholeSeconds.add(burst);
+                    }
                 }
             }
-            graph.forgetEndedBy(now);
+            graphs.forEach(graph -> graph.forgetEndedBy(now));
         }
     }
 
     private void replaceOneQuery() {
         RegisteredQuery old = queries.get(churned++);
-        graph.end(old.id(), now);
+        graphs.forEach(graph -> graph.end(old.id(), now));
         shardOf(old).end(old.id(), now);
         RegisteredQuery query =
                 new RegisteredQuery(queries.size(), 0, old.lane(), old.partition(), now, old.encodedPlan());
         queries.add(query);
-        graph.add(query);
+        graphs.forEach(graph -> graph.add(query));
         shardOf(query).add(query);
     }
 
     private void foldTick() {
         long started = System.nanoTime();
         for (int rows = 0; rows < workload.recordsPerSecond() / 1000 * TICK_MS; rows += BATCH_ROWS) {
+            int thread = (int) (offset / BATCH_ROWS % PARTIALS);
             List<MegaGraph.Fold> open = new ArrayList<>();
-            for (Lane lane : Lane.values()) {
-                open.add(folds.computeIfAbsent(lane, this::openFolds)[(int) (offset / BATCH_ROWS % PARTIALS)]);
+            for (Lane lane : Lane.ORDINARY) {
+                open.add(folds.computeIfAbsent(lane, this::openFolds)[thread]);
             }
             Bytes batch = batches.get((int) (offset / BATCH_ROWS % DISTINCT_BATCHES));
-            graph.fold(new LoggedRows(0, stream.schema(), now - 1, offset, batch, new int[0]), open);
+            graphs.get(thread).fold(new LoggedRows(0, stream.schema(), now - 1, offset, batch, new int[0]), open);
             offset += BATCH_ROWS;
         }
         costs.fold += System.nanoTime() - started;
     }
 
     private MegaGraph.Fold[] openFolds(Lane lane) {
-        return Stream.generate(() -> graph.open(lane, lane.epochEnd(now - 1)))
-                .limit(PARTIALS)
+        return graphs.stream()
+                .map(graph -> graph.open(lane, lane.epochEnd(now - 1)))
                 .toArray(MegaGraph.Fold[]::new);
     }
 

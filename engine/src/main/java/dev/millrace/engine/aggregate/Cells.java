@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * words attaches an immutable object to its first one.
  */
 public class Cells {
+    private static final int WORDS_IN_A_LINE = 8;
     private static final Object[] NO_ATTACHMENTS = {};
 
     protected long[] words;
@@ -43,6 +44,15 @@ public class Cells {
         } else if (into.attachments.length > 0) {
             Arrays.fill(into.attachments, to, to + count, null);
         }
+    }
+
+    /** Reads a word from each cache line of the range, and returns their sum. */
+    protected final long warmWords(int from, int to) {
+        long sum = from < to ? words[to - 1] : 0;
+        for (int at = from; at < to; at += WORDS_IN_A_LINE) {
+            sum += words[at];
+        }
+        return sum;
     }
 
     /** Becomes empty, and returns what it held. */

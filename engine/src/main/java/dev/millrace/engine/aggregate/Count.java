@@ -6,14 +6,14 @@ import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.sql.plan.Aggregate;
 
 /** One word: how many values there were. */
-final class Count implements AggregateState {
+final class Count extends AggregateState {
     @Override
-    public int wordCount() {
+    int wordCount() {
         return 1;
     }
 
     @Override
-    public void accumulate(ColumnVector values, int[] rows, int[] cells, int count, Cells into, int offset) {
+    void accumulate(ColumnVector values, int[] rows, int[] cells, int count, Cells into, int offset) {
         long[] words = into.words;
         for (int i = 0; i < count; i++) {
             words[cells[i] + offset]++;
@@ -21,22 +21,22 @@ final class Count implements AggregateState {
     }
 
     @Override
-    public void merge(Cells from, int fromAt, Cells into, int at) {
+    void merge(Cells from, int fromAt, Cells into, int at) {
         into.words[at] += from.words[fromAt];
     }
 
     @Override
-    public void write(Cells cells, int at, ByteWriter out) {
+    void write(Cells cells, int at, ByteWriter out) {
         out.putUnsigned(cells.words[at]);
     }
 
     @Override
-    public void mergeWritten(ByteReader in, Cells into, int at) {
+    void mergeWritten(ByteReader in, Cells into, int at) {
         into.words[at] += in.getUnsigned();
     }
 
     @Override
-    public boolean finish(Aggregate.Kind aggregate, Cells cells, int at, ColumnVector result, int row) {
+    boolean finish(Aggregate.Kind aggregate, Cells cells, int at, ColumnVector result, int row) {
         result.longs[row] = cells.words[at];
         return true;
     }

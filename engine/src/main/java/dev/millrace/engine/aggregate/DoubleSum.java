@@ -12,7 +12,7 @@ import dev.millrace.sql.plan.Aggregate;
  *
  * <p>Written as the count shifted above two flags, then {@code high}, then {@code low} and the spill where flagged.
  */
-final class DoubleSum implements AggregateState {
+final class DoubleSum extends AggregateState {
     private static final int HIGH = 1;
     private static final int LOW = 2;
     private static final int HAS_LOW = 1;
@@ -20,23 +20,25 @@ final class DoubleSum implements AggregateState {
     private static final int FLAG_BITS = 2;
 
     @Override
-    public int wordCount() {
+    int wordCount() {
         return 3;
     }
 
     @Override
-    public void accumulate(ColumnVector values, int[] rows, int[] cells, int count, Cells into, int offset) {
+    void accumulate(ColumnVector values, int[] rows, int[] cells, int count, Cells into, int offset) {
         long[] words = into.words;
         double[] doubles = values.doubles;
         for (int i = 0; i < count; i++) {
-            int at = cells[i] + offset;
-            words[at]++;
-            add(into, words, at, doubles[rows[i]]);
+            words[cells[i] + offset]++;
+        }
+        // The short loop above has fetched the cells, many at a time.
+        for (int i = 0; i < count; i++) {
+            add(into, words, cells[i] + offset, doubles[rows[i]]);
         }
     }
 
     @Override
-    public void merge(Cells from, int fromAt, Cells into, int at) {
+    void merge(Cells from, int fromAt, Cells into, int at) {
         into.words[at] += from.words[fromAt];
         add(into, into.words, at, get(from.words, fromAt + HIGH));
         add(into, into.words, at, get(from.words, fromAt + LOW));
@@ -46,7 +48,7 @@ final class DoubleSum implements AggregateState {
     }
 
     @Override
-    public void write(Cells cells, int at, ByteWriter out) {
+    void write(Cells cells, int at, ByteWriter out) {
         long low = cells.words[at + LOW];
         WideSum spill = (WideSum) cells.attachment(at);
         out.putUnsigned(cells.words[at] << FLAG_BITS | (low != 0 ? HAS_LOW : 0) | (spill != null ? HAS_SPILL : 0));
@@ -60,7 +62,7 @@ final class DoubleSum implements AggregateState {
     }
 
     @Override
-    public void mergeWritten(ByteReader in, Cells into, int at) {
+    void mergeWritten(ByteReader in, Cells into, int at) {
         long header = in.getUnsigned();
         into.words[at] += header >>> FLAG_BITS;
         add(into, into.words, at, in.getDouble());
@@ -73,7 +75,7 @@ final class DoubleSum implements AggregateState {
     }
 
     @Override
-    public boolean finish(Aggregate.Kind aggregate, Cells cells, int at, ColumnVector result, int row) {
+    boolean finish(Aggregate.Kind aggregate, Cells cells, int at, ColumnVector result, int row) {
         long count = cells.words[at];
         double high = get(cells.words, at + HIGH);
         double low = get(cells.words, at + LOW);

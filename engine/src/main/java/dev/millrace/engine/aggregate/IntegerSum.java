@@ -10,17 +10,17 @@ import java.math.BigInteger;
  * A count, and a total that is {@code low + wraps * 2^64} with both signed. So only the true total can overflow, never a
  * step on the way to it.
  */
-final class IntegerSum implements AggregateState {
+final class IntegerSum extends AggregateState {
     private static final int LOW = 1;
     private static final int WRAPS = 2;
 
     @Override
-    public int wordCount() {
+    int wordCount() {
         return 3;
     }
 
     @Override
-    public void accumulate(ColumnVector values, int[] rows, int[] cells, int count, Cells into, int offset) {
+    void accumulate(ColumnVector values, int[] rows, int[] cells, int count, Cells into, int offset) {
         long[] words = into.words;
         long[] longs = values.longs;
         for (int i = 0; i < count; i++) {
@@ -31,26 +31,26 @@ final class IntegerSum implements AggregateState {
     }
 
     @Override
-    public void merge(Cells from, int fromAt, Cells into, int at) {
+    void merge(Cells from, int fromAt, Cells into, int at) {
         into.words[at] += from.words[fromAt];
         add(into.words, at, from.words[fromAt + LOW]);
         into.words[at + WRAPS] += from.words[fromAt + WRAPS];
     }
 
     @Override
-    public void write(Cells cells, int at, ByteWriter out) {
+    void write(Cells cells, int at, ByteWriter out) {
         out.putUnsigned(cells.words[at]).putSigned(cells.words[at + LOW]).putSigned(cells.words[at + WRAPS]);
     }
 
     @Override
-    public void mergeWritten(ByteReader in, Cells into, int at) {
+    void mergeWritten(ByteReader in, Cells into, int at) {
         into.words[at] += in.getUnsigned();
         add(into.words, at, in.getSigned());
         into.words[at + WRAPS] += in.getSigned();
     }
 
     @Override
-    public boolean finish(Aggregate.Kind aggregate, Cells cells, int at, ColumnVector result, int row) {
+    boolean finish(Aggregate.Kind aggregate, Cells cells, int at, ColumnVector result, int row) {
         long count = cells.words[at];
         long low = cells.words[at + LOW];
         long wraps = cells.words[at + WRAPS];

@@ -10,7 +10,7 @@ import dev.millrace.sql.plan.Aggregate;
  * MIN or MAX of anything but text: whether there was a value, and the highest <em>rank</em>. A rank is the ordered value,
  * inverted for MIN. It is stored with its sign flipped, so that a zero word is the lowest.
  */
-final class NumberExtreme implements AggregateState {
+final class NumberExtreme extends AggregateState {
     private static final int RANK = 1;
 
     private final long inversion;
@@ -20,12 +20,12 @@ final class NumberExtreme implements AggregateState {
     }
 
     @Override
-    public int wordCount() {
+    int wordCount() {
         return 2;
     }
 
     @Override
-    public void accumulate(ColumnVector values, int[] rows, int[] cells, int count, Cells into, int offset) {
+    void accumulate(ColumnVector values, int[] rows, int[] cells, int count, Cells into, int offset) {
         long[] words = into.words;
         if (values.type == ColumnType.DOUBLE) {
             for (int i = 0; i < count; i++) {
@@ -39,19 +39,19 @@ final class NumberExtreme implements AggregateState {
     }
 
     @Override
-    public void merge(Cells from, int fromAt, Cells into, int at) {
+    void merge(Cells from, int fromAt, Cells into, int at) {
         if (from.words[fromAt] != 0) {
             offer(into.words, at, rank(from.words, fromAt));
         }
     }
 
     @Override
-    public void write(Cells cells, int at, ByteWriter out) {
+    void write(Cells cells, int at, ByteWriter out) {
         out.putByte((int) cells.words[at]).putLong(rank(cells.words, at));
     }
 
     @Override
-    public void mergeWritten(ByteReader in, Cells into, int at) {
+    void mergeWritten(ByteReader in, Cells into, int at) {
         boolean present = in.getByte() != 0;
         long rank = in.getLong();
         if (present) {
@@ -60,7 +60,7 @@ final class NumberExtreme implements AggregateState {
     }
 
     @Override
-    public boolean finish(Aggregate.Kind aggregate, Cells cells, int at, ColumnVector result, int row) {
+    boolean finish(Aggregate.Kind aggregate, Cells cells, int at, ColumnVector result, int row) {
         if (cells.words[at] == 0) {
             result.setNull(row);
         } else {

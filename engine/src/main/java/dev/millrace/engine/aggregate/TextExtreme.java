@@ -7,7 +7,7 @@ import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.sql.plan.Aggregate;
 
 /** MIN or MAX of text, by code point. The best value so far is attached to an otherwise unused word. */
-final class TextExtreme implements AggregateState {
+final class TextExtreme extends AggregateState {
     private final int direction;
 
     TextExtreme(boolean greatest) {
@@ -15,26 +15,26 @@ final class TextExtreme implements AggregateState {
     }
 
     @Override
-    public int wordCount() {
+    int wordCount() {
         return 1;
     }
 
     @Override
-    public void accumulate(ColumnVector values, int[] rows, int[] cells, int count, Cells into, int offset) {
+    void accumulate(ColumnVector values, int[] rows, int[] cells, int count, Cells into, int offset) {
         for (int i = 0; i < count; i++) {
             offer(into, cells[i] + offset, values.texts[rows[i]]);
         }
     }
 
     @Override
-    public void merge(Cells from, int fromAt, Cells into, int at) {
+    void merge(Cells from, int fromAt, Cells into, int at) {
         if (from.attachment(fromAt) instanceof String text) {
             offer(into, at, text);
         }
     }
 
     @Override
-    public void write(Cells cells, int at, ByteWriter out) {
+    void write(Cells cells, int at, ByteWriter out) {
         if (cells.attachment(at) instanceof String text) {
             out.putByte(1).putText(text);
         } else {
@@ -43,14 +43,14 @@ final class TextExtreme implements AggregateState {
     }
 
     @Override
-    public void mergeWritten(ByteReader in, Cells into, int at) {
+    void mergeWritten(ByteReader in, Cells into, int at) {
         if (in.getByte() != 0) {
             offer(into, at, in.getText());
         }
     }
 
     @Override
-    public boolean finish(Aggregate.Kind aggregate, Cells cells, int at, ColumnVector result, int row) {
+    boolean finish(Aggregate.Kind aggregate, Cells cells, int at, ColumnVector result, int row) {
         if (cells.attachment(at) instanceof String text) {
             result.texts[row] = text;
         } else {

@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * One template's share of an open partial. A fold gets an <em>entry</em> at its first match, so the cost of a partial
@@ -20,7 +21,7 @@ import java.util.Arrays;
  * one, which takes a copy of its rows at the end.
  */
 abstract class FoldTable {
-    private static final int NO_ENTRY = -1;
+    static final int NO_ENTRY = -1;
 
     /** The partition of an entry whose rows no query sees. Keeping them until the end saves a test for each row. */
     private static final int NOWHERE = -1;
@@ -47,25 +48,40 @@ abstract class FoldTable {
         this.template = template;
     }
 
+    /** Hears of each new entry, before its first row. */
+    abstract void open(int entry, int slot);
+
     /** Takes in each {@code rows[i]} for the entry {@code entries[i]}. */
     abstract void accumulate(RowBlock block, int[] rows, int[] entries, int count, FoldWorkspace work);
 
-    /** Called once before the bodies are asked for. */
-    abstract void seal();
-
-    abstract void copyRows(int fromEntry, int toEntry);
-
-    /** Empty if the entry took no rows. It need only last until the next call. */
-    abstract Bytes bodyOf(int entry, FoldWorkspace work);
+    /**
+     * The entry's body, which is empty if it took no rows, and need only last until the next call.
+     *
+     * @param looserEntry takes a copy of the rows, unless it is {@link #NO_ENTRY}
+     */
+    abstract Bytes drain(int entry, int looserEntry, FoldWorkspace work);
 
     abstract void clear();
 
     /** Overwrites the slots with their entries. */
     final void add(RowBlock block, int[] rows, int[] foldSlots, int count, FoldWorkspace work) {
         int[] entries = entriesOfSlots();
+        int[] firstMatches = work.cells;
+        int firstMatchCount = 0;
         for (int i = 0; i < count; i++) {
             int entry = entries[foldSlots[i]];
-            foldSlots[i] = entry != NO_ENTRY ? entry : openEntry(foldSlots[i], block.acceptedAt);
+            if (entry == NO_ENTRY) {
+                firstMatches[firstMatchCount++] = i;
+            } else {
+                foldSlots[i] = entry;
+            }
+        }
+        // Asked in a loop of its own, so that the cache misses overlap.
+        for (int i = 0; i < firstMatchCount; i++) {
+            work.longs[i] = template.newestQueries.id(foldSlots[firstMatches[i]]);
+        }
+        for (int i = 0; i < firstMatchCount; i++) {
+            foldSlots[firstMatches[i]] = openEntry(foldSlots[firstMatches[i]], block.acceptedAt);
         }
         accumulate(block, rows, foldSlots, count, work);
         work.evaluator.release();
@@ -87,17 +103,14 @@ abstract class FoldTable {
     /** Writes each entry to its partition's partial, and is then as new. */
     final void drainTo(ByteWriter[] partials, FoldWorkspace work) {
         closeEveryEntry();
-        seal();
         // An entry is opened after the looser one that it feeds.
         for (int entry = entryCount - 1; entry >= 0; entry--) {
+            Bytes body = drain(entry, looserEntries[entry], work);
             if (looserEntries[entry] != NO_ENTRY) {
-                copyRows(entry, looserEntries[entry]);
                 rowFaults[looserEntries[entry]] += rowFaults[entry];
             }
-        }
-        for (int entry = 0; entry < entryCount; entry++) {
             if (partitions[entry] != NOWHERE) {
-                new PartialEntry(queryIds[entry], rowFaults[entry] + filterFaults[entry], bodyOf(entry, work))
+                new PartialEntry(queryIds[entry], rowFaults[entry] + filterFaults[entry], body)
                         .write(partials[partitions[entry]]);
             }
         }
@@ -106,8 +119,14 @@ abstract class FoldTable {
         firstOpenEntry = 0;
     }
 
-    final int entryCount() {
-        return entryCount;
+    /** The keys or outputs of the rows. */
+    final ColumnVector[] evaluateColumns(RowBlock block, int[] rows, int[] entries, int count, FoldWorkspace work) {
+        List<Expr> exprs = template.shape.columns();
+        ColumnVector[] columns = new ColumnVector[exprs.size()];
+        for (int column = 0; column < columns.length; column++) {
+            columns[column] = evaluate(exprs.get(column), block, rows, entries, count, work);
+        }
+        return columns;
     }
 
     /** Evaluates an expression for the rows, and charges its faults to their entries. */
@@ -172,5 +191,6 @@ abstract class FoldTable {
         rowFaults[entry] = 0;
         filterFaults[entry] = 0;
         entryOfSlot[slot] = entry;
+        open(entry, slot);
     }
 }

@@ -28,7 +28,10 @@ final class KeyColumn {
     private long[] pairs = new long[LEAST_CAPACITY];
 
     private int size;
-    private final KeyShortcuts shortcuts = new KeyShortcuts();
+
+    /** Only written, so that the compiler keeps the reads that warm the cache. */
+    long warmed;
+
     private final Object2IntOpenHashMap<String> textCodes = new Object2IntOpenHashMap<>(0, 0.5f);
     private final List<String> texts = new ArrayList<>();
 
@@ -47,21 +50,37 @@ final class KeyColumn {
         long[] codes = values.type == ColumnType.VARCHAR
                 ? numberTexts(values, rows, count, scratch)
                 : OrderedLongs.of(values, rows, count, scratch);
+        if (table.length > ALWAYS_KEPT) {
+            warm(codes, rows, parents, count);
+        }
         if (values.mayHaveNulls) {
             for (int i = 0; i < count; i++) {
-                groups[i] = values.nulls[rows[i]] ? groupOf(~parents[i], 0) : find(parents[i], codes[rows[i]]);
+                groups[i] = values.nulls[rows[i]] ? groupOf(~parents[i], 0) : groupOf(parents[i], codes[rows[i]]);
             }
         } else {
             for (int i = 0; i < count; i++) {
-                groups[i] = find(parents[i], codes[rows[i]]);
+                groups[i] = groupOf(parents[i], codes[rows[i]]);
             }
         }
     }
 
     /** The group of another parent that has this group's value. */
     int sameValueIn(int parent, int group) {
+        return groupOfValue(isNull(group) ? ~parent : parent, valueOf(group));
+    }
+
+    int groupOfValue(int parent, long value) {
         makeRoomFor(1);
-        return pairs[2 * group + 1] < 0 ? groupOf(~parent, 0) : find(parent, pairs[2 * group]);
+        return groupOf(parent, value);
+    }
+
+    boolean isNull(int group) {
+        return pairs[2 * group + 1] < 0;
+    }
+
+    /** An ordered long, a text's number, or 0 for NULL. */
+    long valueOf(int group) {
+        return pairs[2 * group];
     }
 
     int parentOf(int group) {
@@ -70,12 +89,12 @@ final class KeyColumn {
     }
 
     void writeValue(int group, ByteWriter out) {
-        if (pairs[2 * group + 1] < 0) {
+        if (isNull(group)) {
             GroupKeys.putNull(out);
         } else if (texts.isEmpty()) {
-            GroupKeys.putNumber(pairs[2 * group], out);
+            GroupKeys.putNumber(valueOf(group), out);
         } else {
-            GroupKeys.putText(texts.get((int) pairs[2 * group]), out);
+            GroupKeys.putText(texts.get((int) valueOf(group)), out);
         }
     }
 
@@ -87,7 +106,6 @@ final class KeyColumn {
         } else {
             Arrays.fill(table, 0);
         }
-        shortcuts.clear();
         textCodes.clear();
         textCodes.trim(texts.size());
         texts.clear();
@@ -99,20 +117,11 @@ final class KeyColumn {
         }
     }
 
-    private int find(int parent, long value) {
-        int group = shortcuts.groupOf(parent, value);
-        return group >= 0 ? group : findOrAdd(parent, value, group == KeyShortcuts.NO_GROUP);
-    }
-
-    private int findOrAdd(int parent, long value, boolean inShortcutRange) {
-        if (inShortcutRange) {
-            shortcuts.put(parent, value, size);
-            return add(parent, value);
+    /** Reads where each lookup will start, so that the cache misses of a large table overlap. */
+    private void warm(long[] codes, int[] rows, int[] parents, int count) {
+        for (int i = 0; i < count; i++) {
+            warmed += pairs[2 * Math.max(0, table[home(parents[i], codes[rows[i]])] - 1)];
         }
-        int before = size;
-        int group = groupOf(parent, value);
-        shortcuts.missed(parent, value, group, size > before, size);
-        return group;
     }
 
     private int groupOf(int parent, long value) {

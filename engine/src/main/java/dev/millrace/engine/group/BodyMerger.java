@@ -1,14 +1,20 @@
 package dev.millrace.engine.group;
 
+import dev.millrace.engine.aggregate.OrderedLongs;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
+import java.util.Arrays;
 
 /**
- * Merges windowed bodies of partials into groups. A shard's groups are rarely in the cache, so it takes a run of them
- * through each short step in turn: the processor then waits for many at once, and not for each in a row.
+ * Merges windowed bodies of partials into groups. A shard's groups are rarely in the cache. Where both the keys and the
+ * groups are in order, it walks through them side by side. Otherwise it takes a run of keys through each short step of
+ * a lookup in turn: the processor then waits for many at once, and not for each in a row.
  */
 public final class BodyMerger {
     private static final int RUN = 128;
+
+    /** Walking pays while it passes at most about so many groups for each byte of the keys. */
+    private static final int GROUPS_FOR_A_BYTE = 4;
 
     private final long[] prefixes = new long[RUN];
     private final int[] keyStarts = new int[RUN];
@@ -20,14 +26,29 @@ public final class BodyMerger {
     public int merge(ByteReader body, Groups into, Groups.Placement placement) {
         Bytes allKeys = body.getBytes();
         ByteReader keys = new ByteReader(allKeys);
+        boolean dense = into.size() / GROUPS_FOR_A_BYTE <= allKeys.length();
+        int cursor = 0;
         int begun = 0;
+        into.sortIfWorthIt();
         while (keys.remaining() > 0) {
             int count = readKeys(keys);
-            guess(into, count);
+            boolean walkable = dense && into.size() > GroupRecords.SCANNED && rises(count);
+            if (walkable && into.isMostlySorted()) {
+                cursor = walk(into, cursor, count);
+            } else if (into.size() > GroupRecords.SCANNED) {
+                guess(into, count);
+            } else {
+                Arrays.fill(guesses, 0, count, GroupRecords.ABSENT);
+            }
             for (int i = 0; i < count; i++) {
                 boolean right = guesses[i] >= 0 && guessedPrefixes[i] == prefixes[i] && keyLengths[i] <= Long.BYTES;
-                int group = right ? guesses[i] : into.find(prefixes[i], allKeys.array(), keyStarts[i], keyLengths[i]);
-                begun += into.add(group, body, placement) ? 1 : 0;
+                guesses[i] = right ? guesses[i] : into.find(prefixes[i], allKeys.array(), keyStarts[i], keyLengths[i]);
+            }
+            if (walkable) {
+                into.noteWalkable(guesses, count);
+            }
+            for (int i = 0; i < count; i++) {
+                begun += into.add(guesses[i], body, placement) ? 1 : 0;
             }
         }
         return begun;
@@ -42,6 +63,32 @@ public final class BodyMerger {
             keyLengths[count] = key.length();
         }
         return count;
+    }
+
+    private boolean rises(int count) {
+        for (int i = 1; i < count; i++) {
+            if (Long.compareUnsigned(prefixes[i - 1], prefixes[i]) >= 0) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Guesses the first sorted group from the cursor on that is not below each key. Returns the cursor after that. */
+    private int walk(Groups groups, int cursor, int count) {
+        int last = groups.sortedCount() - 1;
+        int group = cursor;
+        for (int i = 0; i < count; ) {
+            long prefix = groups.prefixOf(group);
+            guesses[i] = group;
+            guessedPrefixes[i] = prefix;
+            // Whether a group is in the body is a toss-up, so the steps are arithmetic and not branches.
+            long own = prefix ^ Long.MIN_VALUE;
+            long wanted = prefixes[i] ^ Long.MIN_VALUE;
+            i += group == last ? 1 : 1 + OrderedLongs.maskIfLess(own, wanted);
+            group += group == last ? 0 : 1 + OrderedLongs.maskIfLess(wanted, own);
+        }
+        return group;
     }
 
     private void guess(Groups groups, int count) {

@@ -4,6 +4,9 @@ import dev.millrace.engine.aggregate.OrderedLongs;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -18,6 +21,8 @@ import java.util.Arrays;
  * </pre>
  */
 public final class GroupKeys {
+    static final VarHandle PREFIX = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
     private static final int NULL = 0;
     private static final int TEXT = 1;
     private static final int END_OF_TEXT = 0;
@@ -29,8 +34,13 @@ public final class GroupKeys {
         out.putByte(NULL);
     }
 
+    /** How many bytes {@link #putNumber} writes. */
+    public static int lengthOfNumber(long ordered) {
+        return 1 + Long.BYTES - Long.numberOfLeadingZeros(ordered < 0 ? ~ordered : ordered) / Byte.SIZE;
+    }
+
     public static void putNumber(long ordered, ByteWriter out) {
-        int length = Long.BYTES - Long.numberOfLeadingZeros(ordered < 0 ? ~ordered : ordered) / Byte.SIZE;
+        int length = lengthOfNumber(ordered) - 1;
         int end = out.size() + 1 + length;
         out.putByte(ordered < 0 ? ZERO - 1 - length : ZERO + length);
         out.putLong(Long.reverseBytes(ordered << ((Long.BYTES - length) * Byte.SIZE)));
@@ -68,6 +78,10 @@ public final class GroupKeys {
 
     /** The first eight bytes, padded with zeros. It sorts as the key does, and is all of a short key. */
     static long prefixOf(Bytes key) {
+        if (key.length() > 0 && key.offset() + Long.BYTES <= key.array().length) {
+            long kept = -1L << (Math.max(0, Long.BYTES - key.length()) * Byte.SIZE);
+            return (long) PREFIX.get(key.array(), key.offset()) & kept;
+        }
         long prefix = 0;
         for (int i = 0; i < Math.min(key.length(), Long.BYTES); i++) {
             prefix |= (key.array()[key.offset() + i] & 0xFFL) << ((Long.BYTES - 1 - i) * Byte.SIZE);

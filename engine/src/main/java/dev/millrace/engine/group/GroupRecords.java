@@ -4,9 +4,6 @@ import dev.millrace.engine.aggregate.Cells;
 import dev.millrace.records.wire.Bytes;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -17,10 +14,8 @@ import org.jspecify.annotations.Nullable;
 class GroupRecords extends Cells {
     static final int ABSENT = -1;
 
-    private static final VarHandle PREFIX = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
-
     /** So few records are scanned, and have no table. */
-    private static final int SCANNED = 8;
+    static final int SCANNED = 8;
 
     final int stride;
     private int size;
@@ -53,16 +48,16 @@ class GroupRecords extends Cells {
             return Bytes.of(longKey);
         }
         long prefix = words[group * stride];
-        PREFIX.set(scratch, 0, prefix);
+        GroupKeys.PREFIX.set(scratch, 0, prefix);
         return new Bytes(scratch, 0, Long.BYTES - Long.numberOfTrailingZeros(prefix) / Byte.SIZE);
     }
 
-    /** The first record to try for a short key, or {@link #ABSENT}. */
+    /** The first record to try for a short key, or {@link #ABSENT}. There are more than {@link #SCANNED}. */
     final int guess(long prefix) {
-        return table.length == 0 ? ABSENT : table[home(prefix)] - 1;
+        return table[home(prefix)] - 1;
     }
 
-    public final long prefixOf(int group) {
+    final long prefixOf(int group) {
         return words[group * stride];
     }
 

@@ -23,6 +23,12 @@ public final class Groups extends GroupRecords {
     private static final long NEVER = Long.MIN_VALUE;
     private static final int CELL = 2;
 
+    /** What sorting costs for each group, in lookups. */
+    private static final int LOOKUPS_FOR_A_SORT = 4;
+
+    public static final long NO_PANES = Long.MAX_VALUE;
+    public static final int WARMING_STEPS = 1 + History.WARMING_STEPS;
+
     /**
      * Where rows belong.
      *
@@ -34,7 +40,12 @@ public final class Groups extends GroupRecords {
 
     private final CellLayout layout;
     private final History history;
+
+    /** The first so many groups are in order of key. */
     private int sortedCount;
+
+    /** Lookups since the last sort that another would have saved. */
+    private long unsortedLookups;
 
     public Groups(CellLayout layout) {
         super(CELL + layout.wordCount());
@@ -90,12 +101,55 @@ public final class Groups extends GroupRecords {
             int[] order = IntStream.range(0, size()).toArray();
             IntArrays.stableSort(order, this::compareKeys);
             rearrange(order, order.length);
+            history.repack();
             sortedCount = size();
+            unsortedLookups = 0;
+        }
+    }
+
+    int sortedCount() {
+        return sortedCount;
+    }
+
+    boolean isMostlySorted() {
+        return sortedCount > size() - size() / 4;
+    }
+
+    /** Hears of groups that were looked for in order of key. */
+    void noteWalkable(int[] groups, int count) {
+        for (int i = 0; i < count; i++) {
+            unsortedLookups += (sortedCount - 1 - groups[i]) >>> 31;
+        }
+    }
+
+    void sortIfWorthIt() {
+        if (unsortedLookups > (long) LOOKUPS_FOR_A_SORT * size()) {
+            sort();
         }
     }
 
     /**
-     * Drops the panes before {@code time}, and the groups that have no other. Call it only between epochs.
+     * Reads what the first few groups will need, this many references away, and returns it.
+     *
+     * @param paneTime where their older panes will be read from, or {@link #NO_PANES}
+     */
+    public long warm(int step, long paneTime) {
+        int few = Math.min(size(), SCANNED);
+        long read = step == 0 ? few + stride : step == 1 ? warmWords(0, few * stride) : 0;
+        return paneTime == NO_PANES || step == 0 ? read : read + history.warm(step - 1, 0, few, paneTime);
+    }
+
+    /** Reads the panes that merging these groups since {@code time} will start with, and returns something of them. */
+    public long warmPanes(int from, int to, long time) {
+        long read = 0;
+        for (int step = History.FIRST_PANE_STEP; step < History.WARMING_STEPS; step++) {
+            read += history.warm(step, from, to, time);
+        }
+        return read;
+    }
+
+    /**
+     * Drops the panes before {@code time}, and the groups that have no other once they are many. Call it only between epochs.
      *
      * @param paneStart the latest start of an open window at or before a given time
      */
@@ -108,9 +162,10 @@ public final class Groups extends GroupRecords {
                 stillSorted += group < sortedCount ? 1 : 0;
             }
         }
-        if (scratch.size() < size()) {
+        if (scratch.size() < size() - size() / 4) {
             rearrange(scratch.elements(), scratch.size());
             sortedCount = stillSorted;
+            unsortedLookups = 0;
         }
         history.tidy(time, paneStart, scratch);
     }

@@ -17,6 +17,9 @@ import java.util.function.LongUnaryOperator;
  * subtraction, and keeps no state for any one query.
  */
 final class History extends PaneQueues {
+    static final int FIRST_PANE_STEP = 2;
+    static final int WARMING_STEPS = 5;
+
     private static final int TIME = 0;
     private static final int REACH = 1;
     private static final int CELL = 2;
@@ -54,6 +57,28 @@ final class History extends PaneQueues {
             stretch(first, end(group), scratch);
             layout.merge(this, first + CELL, total, 0);
         }
+    }
+
+    /** Reads what {@link #mergeSince} will need for these groups, this many references away, and returns it. */
+    long warm(int step, int from, int to, long time) {
+        if (step < FIRST_PANE_STEP) {
+            return step == 0 ? stride : end(from);
+        }
+        long read = 0;
+        for (int group = from; group < to; group++) {
+            int oldest = oldest(group);
+            int end = end(group);
+            if (oldest < end && step == FIRST_PANE_STEP) {
+                read += words[oldest] + words[end - stride] + words[end - 1];
+            } else if (oldest < end) {
+                int first = likelyPaneSince(oldest, end, time);
+                int pane = step == FIRST_PANE_STEP + 1
+                        ? first
+                        : Math.min(end - stride, first + (int) words[first + REACH]);
+                read += words[pane] + words[pane + stride - 1];
+            }
+        }
+        return read;
     }
 
     /** In how many slides, counted back from {@code until}, the group has rows since {@code time}. */
@@ -119,6 +144,10 @@ final class History extends PaneQueues {
         if (oldest == end(group) || words[oldest + TIME] >= time) {
             return oldest;
         }
+        int likely = likelyPaneSince(oldest, end(group), time);
+        if (words[likely + TIME] >= time && words[likely - stride + TIME] < time) {
+            return likely;
+        }
         int before = 0;
         int since = (end(group) - oldest) / stride;
         while (since - before > 1) {
@@ -130,6 +159,16 @@ final class History extends PaneQueues {
             }
         }
         return oldest + since * stride;
+    }
+
+    /** The first pane since {@code time} if the panes are evenly spaced, as a busy group's are, or else the last. */
+    private int likelyPaneSince(int oldest, int end, long time) {
+        long skipped = time - words[oldest + TIME];
+        if (time <= words[oldest + TIME]) {
+            return oldest;
+        }
+        double share = Math.min(1, (double) skipped / (words[end - stride + TIME] - words[oldest + TIME]));
+        return oldest + stride * (int) Math.round(share * ((end - oldest) / stride - 1));
     }
 
     private void stretch(int first, int end, IntArrayList path) {

@@ -100,7 +100,7 @@ class PaneQueues extends Cells {
     }
 
     /** Lays the queues out afresh in order of group, each with room to grow. */
-    private void repack() {
+    final void repack() {
         long needed = roomNeeded();
         Cells old = replaceWithEmpty(Math.toIntExact(needed + needed / 8));
         top = 0;

@@ -10,7 +10,6 @@ import java.util.List;
 
 /** What a shard keeps of one fold's rows, for all the queries that share it. */
 abstract class FoldState {
-    static final int WARMING_STEPS = 3;
 
     final FoldIdentity identity;
 
@@ -44,8 +43,13 @@ abstract class FoldState {
      */
     abstract boolean closeWindow(StandingQuery query, Results results);
 
-    /** Reads something that a merge will need, this many references away, and returns it. See {@link EntryRun}. */
-    long warm(int depth) {
+    /** Reads something that a merge of rows of this time will need, this many references away. See {@link QueryRun}. */
+    long warmForMerge(int step, long time) {
+        return wokenFor;
+    }
+
+    /** The same for closing the query's oldest open window. */
+    long warmForClose(int step, StandingQuery query) {
         return wokenFor;
     }
 

@@ -79,11 +79,22 @@ final class PaneState extends FoldState {
     }
 
     @Override
-    long warm(int depth) {
-        if (groups == null || depth == 0) {
-            return mergedTime;
+    long warmForMerge(int step, long time) {
+        if (groups == null || step == 0) {
+            return wokenFor + headroom;
         }
-        return depth == 1 ? groups.size() : groups.prefixOf(0);
+        // Where one window ends, another usually starts, and so does a pane.
+        boolean beginsPanes = time != mergedTime && time == tidiedAt;
+        return (time != mergedTime ? warmQueries(step) : 0)
+                + groups.warm(step - 1, beginsPanes ? Long.MIN_VALUE : Groups.NO_PANES);
+    }
+
+    @Override
+    long warmForClose(int step, StandingQuery query) {
+        if (groups == null || step == 0) {
+            return wokenFor + headroom;
+        }
+        return warmQueries(step) + groups.warm(step - 1, query.seesFrom());
     }
 
     @Override
@@ -94,6 +105,15 @@ final class PaneState extends FoldState {
     @Override
     void read(ByteReader in) {
         headroom -= groups().read(in);
+    }
+
+    private long warmQueries(int step) {
+        return switch (step) {
+            case 1 -> queries.size();
+            case 2 -> queries.get(0).nextEnd;
+            case 3 -> queries.get(queries.size() - 1).nextEnd;
+            default -> 0;
+        };
     }
 
     private Groups groups() {

@@ -80,9 +80,9 @@ public final class Shard implements WindowShard {
         long epochStart = lane.epochStart(epochEnd - 1);
         // Windows that ended in the empty epochs since the last advance must not see these rows.
         closeThrough(epochStart);
-        EntryRun run = new EntryRun();
+        QueryRun run = new QueryRun();
         for (ByteReader in = new ByteReader(partial); in.remaining() > 0; ) {
-            int count = run.read(in, queries);
+            int count = run.read(in, queries, epochStart);
             for (int i = 0; i < count; i++) {
                 merge(run.entries[i], run.queries[i].fold, Math.max(epochStart, run.queries[i].startsAt));
             }
@@ -218,18 +218,26 @@ public final class Shard implements WindowShard {
 
     private void closeThrough(long time) {
         while (schedule.firstEnd() <= time && schedule.firstEnd() != StandingQuery.IDLE) {
-            for (StandingQuery query : schedule.takeFirst()) {
-                if (query.nextEnd <= query.endsAt && query.fold.closeWindow(query, results) && !query.stopped) {
-                    schedule.add(query, query.nextEnd + query.slideMs);
-                } else {
-                    unschedule(query);
-                }
+            List<StandingQuery> due = schedule.takeFirst();
+            QueryRun run = new QueryRun();
+            for (int from = 0; from < due.size(); from += QueryRun.CAPACITY) {
+                List<StandingQuery> next = due.subList(from, Math.min(due.size(), from + QueryRun.CAPACITY));
+                run.warmForClose(next);
+                next.forEach(this::closeWindow);
             }
         }
         while (!ending.isEmpty() && ending.element().endsAt <= time) {
             free(ending.remove());
         }
         closedThrough = Math.max(closedThrough, time);
+    }
+
+    private void closeWindow(StandingQuery query) {
+        if (query.nextEnd <= query.endsAt && query.fold.closeWindow(query, results) && !query.stopped) {
+            schedule.add(query, query.nextEnd + query.slideMs);
+        } else {
+            unschedule(query);
+        }
     }
 
     private void unschedule(StandingQuery query) {

@@ -11,18 +11,31 @@ import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.QueryPlan;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.lang.ref.WeakReference;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.WeakHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a window's groups into result rows, a block at a time. One serves a whole shard. */
 final class WindowWriter {
+    /** So few have been fetched with their query. */
+    private static final int FEW_GROUPS = 8;
+
+    /** Only written, so that the compiler keeps the reads that warm the cache. */
+    long warmed;
+
     final IntArrayList scratch = new IntArrayList();
     final BodyMerger merger = new BodyMerger();
     private final Evaluator evaluator = new Evaluator();
     private final Map<GroupRows.Shape, GroupRows> groupRowsByShape = new HashMap<>();
+
+    /** Queries with equal projections share one, which then stays in the cache. */
+    private final Map<Projection, WeakReference<Projection>> projections = new WeakHashMap<>();
+
     private final int[] everyRow = IntStream.range(0, GroupRows.CAPACITY).toArray();
     private final int[] passed = new int[GroupRows.CAPACITY];
 
@@ -33,10 +46,13 @@ final class WindowWriter {
     private long overflows;
 
     Projection projectionOf(QueryPlan.Windowed plan, FoldShape shape) {
-        return new Projection(
+        Projection projection = new Projection(
                 groupRowsByShape.computeIfAbsent(GroupRows.Shape.of(plan, shape), GroupRows::new),
                 plan.having().equals(Literals.TRUE) ? null : plan.having(),
-                plan.outputs().toArray(Expr[]::new));
+                plan.outputs());
+        Projection shared =
+                projections.computeIfAbsent(projection, WeakReference::new).get();
+        return shared != null ? shared : projection;
     }
 
     /** Gives the query's oldest open window. Returns whether it had any group, before HAVING. */
@@ -75,14 +91,14 @@ final class WindowWriter {
 
     private int writeRows(
             StandingQuery query, Projection projection, Groups groups, @Nullable IntArrayList chosen, Results results) {
-        Expr[] outputs = projection.outputs();
-        ColumnVector[] columns = new ColumnVector[outputs.length];
+        List<Expr> outputs = projection.outputs();
+        ColumnVector[] columns = new ColumnVector[outputs.size()];
         ByteWriter out = results.rows();
         int written = 0;
         for (int next = 0; next < countOf(groups, chosen); written += rowCount) {
             next = fill(projection.groupRows(), query, groups, chosen, next);
-            for (int i = 0; i < outputs.length; i++) {
-                columns[i] = evaluator.evaluate(outputs[i], projection.groupRows().batch, everyRow, rowCount);
+            for (int i = 0; i < columns.length; i++) {
+                columns[i] = evaluator.evaluate(outputs.get(i), projection.groupRows().batch, everyRow, rowCount);
             }
             for (int row = 0; row < rowCount; row++) {
                 for (ColumnVector column : columns) {
@@ -101,6 +117,9 @@ final class WindowWriter {
         rowCount = 0;
         long seesFrom = query.seesFrom();
         int next = from;
+        if (chosen == null && groups.size() > FEW_GROUPS) {
+            warmed = groups.warmPanes(from, Math.min(groups.size(), from + GroupRows.CAPACITY), seesFrom);
+        }
         for (; next < countOf(groups, chosen) && rowCount < GroupRows.CAPACITY; next++) {
             int group = chosen == null ? next : chosen.getInt(next);
             if (groups.hasRowsSince(group, seesFrom)) {

@@ -1,0 +1,105 @@
+package dev.millrace.engine.fold;
+
+import dev.millrace.records.ColumnVector;
+import dev.millrace.records.wire.ByteWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+
+/**
+ * Each key column splits the groups of the one before, starting from the entries, so one primitive loop serves any
+ * number and type of keys.
+ */
+final class HashedKeys implements Grouping {
+    private final KeyColumn[] columns;
+    private final ByteWriter key = new ByteWriter(0);
+
+    /** Each entry's groups are a chain. A link is one more than a group's number, and 0 ends it. */
+    private int[] firstGroups = IntArrays.EMPTY_ARRAY;
+
+    private int[] nextGroups = IntArrays.EMPTY_ARRAY;
+    private int chainedGroups;
+
+    HashedKeys(int keyCount) {
+        columns = new KeyColumn[keyCount];
+        Arrays.setAll(columns, column -> new KeyColumn());
+    }
+
+    @Override
+    public void open(int entry, int slot) {
+        firstGroups = IntArrays.grow(firstGroups, entry + 1);
+        firstGroups[entry] = 0;
+    }
+
+    @Override
+    public void assign(ColumnVector[] keys, int[] rows, int[] entries, int count, int[] groups, FoldWorkspace work) {
+        for (int column = 0; column < columns.length; column++) {
+            columns[column].split(keys[column], rows, column == 0 ? entries : groups, count, groups, work.longs);
+        }
+    }
+
+    @Override
+    public int limit() {
+        return lastColumn().size();
+    }
+
+    @Override
+    public void list(int entry, IntArrayList groups) {
+        chainNewGroups();
+        for (int link = firstGroups[entry]; link != 0; link = nextGroups[link - 1]) {
+            groups.add(link - 1);
+        }
+    }
+
+    @Override
+    public int sameKeysIn(int otherEntry, int entry, int group) {
+        return sameValuesIn(otherEntry, columns.length - 1, group);
+    }
+
+    @Override
+    public void writeKey(int entry, int group, ByteWriter out) {
+        key.truncate(0);
+        writeValues(columns.length - 1, group);
+        out.putBytes(key.view());
+    }
+
+    @Override
+    public void clear() {
+        if (KeyColumn.isMostlyUnused(limit(), nextGroups.length)) {
+            nextGroups = IntArrays.EMPTY_ARRAY;
+        }
+        chainedGroups = 0;
+        for (KeyColumn column : columns) {
+            column.clear();
+        }
+    }
+
+    KeyColumn lastColumn() {
+        return columns[columns.length - 1];
+    }
+
+    private void chainNewGroups() {
+        nextGroups = IntArrays.grow(nextGroups, limit());
+        for (; chainedGroups < limit(); chainedGroups++) {
+            int entry = chainedGroups;
+            for (int column = columns.length - 1; column >= 0; column--) {
+                entry = columns[column].parentOf(entry);
+            }
+            nextGroups[chainedGroups] = firstGroups[entry];
+            firstGroups[entry] = chainedGroups + 1;
+        }
+    }
+
+    private int sameValuesIn(int entry, int last, int group) {
+        return last < 0
+                ? entry
+                : columns[last].sameValueIn(sameValuesIn(entry, last - 1, columns[last].parentOf(group)), group);
+    }
+
+    private void writeValues(int last, int group) {
+        if (last >= 0) {
+            writeValues(last - 1, columns[last].parentOf(group));
+            columns[last].writeValue(group, key);
+        }
+    }
+}
