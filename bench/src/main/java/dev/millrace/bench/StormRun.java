@@ -4,6 +4,7 @@ import dev.millrace.bench.check.Checker;
 import dev.millrace.bench.check.Findings;
 import dev.millrace.bench.check.Ledger;
 import dev.millrace.bench.driver.Churn;
+import dev.millrace.bench.driver.LateQueries;
 import dev.millrace.bench.driver.Producers;
 import dev.millrace.bench.driver.Session;
 import dev.millrace.bench.driver.Stall;
@@ -64,6 +65,7 @@ public final class StormRun {
     private final Producers producers;
     private final Stall stall;
     private final Churn churn;
+    private final LateQueries late;
     private final NodeSamples nodeSamples = new NodeSamples();
     private final ProcessMeter nodeMeter;
     private final FleetMeter fleetMeter = new FleetMeter();
@@ -86,6 +88,7 @@ public final class StormRun {
         producers = new Producers(session, this::producerOptions, settings.format(), cores);
         stall = new Stall(settings.scenario().stalledSubscribers(), cluster.urls());
         churn = new Churn(session, observer);
+        late = new LateQueries(session, cluster.urls(), observer);
         nodeMeter = new ProcessMeter(cluster::pids);
     }
 
@@ -109,6 +112,7 @@ public final class StormRun {
         try (client;
                 producers;
                 stall;
+                late;
                 churn) {
             List<StormQuery> queries = settings.scenario().queries(workload, settings.queries());
             registerMs = prepare(queries);
@@ -119,6 +123,7 @@ public final class StormRun {
             nodeMeter.sampleMemory();
             if (failure.isEmpty()) {
                 standing.drop();
+                late.drop();
             }
         } finally {
             sideThreads.shutdownNow();
@@ -158,6 +163,9 @@ public final class StormRun {
                 beside("a fault", () -> injectFaults(clock)),
                 beside("reading the status", () -> meterFleet(clock)),
                 beside("reading the status", () -> followStatus(clock)),
+                beside(
+                        "creating queries",
+                        () -> late.create(settings.scenario().lateQueries(workload.schedule()), clock)),
                 beside("the scenario", () -> settings.scenario().alongside(cluster, load, clock)));
         long records = 0;
         long rows = 0;
@@ -209,6 +217,7 @@ public final class StormRun {
         await("acks", () -> offered - ledger.answeredRows());
         long afterLastRecord = ledger.latestAcceptedAt() / 1000 * 1000 + 1000;
         await("results", () -> afterLastRecord - standing.progress());
+        await("the results of late queries", () -> late.msShortOf(afterLastRecord));
         await("the ends of dropped queries", churn::unfinished);
         await("the last fault to end", () -> sideWork.isDone() ? 0 : 1);
         cluster.pids().stream()
@@ -265,6 +274,7 @@ public final class StormRun {
         }
         Map<String, Percentiles> classes = new LinkedHashMap<>(delays.bounded());
         classes.putAll(delays.unbounded());
+        classes.putAll(settings.scenario().ownClasses(measured));
         Map<String, Long> p99 = new LinkedHashMap<>();
         classes.forEach((name, spread) -> p99.put(name, spread.p99()));
         return new Report(

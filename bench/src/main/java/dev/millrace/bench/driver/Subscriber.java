@@ -6,6 +6,7 @@ import dev.millrace.bench.check.SubscriptionCheck;
 import dev.millrace.bench.reference.WindowDigest;
 import dev.millrace.bench.workload.StormQuery;
 import dev.millrace.client.Cursor;
+import dev.millrace.client.MillraceClient;
 import dev.millrace.client.Subscription;
 import dev.millrace.client.SubscriptionListener;
 import dev.millrace.client.Window;
@@ -34,10 +35,14 @@ final class Subscriber implements SubscriptionListener {
     }
 
     Subscription subscribe() {
+        return subscribe(stall == null ? session.client : stall.client());
+    }
+
+    Subscription subscribe(MillraceClient client) {
         List<Cursor> cursors = positions.stream()
                 .map(position -> Cursor.fromStart(session.nameOf(position.query())))
                 .toList();
-        Subscription subscription = (stall == null ? session.client : stall.client()).subscribe(cursors, this);
+        Subscription subscription = client.subscribe(cursors, this);
         session.watch("a subscription", subscription.done());
         return subscription;
     }

@@ -47,15 +47,22 @@ public final class Delays {
         long lastMs = window.end() - 1 - startedAt;
         long waitMs = Math.max(0, decodedAt - window.end());
         long delayMs = waitMs + latenessMs;
-        resultTimeline.add(lastMs, waitMs, delayMs);
         int stormRegion = schedule.stormRegionAt(lastMs);
+        QueryKind kind = window.query().kind();
+        if (kind.inFullMix() == 0) {
+            // A scenario's own queries are judged apart, and only while the storm is on them.
+            if (window.query().region() == stormRegion) {
+                ofKind(kind).recordValue(delayMs);
+            }
+            return;
+        }
+        resultTimeline.add(lastMs, waitMs, delayMs);
         if (stormRegion == Schedule.NO_REGION) {
             if (lastMs < schedule.load().warmupMs()) {
                 calm.recordValue(delayMs);
             }
             return;
         }
-        QueryKind kind = window.query().kind();
         (window.query().region() == stormRegion ? hot : cold).recordValue(delayMs);
         ofKind(kind).recordValue(delayMs);
         ofSecond((lastMs - schedule.load().warmupMs()) / 1000).recordValue(delayMs);
@@ -95,7 +102,7 @@ public final class Delays {
         Map<String, Percentiles> classes = new LinkedHashMap<>();
         classes.put("hot", Percentiles.of(hot));
         classes.put("cold", Percentiles.of(cold));
-        for (QueryKind kind : QueryKind.values()) {
+        for (QueryKind kind : QueryKind.MIXED) {
             classes.put(kind == QueryKind.ALERT ? "alerts" : kind.label(), Percentiles.of(ofKind(kind)));
         }
         classes.put("worst_5s", worstSeconds());
@@ -111,6 +118,17 @@ public final class Delays {
         classes.put("literal_200ms", Percentiles.of(literalWindows));
         classes.put("literal_alerts", Percentiles.of(literalAlerts));
         return classes;
+    }
+
+    public Percentiles of(QueryKind kind) {
+        return Percentiles.of(ofKind(kind));
+    }
+
+    /** All results of the mix that were due in these seconds of the storm. */
+    public Percentiles ofSeconds(long first, long count) {
+        Histogram span = new Histogram(2);
+        byStormSecond.subMap(first, first + count).values().forEach(span::add);
+        return Percentiles.of(span);
     }
 
     /** The p99 of all results, for each second of the storm. */
@@ -136,9 +154,7 @@ public final class Delays {
     }
 
     private Percentiles secondsFrom(long first) {
-        Histogram span = new Histogram(2);
-        byStormSecond.subMap(first, first + WORST_SECONDS).values().forEach(span::add);
-        return Percentiles.of(span);
+        return ofSeconds(first, WORST_SECONDS);
     }
 
     private long stormSeconds() {

@@ -26,7 +26,8 @@ final class RegionTotals {
         List<LiveQuery> byPeak = ofKind(QueryKind.REGION_PEAKS, queries);
         peaks = new RunningPeaks(
                 byPeak.stream().mapToDouble(live -> live.query().threshold()).toArray(), longestSize(byPeak));
-        byMeter = ofKind(QueryKind.METER_SUMS, queries);
+        byMeter =
+                queries.stream().filter(live -> live.query().kind().isByMeter()).toList();
         kwByMeter =
                 byMeter.isEmpty() ? null : new RunningSums(Measure.KW, Grid.METERS_PER_REGION, longestSize(byMeter));
     }
@@ -74,9 +75,20 @@ final class RegionTotals {
                 RunningSums.Span span = Objects.requireNonNull(kwByMeter).since(from);
                 sums(span, 0, Grid.METERS_PER_REGION, region * Grid.METERS_PER_REGION, query.threshold(), out);
             }
+            case METER_WATCH -> everyMeterBut(-1, from, out);
+            case METER_FLOOD -> everyMeterBut((int) query.threshold(), from, out);
             case REGION_PEAKS -> peaks(query.threshold(), from, out);
             case ALERT -> throw new IllegalArgumentException("an alert has no totals");
         }
+    }
+
+    private void everyMeterBut(int leftOut, long from, WindowDigest out) {
+        RunningSums.Span span = Objects.requireNonNull(kwByMeter).since(from);
+        int idBase = region * Grid.METERS_PER_REGION;
+        int before = Math.max(0, leftOut - idBase);
+        int after = Math.max(0, leftOut - idBase + 1);
+        sums(span, 0, before, idBase, Double.NEGATIVE_INFINITY, out);
+        sums(span, after, Grid.METERS_PER_REGION - after, idBase, Double.NEGATIVE_INFINITY, out);
     }
 
     private static void mean(RunningSums.Span span, int first, int groups, double below, WindowDigest out) {

@@ -2,6 +2,7 @@ package dev.millrace.bench.scenario;
 
 import dev.millrace.bench.Cluster;
 import dev.millrace.bench.LoadClock;
+import dev.millrace.bench.measure.Percentiles;
 import dev.millrace.bench.workload.Load;
 import dev.millrace.bench.workload.Schedule;
 import dev.millrace.bench.workload.StormQuery;
@@ -11,6 +12,9 @@ import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import java.net.URI;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /** A variation on the storm. Whatever it says, a run also needs every request answered and every answer right. */
 public interface Scenario {
@@ -34,6 +38,16 @@ public interface Scenario {
     /** The standing queries, numbered from 0. */
     default List<StormQuery> queries(Workload workload, int count) {
         return workload.queries().standing(count);
+    }
+
+    /** Queries to create while the load runs, by the time from its start. They stand until the run's end. */
+    default NavigableMap<Long, List<StormQuery>> lateQueries(Schedule schedule) {
+        return new TreeMap<>();
+    }
+
+    /** Classes of delay to report beside the usual ones. */
+    default Map<String, Percentiles> ownClasses(Measured run) {
+        return Map.of();
     }
 
     /** How a region's producers send. A request that fails with a 429 is counted as refused, and not sent again. */
@@ -60,6 +74,7 @@ public interface Scenario {
                 new Shifting(),
                 new SlowNodes(),
                 new PausingNodes(),
+                new Cascade(),
                 new Overload(),
                 new SlowSubscribers());
     }

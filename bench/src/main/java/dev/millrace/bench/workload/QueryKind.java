@@ -1,5 +1,6 @@
 package dev.millrace.bench.workload;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 
@@ -10,7 +11,15 @@ public enum QueryKind {
     FEEDER_SUMS(6_000, Grid.SUBSTATIONS_PER_REGION, "feeder_id", "total"),
     LOW_VOLTAGE(3_600, Grid.SUBSTATIONS_PER_REGION, "mean"),
     REGION_PEAKS(396, 1, "feeder_id", "readings", "peak"),
-    METER_SUMS(4, 1, "meter_id", "total");
+    METER_SUMS(4, 1, "meter_id", "total"),
+    /** Every meter's sum, five times a second. It is no part of the mix, nor is the next. */
+    METER_WATCH(0, 1, "meter_id", "total"),
+    /** The same but for one meter, so that no two share any work. */
+    METER_FLOOD(0, 1, "meter_id", "total");
+
+    /** The kinds that the storm's mix has. */
+    public static final List<QueryKind> MIXED =
+            Arrays.stream(values()).filter(kind -> kind.inFullMix > 0).toList();
 
     /** The number of queries in the full mix. */
     public static final int FULL_MIX = 40_000;
@@ -34,6 +43,10 @@ public enum QueryKind {
     /** How many of what this kind filters on (feeders, substations or regions) a region has. */
     public int targetsPerRegion() {
         return targetsPerRegion;
+    }
+
+    public boolean isByMeter() {
+        return this == METER_SUMS || this == METER_WATCH || this == METER_FLOOD;
     }
 
     public List<String> columns() {

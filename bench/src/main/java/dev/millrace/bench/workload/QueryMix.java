@@ -24,9 +24,9 @@ public final class QueryMix {
     /** Queries numbered from 0. However few are asked for, each storm region has its per-meter query if there is room. */
     public List<StormQuery> standing(int count) {
         List<StormQuery> queries = new ArrayList<>(count);
-        QueryKind[] kinds = QueryKind.values();
-        for (int index = kinds.length - 1; index >= 0; index--) {
-            QueryKind kind = kinds[index];
+        List<QueryKind> kinds = QueryKind.MIXED;
+        for (int index = kinds.size() - 1; index >= 0; index--) {
+            QueryKind kind = kinds.get(index);
             long scaled = Math.round((double) count * kind.inFullMix() / QueryKind.FULL_MIX);
             long wanted = index == 0 ? count : Math.max(scaled, kind == QueryKind.METER_SUMS ? stormRegions.size() : 1);
             for (long made = 0; made < wanted && queries.size() < count; made++) {
@@ -40,7 +40,7 @@ public final class QueryMix {
     public StormQuery passing(int id) {
         RandomGenerator random = random(id);
         int position = random.nextInt(QueryKind.FULL_MIX - QueryKind.METER_SUMS.inFullMix());
-        for (QueryKind kind : QueryKind.values()) {
+        for (QueryKind kind : QueryKind.MIXED) {
             position -= kind.inFullMix();
             if (position < 0) {
                 return draw(id, kind, random);
@@ -72,6 +72,7 @@ public final class QueryMix {
                 int region = stormRegions.get(id % stormRegions.size());
                 yield new StormQuery(id, kind, region, Measure.KW, meterSumThreshold, 1000, 1000);
             }
+            case METER_WATCH, METER_FLOOD -> throw new IllegalArgumentException(kind + " is no part of the mix");
         };
     }
 

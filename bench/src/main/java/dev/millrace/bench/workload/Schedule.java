@@ -10,7 +10,7 @@ public final class Schedule {
     public static final int NO_REGION = -1;
 
     private static final int STORM_REGIONS = 4;
-    private static final long STORM_MOVES_EVERY_MS = 10_000;
+    public static final long STORM_MOVES_EVERY_MS = 10_000;
     private static final int PART_BITS = 20;
 
     /** {@code carry} is a fraction of a row, so that slow producers do not all reach their next whole row together. */

@@ -39,6 +39,12 @@ public record StormQuery(
             case METER_SUMS ->
                 "SELECT meter_id, SUM(kw) AS total FROM $windows WHERE region = $target"
                         + " GROUP BY window_end, meter_id HAVING SUM(kw) > $threshold";
+            case METER_WATCH ->
+                "SELECT meter_id, SUM(kw) AS total FROM $windows WHERE region = $target"
+                        + " GROUP BY window_end, meter_id";
+            case METER_FLOOD ->
+                "SELECT meter_id, SUM(kw) AS total FROM $windows WHERE region = $target" + " AND meter_id <> "
+                        + (long) threshold + " GROUP BY window_end, meter_id";
         };
         return template.replace("$windows", windows())
                 .replace("$stream", stream)

@@ -32,7 +32,7 @@ class CheckerTest {
     void agreesWithANaiveComputationOnEveryKindOfQuery() {
         check();
 
-        assertThat(windows.stream().map(window -> window.query().kind())).contains(QueryKind.values());
+        assertThat(windows.stream().map(window -> window.query().kind())).containsAll(QueryKind.MIXED);
         assertThat(findings.examples()).isEmpty();
         assertThat(findings.checked()).isEqualTo(windows.size());
     }

@@ -120,7 +120,8 @@ final class NaiveRun {
             case ALERT -> row.feeder() == query.target() && row.voltage < query.threshold();
             case FEEDER_SUMS, LOW_VOLTAGE -> row.feeder() / 5 == query.target();
             case REGION_PEAKS -> row.feeder() / 250 == query.target() && row.kw > query.threshold();
-            case METER_SUMS -> row.feeder() / 250 == query.target();
+            case METER_SUMS, METER_WATCH -> row.feeder() / 250 == query.target();
+            case METER_FLOOD -> row.feeder() / 250 == query.target() && row.meter != (int) query.threshold();
         };
     }
 
@@ -140,6 +141,9 @@ final class NaiveRun {
                     double peak = group.stream().mapToDouble(Row::kw).max().orElseThrow();
                     Collections.addAll(values, (double) feeder, (double) group.size(), peak);
                 });
+            case METER_WATCH, METER_FLOOD ->
+                grouped(rows, Row::meter)
+                        .forEach((meter, group) -> Collections.addAll(values, (double) meter, sum(group, Measure.KW)));
             case METER_SUMS ->
                 grouped(rows, Row::meter).forEach((meter, group) -> {
                     if (sum(group, Measure.KW) > query.threshold()) {

@@ -44,14 +44,14 @@ class WorkloadTest {
 
     @Test
     void drawsTheTableOfQueriesAtAnyScale() {
-        for (QueryKind kind : QueryKind.values()) {
+        for (QueryKind kind : QueryKind.MIXED) {
             assertThat(workload.queries().standing(40_000))
                     .filteredOn(query -> query.kind() == kind)
                     .hasSize(kind.inFullMix());
         }
         assertThat(workload.queries().standing(100).stream().map(StormQuery::kind))
                 .hasSize(100)
-                .contains(QueryKind.values());
+                .containsAll(QueryKind.MIXED);
     }
 
     @Test

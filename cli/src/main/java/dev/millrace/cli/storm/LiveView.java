@@ -6,6 +6,7 @@ import dev.millrace.bench.workload.Schedule;
 import dev.millrace.bench.workload.StormQuery;
 import dev.millrace.client.Window;
 import java.io.PrintStream;
+import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
@@ -44,8 +45,8 @@ final class LiveView implements Observer {
 
     @Override
     public synchronized void onWindow(StormQuery query, Window window) {
-        QueryKind[] kinds = QueryKind.values();
-        int interest = (query.kind() == kinds[(int) (second % kinds.length)] ? 2 : 0)
+        List<QueryKind> kinds = QueryKind.MIXED;
+        int interest = (query.kind() == kinds.get((int) (second % kinds.size())) ? 2 : 0)
                 + (query.region() == stormRegion ? 1 : 0);
         if (sample == null || interest > sampleInterest) {
             sample = title(query) + (window.partial() ? " (partial window): " : ": ") + firstRow(window);
@@ -61,6 +62,7 @@ final class LiveView implements Observer {
             case FEEDER_SUMS -> "kw by feeder in substation " + query.target() + span;
             case LOW_VOLTAGE -> "low voltage at substation " + query.target() + span;
             case REGION_PEAKS -> "peak kw by feeder in region " + query.target() + span;
+            case METER_WATCH, METER_FLOOD -> "every meter in region " + query.target() + span;
             case METER_SUMS -> "heaviest meters in region " + query.target() + span;
         };
     }

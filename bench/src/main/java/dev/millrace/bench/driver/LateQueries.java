@@ -1,0 +1,73 @@
+package dev.millrace.bench.driver;
+
+import dev.millrace.bench.LoadClock;
+import dev.millrace.bench.Observer;
+import dev.millrace.bench.reference.LiveQuery;
+import dev.millrace.bench.workload.StormQuery;
+import dev.millrace.client.ClientOptions;
+import dev.millrace.client.MillraceClient;
+import dev.millrace.client.Subscription;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** Queries that a scenario adds under load. Their large results are read by a client apart, so as to delay no others. */
+public final class LateQueries implements AutoCloseable {
+    private static final int CLIENT_THREADS = 4;
+
+    private record Followed(LiveQuery query, Subscriber subscriber, Subscription subscription) {}
+
+    private final Session session;
+    private final Catalog catalog;
+    private final List<URI> urls;
+    private final Observer observer;
+    private final List<Followed> followed = new CopyOnWriteArrayList<>();
+    private volatile @Nullable MillraceClient client;
+
+    public LateQueries(Session session, List<URI> urls, Observer observer) {
+        this.session = session;
+        this.urls = urls;
+        this.observer = observer;
+        catalog = new Catalog(session);
+    }
+
+    /** Returns once the last have been created. Each query gets a subscription of its own. */
+    public void create(NavigableMap<Long, List<StormQuery>> byTime, LoadClock clock) throws InterruptedException {
+        if (byTime.isEmpty()) {
+            return;
+        }
+        MillraceClient own = MillraceClient.connect(urls, ClientOptions.DEFAULTS.withThreads(CLIENT_THREADS));
+        client = own;
+        for (Map.Entry<Long, List<StormQuery>> due : byTime.entrySet()) {
+            List<String> statements = catalog.createStatements(due.getValue());
+            clock.sleepUntil(due.getKey());
+            for (LiveQuery live : catalog.create(due.getValue(), statements)) {
+                Subscriber subscriber = new Subscriber(session, List.of(live.query()), observer);
+                followed.add(new Followed(live, subscriber, subscriber.subscribe(own)));
+            }
+        }
+    }
+
+    /** How far the subscribers are from this time, all added up. */
+    public long msShortOf(long time) {
+        return followed.stream()
+                .mapToLong(each -> Math.max(0, time - each.subscriber().progress()))
+                .sum();
+    }
+
+    public void drop() {
+        followed.forEach(each -> each.subscription().close());
+        catalog.drop(followed.stream().map(Followed::query).toList());
+    }
+
+    @Override
+    public void close() {
+        MillraceClient own = client;
+        if (own != null) {
+            own.close();
+        }
+    }
+}
