@@ -66,7 +66,7 @@ public final class NodeProcess {
                 disk,
                 Pools.newPool("cpu", cores, NodeProcess::halt),
                 cores,
-                Pools.newIdleTimePool("background", cores, NodeProcess::halt),
+                Pools.newLowPriorityPool("background", cores, NodeProcess::halt),
                 Pools.newPool("disk", cores == 1 ? 2 : 8, NodeProcess::halt));
         loop.execute(() -> {
             http.serve(new Node(environment, config.toOptions(memoryBytes)));

@@ -21,7 +21,7 @@ public final class RerunRequests {
     private static final long REPLY_WITHIN_MS = 80;
     private static final long ASK_AGAIN_AFTER_MS = 200;
 
-    /** A heavy rerun waits for idle time, and to pass its holder over too soon would have it done twice. */
+    /** A heavy rerun has a low priority, and to pass its holder over too soon would have it done twice. */
     private static final long ASK_AGAIN_FOR_HEAVY_AFTER_MS = 500;
 
     /** A holder that answers but never delivers is passed over after this many requests. */

@@ -29,7 +29,7 @@ public record Remit(int laneMask, int partitionMask, Supplier<WorkQueue> newQueu
                 memoryBytes / 8);
     }
 
-    /** One heavy shard's queries, in idle time. All such stages hold the same batches, so their budgets overlap. */
+    /** One heavy shard's queries, in the background. All such stages hold the same batches, so their budgets overlap. */
     static Remit heavy(ShardId shard, Environment environment, long memoryBytes) {
         return new Remit(
                 TickBatch.bitOf(shard.lane()),

@@ -17,9 +17,9 @@ public final class Pools {
         return newPool(name, threads, () -> {}, onFailure);
     }
 
-    /** A pool whose threads run only on cores that have nothing else to do, and yield them at once. */
-    public static Executor newIdleTimePool(String name, int threads, Consumer<Throwable> onFailure) {
-        return newPool(name, threads, IdleScheduling::enterOnThisThread, onFailure);
+    /** A pool whose threads get little of a core that others want. */
+    public static Executor newLowPriorityPool(String name, int threads, Consumer<Throwable> onFailure) {
+        return newPool(name, threads, LowPriority::applyToThisThread, onFailure);
     }
 
     private static Executor newPool(String name, int threads, Runnable setUp, Consumer<Throwable> onFailure) {
