@@ -59,13 +59,9 @@ public final class IngestCommand extends ClientCommand {
         boolean live = file == null || !Files.isRegularFile(file);
         try (InputStream in = open(file);
                 Producer producer = client.producer(stream, producerOptions(live))) {
-            RecordSplitter splitter = new RecordSplitter(in, recordFormat(), live, REQUEST_BYTES);
-            RecordSplitter.Piece piece = splitter.next();
-            if (piece == null) {
-                // Even with nothing to send, a misspelt stream is an error.
-                client.schema(stream);
-            }
-            for (; piece != null; piece = splitter.next()) {
+            RecordSplitter splitter =
+                    new RecordSplitter(in, client.schema(stream), recordFormat(), live, REQUEST_BYTES);
+            for (RecordSplitter.Piece piece = splitter.next(); piece != null; piece = splitter.next()) {
                 send(piece, producer);
             }
         }

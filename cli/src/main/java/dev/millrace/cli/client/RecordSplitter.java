@@ -3,6 +3,8 @@ package dev.millrace.cli.client;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
+import dev.millrace.records.Schema;
+import dev.millrace.records.text.CsvLayout;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import java.io.IOException;
@@ -32,6 +34,7 @@ final class RecordSplitter {
     }
 
     private final InputStream in;
+    private final Schema schema;
     private final boolean csv;
     private final boolean live;
     private final int pieceBytes;
@@ -45,16 +48,20 @@ final class RecordSplitter {
     private boolean inQuotes;
     private boolean quoteMayOpen = true;
     private boolean ended;
+    private CsvLayout layout = CsvLayout.HEADLESS;
     private byte[] header = {};
+    private boolean awaitsHeader;
     private long nextLine = 1;
 
     /** A live input, such as a pipe, may pause. Then what has come so far is not kept waiting. */
-    RecordSplitter(InputStream in, RecordFormat format, boolean live, int pieceBytes) {
+    RecordSplitter(InputStream in, Schema schema, RecordFormat format, boolean live, int pieceBytes) {
         this.in = in;
+        this.schema = schema;
         this.csv = format == RecordFormat.CSV;
         this.live = live;
         this.pieceBytes = pieceBytes;
         buffer = new byte[pieceBytes];
+        awaitsHeader = csv;
     }
 
     /** Null at the end of the input. */
@@ -98,14 +105,29 @@ final class RecordSplitter {
         int count = in.read(buffer, filled, Math.min(pieceBytes, buffer.length - filled));
         ended = count < 0;
         filled += Math.max(count, 0);
-        while (scanned < filled) {
+        if (awaitsHeader) {
+            takeHeader();
+        }
+        while (!awaitsHeader && scanned < filled) {
             if (endsRecord(buffer[scanned++])) {
                 cut = scanned;
-                if (csv && header.length == 0) {
-                    header = Arrays.copyOf(buffer, cut);
-                    consume(cut);
-                }
             }
+        }
+    }
+
+    private void takeHeader() {
+        // A CR at the very end may be half of a CRLF.
+        int whole = filled > 0 && buffer[filled - 1] == '\r' ? filled - 1 : filled;
+        while (whole > 0 && buffer[whole - 1] != '\n' && buffer[whole - 1] != '\r') {
+            whole--;
+        }
+        CsvLayout found = CsvLayout.of(schema, Bytes.of(buffer).slice(0, whole));
+        if (found != null) {
+            layout = found;
+            header = Arrays.copyOf(buffer, found.headerBytes());
+            awaitsHeader = false;
+            scanned = header.length;
+            consume(header.length);
         }
     }
 
@@ -116,8 +138,9 @@ final class RecordSplitter {
             quoteMayOpen = true;
             return false;
         }
-        quoteMayOpen = next == ',' || next == '\n';
-        return next == '\n' && !inQuotes;
+        boolean endsField = next == layout.separator() || next == '\n' || next == '\r';
+        quoteMayOpen = endsField || (quoteMayOpen && layout.padded() && (next == ' ' || next == '\t'));
+        return next == layout.lineEnd() && !inQuotes;
     }
 
     private void consume(int length) {
@@ -128,10 +151,10 @@ final class RecordSplitter {
         cut = 0;
     }
 
-    private static int countLines(byte[] text, int length) {
+    private int countLines(byte[] text, int length) {
         int lines = 0;
         for (int index = 0; index < length; index++) {
-            lines += text[index] == '\n' ? 1 : 0;
+            lines += text[index] == layout.lineEnd() ? 1 : 0;
         }
         return lines;
     }

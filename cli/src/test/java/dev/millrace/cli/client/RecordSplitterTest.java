@@ -29,8 +29,17 @@ class RecordSplitterTest {
 
     @Test
     void cutsCsvOnlyBetweenRecordsAtEveryPieceSize() throws IOException {
-        String header = "k,\"note\"\r\n";
         String records = "1,\"two\nlines\"\r\n2,\"a \"\"quoted\"\"\n,word\"\n3,\"\"\n4,last";
+        assertCutsCleanly("k,\"note\"\r\n", records);
+        assertCutsCleanly("\uFEFFAn export\n\nk,note\n", records);
+        assertCutsCleanly("k;note\n", records.replace(',', ';'));
+        assertCutsCleanly("k\tnote\n", "1\ta,\"b\n2\t\"c\nd\"\n3\te\n4\tf\n");
+        assertCutsCleanly("k, note\n", records.replace(",", ", "));
+        assertCutsCleanly("k,note\r", records.replace("\r\n", "\n").replace('\n', '\r'));
+    }
+
+    private static void assertCutsCleanly(String header, String records) throws IOException {
+        assertThat(split(header + records, RecordFormat.CSV, 1)).hasSize(4);
         for (int pieceBytes = 1; pieceBytes < 70; pieceBytes++) {
             StringBuilder joined = new StringBuilder();
             int rows = 0;
@@ -48,6 +57,9 @@ class RecordSplitterTest {
     void errorsNameTheLineOfTheInput() throws IOException {
         assertThat(firstError("k,note\n" + "1,\"a\nb\"\n".repeat(50) + "x,c\n1,d\n", RecordFormat.CSV))
                 .startsWith("line 102,");
+        assertThat(firstError("A title\rk,note\r" + "1,a\r".repeat(50) + "x,c\r", RecordFormat.CSV))
+                .startsWith("line 53,");
+        assertThat(firstError("1,a\n".repeat(50), RecordFormat.CSV)).startsWith("line 1: expected a header");
         assertThat(firstError("k,nope\n1,a\n", RecordFormat.CSV)).startsWith("line 1");
         assertThat(firstError("{\"k\":1}\n\n".repeat(50) + "{\"k\":\"x\"}\n", RecordFormat.NDJSON))
                 .startsWith("line 101,");
@@ -56,7 +68,8 @@ class RecordSplitterTest {
     @Test
     void sendsWhatAPausedPipeHasGiven() throws IOException {
         try (PipedOutputStream writer = new PipedOutputStream()) {
-            RecordSplitter splitter = new RecordSplitter(new PipedInputStream(writer), RecordFormat.NDJSON, true, 1000);
+            RecordSplitter splitter =
+                    new RecordSplitter(new PipedInputStream(writer), SCHEMA, RecordFormat.NDJSON, true, 1000);
             writer.write("{}\n{\"k\"".getBytes(StandardCharsets.UTF_8));
             assertThat(text(splitter.next())).isEqualTo("{}\n");
             writer.write(":1}\n".getBytes(StandardCharsets.UTF_8));
@@ -84,7 +97,7 @@ class RecordSplitterTest {
     private static List<RecordSplitter.Piece> split(String input, RecordFormat format, int pieceBytes)
             throws IOException {
         RecordSplitter splitter = new RecordSplitter(
-                new ByteArrayInputStream(input.getBytes(StandardCharsets.UTF_8)), format, false, pieceBytes);
+                new ByteArrayInputStream(input.getBytes(StandardCharsets.UTF_8)), SCHEMA, format, false, pieceBytes);
         List<RecordSplitter.Piece> pieces = new ArrayList<>();
         for (RecordSplitter.Piece piece = splitter.next(); piece != null; piece = splitter.next()) {
             pieces.add(piece);

@@ -23,17 +23,27 @@ import org.jspecify.annotations.Nullable;
  */
 record CsvHeader(int line, int end, char separator, boolean padded, List<String> names, int[] columns) {
     private static final char[] SEPARATORS = {',', ';', '\t', '|'};
-    private static final int MOST_LINES_SEARCHED = 20;
+    static final int MOST_LINES_SEARCHED = 20;
 
-    /**
-     * Lines above the header are a title, but only if each has fewer fields. One that is as wide could be a record, and
-     * must not be dropped.
-     *
-     * @return null if the body is blank
-     */
+    /** Null if the body is blank. */
     static @Nullable CsvHeader find(Schema schema, Bytes body) {
         ColumnFinder finder = new ColumnFinder(schema);
         List<String> above = new ArrayList<>();
+        CsvHeader best = search(schema, body, finder, above);
+        if (best == null && !above.isEmpty()) {
+            throw TextBody.fault(
+                    1,
+                    "expected a header that names the stream's columns, and found " + TextBody.quote(above.get(0))
+                            + ". " + finder.listColumns());
+        }
+        return best == null ? null : best.checked(schema, finder);
+    }
+
+    /**
+     * Lines above the header are a title, but only if each has fewer fields. One that is as wide could be a record, and
+     * must not be dropped. Adds the lines that it passes to {@code above}.
+     */
+    static @Nullable CsvHeader search(Schema schema, Bytes body, ColumnFinder finder, List<String> above) {
         CsvHeader best = null;
         int start = 0;
         for (int line = 1; start < body.length() && above.size() < MOST_LINES_SEARCHED; line++) {
@@ -57,13 +67,7 @@ record CsvHeader(int line, int end, char separator, boolean padded, List<String>
             }
             above.add(text);
         }
-        if (best == null && !above.isEmpty()) {
-            throw TextBody.fault(
-                    1,
-                    "expected a header that names the stream's columns, and found " + TextBody.quote(above.get(0))
-                            + ". " + finder.listColumns());
-        }
-        return best == null ? null : best.checked(schema, finder);
+        return best;
     }
 
     private static int endOfLine(Bytes body, int start) {

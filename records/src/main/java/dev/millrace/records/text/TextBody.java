@@ -27,6 +27,10 @@ final class TextBody {
                             .count();
             throw fault(line, "the text is not UTF-8");
         }
+        return withoutMark(body);
+    }
+
+    static Bytes withoutMark(Bytes body) {
         int mark = BYTE_ORDER_MARK.length();
         boolean marked = body.length() >= mark && body.slice(0, mark).equals(BYTE_ORDER_MARK);
         return marked ? body.slice(mark, body.length() - mark) : body;
