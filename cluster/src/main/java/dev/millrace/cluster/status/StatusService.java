@@ -66,7 +66,8 @@ public final class StatusService {
                 view.members().stream().map(this::describe).toList();
         List<ClusterStatus.ShardStatus> shards =
                 view.shards().stream().map(this::describe).toList();
-        boolean ready = view.roles().active().stream()
+        boolean ready = !view.roles().active().isEmpty()
+                && view.roles().active().stream()
                         .allMatch(member -> stateOf(member).equals("up"))
                 && sequencer.staffing().isSettled();
         return new ClusterStatus(
