@@ -1,0 +1,40 @@
+# A second, black-box checker
+
+## The problem
+
+The simulator and the storm were written beside the product, and the simulator has no real sockets, disks or clocks. A mistake that
+they share with the product would pass both.
+
+## The design
+
+The checker knows only the documented API. It records first and judges afterwards, so a history from a set of machines that no longer
+exists can be judged again. Its serial run reads the rows as they were sent, in the log's order, so a value that ingest changes is
+caught too. Each check reports its number of cases, because several had none in a 5 s run and would otherwise have looked as if they
+had passed.
+
+## What it found
+
+No acknowledged record was lost and no result was wrong, on local clusters or on five separate machines. The faults were at the edges,
+and came from trying the operator's procedures and reading how `ingest` cuts its input:
+
+| Fault | Cause | Fix |
+|---|---|---|
+| `status` said ready, with no nodes, just after founding | "Every node is up" is true of none | It needs a node |
+| `ingest` failed on large CSV files that worked when small: with a title (after accepting 179,391 records), with semicolons and a quoted line break, or with CR line ends | The cutter had its own idea of CSV: first line, commas, LF | It asks the parser for the layout |
+
+Of 192 respelt copies of three small files, one was misread in silence: a spreadsheet's day number `46389` in a TIMESTAMP column. That
+is also valid epoch milliseconds, which the API must accept, so it is documented and not refused.
+
+## A check that was wrong
+
+`a_cut_off_node_says_so` first took 4 s without an ack as proof that ticks had stopped, and wanted an error line. It reported 1 violation
+in a local run and 7 on separate machines, all after a restart of every node. The histories showed ticks flowing: every node was
+answering 429, "queries are behind the log", and sending unchanged `progress` lines while its windows were computed again. The API
+allows that. The check now counts a 429 as a sign of ticks, its time limits are unchanged, and the same histories pass.
+
+## Left as it is
+
+- With two of five nodes able to send but not hear, results stood still for all 8 s. The likely cause is a batch that was synced on only
+  those two. Waiting for a third sync would cure that, but one slow disk would then delay acks. It was not tried.
+- When every copy of a needed batch is gone, the cluster refuses ingest until it is restored. Skipping the gap would give results that
+  no serial run gives, so it would need an explicit command. There is none yet.

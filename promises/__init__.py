@@ -1,0 +1,1 @@
+"""A black-box check of what Millrace promises its clients. See README.md."""

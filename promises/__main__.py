@@ -1,0 +1,88 @@
+"""The command line."""
+
+import argparse
+import shutil
+import sys
+import tempfile
+import time
+from contextlib import closing
+from pathlib import Path
+from random import Random
+
+from . import checks, faults, history, limits
+from .local import LocalCluster
+from .recording import session
+
+
+def run_local(options):
+    with LocalCluster(options.out / "cluster", options.nodes, options.port) as cluster:
+        with closing(history.Recorder(options.out)) as recorder:
+            random = Random(options.seed)
+            session.record(
+                cluster.urls,
+                options.seed,
+                recorder,
+                lambda: faults.cause(cluster, options.faults, options.seconds, random, recorder),
+            )
+    return judge(options)
+
+
+def run_remote(options):
+    with closing(history.Recorder(options.out)) as recorder:
+        session.record(options.urls.split(","), options.seed, recorder, lambda: time.sleep(options.seconds))
+    return judge(options)
+
+
+def judge(options):
+    return checks.judge(history.read(options.out))
+
+
+def run_limits(options):
+    with LocalCluster(options.out / "cluster", options.nodes, options.port) as cluster:
+        chosen = [check for check in limits.CHECKS if check.__name__ in (options.only or [check.__name__])]
+        return checks.report((check.__name__, check(limits.Target(cluster.urls))) for check in chosen)
+
+
+def parse_arguments():
+    output = argparse.ArgumentParser(add_help=False)
+    output.add_argument("--out", type=Path, help="a new folder for the evidence (default: temporary, kept on failure)")
+    own = argparse.ArgumentParser(add_help=False)
+    own.add_argument("--nodes", type=int, default=3)
+    own.add_argument("--port", type=int, default=7600, help="the first of the nodes' ports")
+    load = argparse.ArgumentParser(add_help=False)
+    load.add_argument("--seconds", type=float, default=90)
+    load.add_argument("--seed", type=int, default=1, help="draws the records and the faults")
+
+    parser = argparse.ArgumentParser(prog="python3 -m promises", description="Checks Millrace against its promises.")
+    commands = parser.add_subparsers(required=True)
+    local = commands.add_parser("local", parents=[output, own, load], help="start a cluster, and break it under load")
+    local.add_argument("--faults", nargs="*", choices=faults.FAULTS, default=list(faults.FAULTS))
+    local.set_defaults(run=run_local)
+    remote = commands.add_parser("remote", parents=[output, load], help="load a cluster that something else breaks")
+    remote.add_argument("urls", help="every node's URL, with commas between")
+    remote.set_defaults(run=run_remote)
+    again = commands.add_parser("judge", help="judge a history again")
+    again.add_argument("out", type=Path, metavar="folder")
+    again.set_defaults(run=judge)
+    edges = commands.add_parser(
+        "limits", parents=[output, own], help="try bad input, and each limit at and past its edge"
+    )
+    edges.add_argument("--only", nargs="+", choices=[check.__name__ for check in limits.CHECKS], metavar="CHECK")
+    edges.set_defaults(run=run_limits)
+    return parser.parse_args()
+
+
+def main():
+    options = parse_arguments()
+    is_temporary = options.out is None
+    options.out = options.out or Path(tempfile.mkdtemp(prefix="millrace-promises-"))
+    options.out.mkdir(parents=True, exist_ok=True)
+    if options.run(options):
+        print(f"The evidence is in {options.out}")
+        return 1
+    if is_temporary:
+        shutil.rmtree(options.out)
+    return 0
+
+
+sys.exit(main())

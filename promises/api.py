@@ -1,0 +1,107 @@
+"""Millrace's HTTP API, with no retries: one call is one attempt."""
+
+import http.client
+import json
+import socket
+import time
+from dataclasses import dataclass, field
+from urllib.parse import urlsplit
+
+NO_REPLY = 0
+NDJSON = {"Content-Type": "application/x-ndjson"}
+CSV = {"Content-Type": "text/csv"}
+SQL = {"Content-Type": "text/plain"}
+
+_BROKEN = (OSError, http.client.HTTPException)
+_EPOCH = time.time() - time.monotonic()
+
+
+def now():
+    """Epoch milliseconds that never step back."""
+    return int((_EPOCH + time.monotonic()) * 1000)
+
+
+def numbered(producer, number):
+    return {"Producer-Id": producer, "Producer-Seq": str(number)}
+
+
+@dataclass
+class Reply:
+    status: int
+    sent: int
+    got: int
+    body: dict = field(default_factory=dict)
+    retry_after: str | None = None
+
+    @property
+    def error(self):
+        return self.body.get("error", {})
+
+    @property
+    def is_final(self):
+        """Whether sending the request again could not change the answer."""
+        return self.status not in (NO_REPLY, 429, 503)
+
+
+def call(url, method, path, body=None, headers=None, timeout=3.0):
+    with Lines(url, method, path, body, headers, timeout) as lines:
+        return lines.whole()
+
+
+def sql(url, text, headers=None, timeout=3.0):
+    return call(url, "POST", "/v1/sql", text.encode(), SQL | (headers or {}), timeout)
+
+
+def subscribe(url, cursors, timeout=3.0):
+    """`cursors` maps each query's name to its `after`, or to None for "from now"."""
+    queries = [{"name": name} | ({} if after is None else {"after": after}) for name, after in cursors.items()]
+    body = json.dumps({"queries": queries}).encode()
+    return Lines(url, "POST", "/v1/subscribe", body, {"Content-Type": "application/json"}, timeout)
+
+
+def records_path(stream):
+    return f"/v1/streams/{stream}/records"
+
+
+class Lines:
+    """A reply, read by lines. `ending` is then `complete`, `silent`, `broken`, or `left` if we stopped first."""
+
+    def __init__(self, url, method, path, body=None, headers=None, timeout=3.0):
+        self.sent = now()
+        self.status = NO_REPLY
+        self.ending = "left"
+        self._response = None
+        self._connection = http.client.HTTPConnection(urlsplit(url).netloc, timeout=timeout)
+        try:
+            self._connection.request(method, path, body, headers or {})
+            self._response = self._connection.getresponse()
+            self.status = self._response.status
+        except _BROKEN:
+            self.ending = "broken"
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self._connection.close()
+
+    def __iter__(self):
+        unfinished = b""
+        try:
+            while piece := self._response.read1(1 << 16):
+                *lines, unfinished = (unfinished + piece).split(b"\n")
+                yield from lines
+            self.ending = "complete"
+        except socket.timeout:
+            self.ending = "silent"
+        except _BROKEN:
+            self.ending = "broken"
+
+    def whole(self):
+        if self._response is not None:
+            try:
+                body = json.loads(self._response.read() or b"{}")
+                return Reply(self.status, self.sent, now(), body, self._response.getheader("Retry-After"))
+            except _BROKEN:
+                pass
+        return Reply(NO_REPLY, self.sent, now())

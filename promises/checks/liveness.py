@@ -1,0 +1,73 @@
+"""Promise 6, and that the cluster comes back. The limits leave room for a busy machine."""
+
+from itertools import pairwise
+
+from .evidence import describe, unless
+
+_QUIET_MS = 1500
+_CUT_OFF_MS = 2000 + 2000
+_PULSE_MS = 500
+
+
+def _was_responsive(evidence, node, start, end):
+    """Whether the node promptly answered every pulse in that time, so that it was neither paused nor dead."""
+    pulses = [p for p in evidence.events["pulse"] if p.node == node and p.got >= start and p.sent <= end]
+    return len(pulses) >= 3 and all(p.status and p.got - p.sent < _PULSE_MS for p in pulses)
+
+
+def _steady(evidence):
+    return [subscription for subscription in evidence.subscriptions if subscription.purpose == "steady"]
+
+
+def progress_keeps_coming(evidence):
+    for subscription in _steady(evidence):
+        times = [time for time, line in evidence.lines_of(subscription) if "progress" in line] + [subscription.got]
+        for earlier, later in pairwise(times):
+            quiet = later - earlier > _QUIET_MS and _was_responsive(evidence, subscription.node, earlier, later)
+            yield unless(not quiet, lambda: f"{describe(subscription)} had no progress line from {earlier} to {later}")
+
+
+def progress_comes_about_every_100_ms(evidence):
+    for subscription in _steady(evidence):
+        times = [time for time, line in evidence.lines_of(subscription) if "progress" in line]
+        gaps = sorted(later - earlier for earlier, later in pairwise(times))
+        if len(gaps) >= 50:
+            median = gaps[len(gaps) // 2]
+            yield unless(50 <= median <= 200, lambda: f"{describe(subscription)} had a median gap of {median} ms")
+
+
+def _standstills(evidence, subscription):
+    """Gives the first and last time of each run of equal progress lines."""
+    spans = {}
+    for time, line in evidence.lines_of(subscription):
+        if "progress" in line:
+            spans.setdefault(line["progress"], [time, time])[1] = time
+    return spans.items()
+
+
+def a_cut_off_node_says_so(evidence):
+    """A subscription that stands still on a running node ends, if ticks have stopped or other nodes are getting on."""
+    # A 429 is as good a sign of ticks as an ack: a node that is cut off gives 503.
+    served = [attempt.got for attempt in evidence.events["attempt"] if attempt.status in (200, 429)]
+    heard = [(s.node, time, line.get("progress", 0)) for s in _steady(evidence) for time, line in evidence.lines_of(s)]
+    for subscription in _steady(evidence):
+        if subscription.lines and "error" in evidence.lines[subscription.lines[-1][1]]:
+            yield None
+        for progress, (start, end) in _standstills(evidence, subscription):
+            if end - start > _CUT_OFF_MS and _was_responsive(evidence, subscription.node, start, end):
+                ticking = any(start + 1000 < got < end for got in served)
+                passed = any(time < end - 1000 and other > progress + 2000 for _, time, other in heard)
+                yield unless(
+                    ticking and not passed,
+                    lambda: f"{describe(subscription)} stood at {progress} from {start} to {end}, with no error line",
+                )
+
+
+def everything_finishes(evidence):
+    """Every numbered request is answered, every node gives all results and records, and none exits by itself."""
+    yield from (failure.what for failure in evidence.events["failure"])
+    for url in evidence.run.urls:
+        yield unless(any(read.node == url for read in evidence.whole_logs), lambda: f"{url} never gave the whole log")
+
+
+CHECKS = [progress_keeps_coming, progress_comes_about_every_100_ms, a_cut_off_node_says_so, everything_finishes]

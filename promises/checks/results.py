@@ -1,0 +1,112 @@
+"""Promise 2: results equal the serial run, and come once each and in order, wherever a subscriber resumes."""
+
+import json
+from bisect import bisect_right
+from functools import cache
+
+from .evidence import describe, unless
+
+
+def _exactly(value):
+    """Text that differs whenever a bit or a type does. Python holds 1, 1.0 and True equal."""
+    return json.dumps(value, sort_keys=True)
+
+
+def results_equal_the_serial_run(evidence):
+    for line in evidence.lines:
+        if "window_end" in line:
+            expected = evidence.expected(line["query"]).get(line["window_end"], {}) | {"query": line["query"]}
+            yield unless(_exactly(line) == _exactly(expected), lambda: _difference(line, expected))
+
+
+def _difference(line, expected):
+    pairs = zip(line["rows"], expected.get("rows", []))
+    got, wanted = next(((a, b) for a, b in pairs if _exactly(a) != _exactly(b)), (line, expected))
+    return f"{line['query']} at {line['window_end']}: got {got}, wanted {wanted}"
+
+
+def _cursors(evidence, subscription):
+    """Where each query began. "From now" begins at the first line."""
+    first = evidence.lines[subscription.lines[0][1]] if subscription.lines else {}
+    return {name: first.get("progress", 0) if after is None else after for name, after in subscription.cursors.items()}
+
+
+def resuming_skips_and_repeats_nothing(evidence):
+    """From its cursor to the furthest time that it is told of, a subscriber gets just the serial run's windows."""
+    ends_of = cache(lambda name: list(evidence.expected(name)))
+    for subscription in evidence.subscriptions:
+        cursors = _cursors(evidence, subscription)
+        got = {name: [] for name in cursors}
+        reached = dict(cursors)
+        progress = 0
+        for _, line in evidence.lines_of(subscription):
+            progress = max(progress, line.get("progress", 0))
+            if "window_end" in line:
+                got[line["query"]].append(line["window_end"])
+            if "query" in line:
+                reached[line["query"]] = max(reached[line["query"]], line.get("window_end") or line.get("ends_at", 0))
+        for name, after in cursors.items():
+            ends = ends_of(name)
+            wanted = ends[bisect_right(ends, after) : bisect_right(ends, max(progress, reached[name]))]
+            yield unless(
+                got[name] == wanted,
+                lambda: f"{describe(subscription)}, {name} after {after}:"
+                f" skipped {sorted(set(wanted) - set(got[name]))[:5]},"
+                f" extra {sorted(set(got[name]) - set(wanted))[:5]}, {len(got[name])} lines for {len(wanted)} windows",
+            )
+
+
+def progress_is_never_overtaken(evidence):
+    for subscription in evidence.subscriptions:
+        progress = 0
+        for _, line in evidence.lines_of(subscription):
+            if "progress" in line:
+                yield unless(line["progress"] >= progress, lambda: f"{describe(subscription)}: {line} after {progress}")
+                progress = line["progress"]
+            elif "window_end" in line:
+                yield unless(
+                    line["window_end"] > progress, lambda: f"{describe(subscription)}: {line} after {progress}"
+                )
+
+
+def from_now_opens_with_progress(evidence):
+    for subscription in evidence.subscriptions:
+        if None in subscription.cursors.values() and subscription.lines:
+            first = evidence.lines[subscription.lines[0][1]]
+            yield unless(
+                "progress" in first or "error" in first, lambda: f"{describe(subscription)} began with {first}"
+            )
+
+
+def dropped_queries_say_so(evidence):
+    """An `ends_at` line matches the DROP's reply and comes once. A subscriber who reads to the end gets them all."""
+    for subscription in evidence.subscriptions:
+        lines = [line for _, line in evidence.lines_of(subscription)]
+        progress = max((line.get("progress", 0) for line in lines), default=0)
+        endings = [line for line in lines if "ends_at" in line]
+        for name, after in _cursors(evidence, subscription).items():
+            got = [line["ends_at"] for line in endings if line["query"] == name]
+            drops = [life.ends_at for life in evidence.lives[name]]
+            due = {end for end in drops if after < end < progress}
+            if got or due:
+                kept = got == sorted(got) and all(got.count(end) <= drops.count(end) for end in got) and due <= set(got)
+                yield unless(
+                    kept, lambda: f"{describe(subscription)}, {name} after {after}: told {got}, dropped at {drops}"
+                )
+
+
+def no_query_stops_by_itself(evidence):
+    for line in evidence.lines:
+        if "error" in line:
+            past_retention = line["error"]["code"] == "past_retention"
+            yield unless("query" not in line and (line["error"]["retryable"] or past_retention), lambda: str(line))
+
+
+CHECKS = [
+    results_equal_the_serial_run,
+    resuming_skips_and_repeats_nothing,
+    progress_is_never_overtaken,
+    from_now_opens_with_progress,
+    dropped_queries_say_so,
+    no_query_stops_by_itself,
+]

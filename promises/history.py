@@ -1,0 +1,59 @@
+"""The record of a run: one JSON event on each line of a gzip file.
+
+| Kind | Is |
+|---|---|
+| `run` | The nodes' URLs and the streams |
+| `request` | An ingest request's rows, stream and purpose, written before it is first sent |
+| `attempt` | One sending of a request, and its reply |
+| `life` | A query's acknowledged CREATE |
+| `drop` | Its acknowledged DROP |
+| `probe` | A call that only one answer would satisfy, for the check that it names |
+| `line` | A result line, stored once however many subscribers got it |
+| `subscription` | Cursors, and each line with the time at which it came |
+| `log` | A stretch of a stream's log, as one node gave it |
+| `pulse` | Whether a node answered at all |
+| `fault` | What the checker did to its own cluster |
+| `failure` | Something that never finished, or a node that exited by itself |
+"""
+
+import gzip
+import json
+import threading
+from collections import defaultdict
+from types import SimpleNamespace
+
+FILE_NAME = "history.ndjson.gz"
+
+
+class Recorder:
+    def __init__(self, folder):
+        self._file = gzip.open(folder / FILE_NAME, "wt", compresslevel=2)
+        self._lock = threading.RLock()
+        self._lines = {}
+
+    def write(self, kind, **fields):
+        text = json.dumps({"kind": kind} | fields) + "\n"
+        with self._lock:
+            self._file.write(text)
+
+    def intern(self, text):
+        """Gives a result line's number, and its content less the rows."""
+        with self._lock:
+            if text not in self._lines:
+                content = json.loads(text)
+                self.write("line", content=content)
+                self._lines[text] = (len(self._lines), {key: content[key] for key in content if key != "rows"})
+            return self._lines[text]
+
+    def close(self):
+        self._file.close()
+
+
+def read(folder):
+    """Gives the events of each kind, in the order written."""
+    events = defaultdict(list)
+    with gzip.open(folder / FILE_NAME, "rt") as file:
+        for text in file:
+            event = SimpleNamespace(**json.loads(text))
+            events[event.kind].append(event)
+    return events

@@ -1,0 +1,98 @@
+"""A cluster of local processes, known only through `./millrace` and `cluster.json`."""
+
+import json
+import os
+import signal
+import subprocess
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+from . import api
+
+MILLRACE = Path(os.environ.get("MILLRACE", Path(__file__).resolve().parent.parent / "millrace"))
+
+
+class ClusterError(Exception):
+    """The cluster did not do what an operator asked."""
+
+
+@dataclass
+class Node:
+    url: str
+    pid: int
+    data_dir: Path
+
+    @property
+    def address(self):
+        return self.url.removeprefix("http://")
+
+    def is_running(self):
+        state = subprocess.run(
+            ["ps", "-o", "stat=", "-p", str(self.pid)], capture_output=True, text=True
+        ).stdout.strip()
+        return bool(state) and not state.startswith("Z")
+
+    def kill(self):
+        os.kill(self.pid, signal.SIGKILL)
+        while self.is_running():
+            time.sleep(0.02)
+
+    def pause(self):
+        os.kill(self.pid, signal.SIGSTOP)
+
+    def resume(self):
+        os.kill(self.pid, signal.SIGCONT)
+
+
+class LocalCluster:
+    def __init__(self, folder, size, port):
+        self.folder = folder
+        self.nodes = []
+        self._size = size
+        self._port = port
+
+    def __enter__(self):
+        try:
+            self.start()
+        except BaseException:
+            self.__exit__()
+            raise
+        return self
+
+    def __exit__(self, *_):
+        _millrace("cluster", "stop", "--dir", self.folder)
+
+    @property
+    def urls(self):
+        return [node.url for node in self.nodes]
+
+    def start(self):
+        """Starts each node that is not running, and waits until no data is short of copies."""
+        _millrace("cluster", "start", "--dir", self.folder, "--nodes", self._size, "--port", self._port)
+        described = json.loads((self.folder / "cluster.json").read_text())["nodes"]
+        self.nodes = [Node(node["url"], node["pid"], Path(node["data_dir"])) for node in described]
+
+    def operate(self, command, node):
+        _millrace(command, node.address, "--url", ",".join(url for url in self.urls if url != node.url))
+
+    def await_status(self, what, holds, seconds=120):
+        deadline = time.monotonic() + seconds
+        while time.monotonic() < deadline:
+            for url in self.urls:
+                reply = api.call(url, "GET", "/v1/status")
+                if reply.status == 200 and holds(reply.body):
+                    return reply.body
+            time.sleep(0.2)
+        raise ClusterError(f"after {seconds} s, still waiting for {what}: {reply.body}")
+
+    def leader(self):
+        address = self.await_status("a leader", lambda status: True)["leader"]
+        return next(node for node in self.nodes if node.address == address)
+
+
+def _millrace(*arguments):
+    command = [str(MILLRACE), *map(str, arguments)]
+    done = subprocess.run(command, capture_output=True, text=True)
+    if done.returncode:
+        raise ClusterError(f"{' '.join(command)} exited with {done.returncode}: {done.stderr}")

@@ -1,0 +1,110 @@
+"""Subscribers, readers of the log, and a pulse that tells whether a node answers at all."""
+
+import json
+
+from .. import api, workload
+
+SILENCE_S = 3
+
+
+def follow(run, url, cursors, purpose, seconds, until=None):
+    """Subscribes for that long, or until progress reaches `until`. Moves `cursors` on, and says if it got there."""
+    asked = dict(cursors)
+    seen = []
+    progress = 0
+    with api.subscribe(url, cursors, SILENCE_S) as lines:
+        error = None if lines.status == 200 else lines.whole().error
+        for text in lines if lines.status == 200 else ():
+            number, line = run.recorder.intern(text)
+            seen.append((api.now(), number))
+            progress = line.get("progress", progress)
+            _advance(cursors, line)
+            if api.now() > lines.sent + seconds * 1000 or until is not None and progress >= until:
+                break
+        run.recorder.write(
+            "subscription",
+            node=url,
+            purpose=purpose,
+            cursors=asked,
+            sent=lines.sent,
+            got=api.now(),
+            status=lines.status,
+            error=error,
+            lines=seen,
+            ending=lines.ending,
+        )
+    return until is not None and progress >= until
+
+
+def _advance(cursors, line):
+    if "progress" in line:
+        for name, after in cursors.items():
+            cursors[name] = max(after or 0, line["progress"])
+    elif "window_end" in line:
+        cursors[line["query"]] = line["window_end"]
+
+
+def steady_subscriber(run, url):
+    """Stays on one node, to see what that node says when things go wrong."""
+    cursors = dict.fromkeys(run.standing[2:5])
+    return lambda random: follow(run, url, cursors, "steady", 15)
+
+
+def hopping_subscriber(run):
+    """Leaves at any line, and resumes on any node."""
+    cursors = dict.fromkeys(run.standing, 0)
+    return lambda random: follow(run, random.choice(run.urls), cursors, "hopping", random.uniform(0, 2))
+
+
+def visit(run, random):
+    """Looks at a few queries, live or dropped, from now, from their start or from any time."""
+    names = random.sample(run.standing, 1) + run.churned[-3:]
+    past = {name: random.choice([0, random.randint(run.began, api.now())]) for name in names}
+    cursors = random.choice([dict.fromkeys(names), past])
+    follow(run, random.choice(run.urls), cursors, "visit", random.uniform(0.2, 2))
+
+
+def visit_brief_results(run, random):
+    after = api.now() - random.choice([1, 1, 2, 5, 20]) * random.randint(0, workload.BRIEF_RETENTION_MS)
+    follow(run, random.choice(run.urls), {run.brief_query: after}, "brief", 0.5)
+
+
+def read_log(run, url, stream, start, limit=None):
+    """Says whether it got a final answer."""
+    path = f"{api.records_path(stream)}?from={start}" + (f"&limit={limit}" if limit else "")
+    records = []
+    with api.Lines(url, "GET", path, timeout=15 if limit is None else SILENCE_S) as lines:
+        error = None if lines.status == 200 else lines.whole().error
+        for text in lines if lines.status == 200 else ():
+            row = json.loads(text)
+            if "_offset" in row:
+                records.append(
+                    (row["_offset"], row["accepted_at"], row["request"], row["row_no"], workload.digest(row))
+                )
+            else:
+                error = row["error"]
+        run.recorder.write(
+            "log",
+            node=url,
+            stream=stream,
+            start=start,
+            limit=limit,
+            sent=lines.sent,
+            got=api.now(),
+            status=lines.status,
+            error=error,
+            records=records,
+            ending=lines.ending,
+        )
+    return lines.ending == "complete" and error is None
+
+
+def sample_log(run, random):
+    stream = random.choice([run.stream, run.brief_stream])
+    newest = run.acked_offsets[stream]
+    read_log(run, random.choice(run.urls), stream, random.choice([newest, random.randint(0, newest)]), limit=200)
+
+
+def take_pulse(run, url):
+    reply = api.call(url, "GET", "/v1/ready", timeout=1)
+    run.recorder.write("pulse", node=url, sent=reply.sent, got=reply.got, status=reply.status)

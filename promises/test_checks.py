@@ -1,0 +1,154 @@
+"""Shows that the checks can fail: each forgery of a sound history must be caught by the check that it names."""
+
+import json
+import unittest
+from collections import defaultdict
+from random import Random
+from types import SimpleNamespace
+
+from . import workload
+from .checks import CHECKS, Evidence
+
+_UNAVAILABLE = {"error": {"code": "unavailable", "message": "no leader", "retryable": True}}
+_PROBED = ["no_404_after_create", "repeated_statements", "names_in_use", "all_or_none"]
+
+
+def sound_history():
+    """Requests a and b are accepted at 1005 and 1025, and c is refused. Query q counts them, and is dropped at 1050."""
+    events = defaultdict(list)
+
+    def add(kind, **fields):
+        events[kind].append(SimpleNamespace(**json.loads(json.dumps(fields))))
+
+    add("run", urls=["n"], stream="s", brief_stream="brief", brief_query="q")
+    add("life", name="q", template="fine", starts_at=1000, sent=990, got=1001)
+    add("drop", name="q", ends_at=1050, sent=1040, got=1051)
+    log = []
+    for offset, (name, at) in enumerate([("a", 1005), ("b", 1025)]):
+        row = workload.draw_rows(Random(1), name, 1)[0] | {"small": 3}
+        log.append([offset, at, name, 0, workload.digest(row)])
+        add("request", name=name, stream="s", purpose="numbered", rows=[row])
+        for duplicate in (False, True):
+            ack = {"accepted": 1, "accepted_at": at, "first_offset": offset, "duplicate": duplicate}
+            add("attempt", request=name, status=200, body=ack, sent=at - 1, got=at + 1 + duplicate, stale=False)
+        add("line", content={"query": "q", "window_start": at - 5, "window_end": at + 5, "rows": [{"n": 1}]})
+    add("request", name="c", stream="s", purpose="unnumbered", rows=workload.draw_rows(Random(1), "c", 2))
+    add("attempt", request="c", status=503, body=_UNAVAILABLE, sent=1030, got=1031, stale=False, retry_after="1")
+    add("line", content={"query": "q", "ends_at": 1050})
+    add("line", content={"progress": 1100})
+    lines = [[1100, number] for number in range(4)]
+    add(
+        "subscription",
+        node="n",
+        purpose="steady",
+        cursors={"q": 0},
+        sent=1090,
+        got=1110,
+        status=200,
+        error=None,
+        lines=lines,
+    )
+    for _ in range(2):
+        add(
+            "log",
+            node="n",
+            stream="s",
+            start=0,
+            limit=None,
+            sent=1200,
+            got=1201,
+            status=200,
+            error=None,
+            records=log,
+            ending="complete",
+        )
+    for check in _PROBED:
+        add("probe", check=check, what="", reply={"status": 200, "body": {}}, status=200, code=None, body=None)
+    for time in range(1000, 7000, 200):
+        add("pulse", node="n", sent=time, got=time + 1, status=200)
+    return events
+
+
+def _set(kind, index, **fields):
+    return lambda events: vars(events[kind][index]).update(fields)
+
+
+def _set_ack(index, **fields):
+    return lambda events: events["attempt"][index].body.update(fields)
+
+
+def _lines(*numbers):
+    return _set("subscription", 0, lines=[[1100, number] for number in numbers])
+
+
+def _log_gets(*entry):
+    return lambda events: events["log"][0].records.append(list(entry))
+
+
+def _wrong_probe(check):
+    return _set("probe", _PROBED.index(check), reply={"status": 404, "body": {}})
+
+
+FORGERIES = [
+    ("acknowledged_records_are_saved", lambda events: events["log"][0].records.pop()),
+    ("acknowledged_records_are_saved", _log_gets(2, 1025, "b", 0, 0)),
+    ("offsets_have_no_gaps", _log_gets(3, 1030, "c", 0, 0)),
+    ("offsets_follow_real_time", _set_ack(2, first_offset=0)),
+    ("accepted_at_never_falls", _log_gets(2, 1024, "c", 0, 0)),
+    ("accepted_at_is_near_the_clock", _set_ack(2, accepted_at=1200)),
+    ("retries_get_the_first_reply", _set_ack(1, duplicate=False)),
+    ("retries_get_the_first_reply", _set_ack(1, first_offset=2)),
+    ("good_requests_are_not_rejected", _set("attempt", 4, status=404)),
+    ("reused_numbers_get_409", _set("request", 1, purpose="conflict")),
+    ("one_bad_record_refuses_all", _set("request", 1, purpose="invalid")),
+    ("unknown_outcomes_are_all_or_none", _log_gets(2, 1030, "c", 0, 0)),
+    ("refusals_apply_nothing", _log_gets(2, 1030, "c", 0, 0)),
+    ("errors_say_what_to_do", _set("attempt", 4, status=429)),
+    ("every_node_reads_the_same_log", lambda events: events["log"][1].records.reverse()),
+    ("reads_reach_acknowledged_records", lambda events: events["log"][1].records.pop()),
+    ("queries_see_later_records", _set("life", 0, starts_at=1006)),
+    ("drops_come_after_earlier_records", _set("drop", 0, ends_at=1025)),
+    ("a_new_life_follows_the_old", lambda events: events["life"].append(SimpleNamespace(**vars(events["life"][0])))),
+    ("no_404_after_create", _wrong_probe("no_404_after_create")),
+    ("repeats_get_the_first_result", _wrong_probe("repeated_statements")),
+    ("names_in_use_get_409", _wrong_probe("names_in_use")),
+    ("statements_apply_all_or_none", _wrong_probe("all_or_none")),
+    ("results_equal_the_serial_run", lambda events: events["line"][0].content.update(rows=[{"n": 1.0}])),
+    ("results_equal_the_serial_run", lambda events: events["line"][0].content.update(partial=True)),
+    ("resuming_skips_and_repeats_nothing", _lines(0, 2, 3)),
+    ("resuming_skips_and_repeats_nothing", _lines(0, 0, 1, 2, 3)),
+    ("resuming_skips_and_repeats_nothing", _lines(1, 0, 2, 3)),
+    ("progress_is_never_overtaken", _lines(0, 3, 1, 2)),
+    ("from_now_opens_with_progress", _set("subscription", 0, cursors={"q": None})),
+    ("dropped_queries_say_so", _lines(0, 1, 3)),
+    ("no_query_stops_by_itself", _set("line", 2, content={"query": "q"} | _UNAVAILABLE)),
+    ("results_410_only_past_retention", _set("subscription", 0, status=410, error={"code": "past_retention"})),
+    (
+        "records_410_only_past_retention",
+        _set("log", 1, stream="brief", records=[], status=410, error={"code": "past_retention"}),
+    ),
+    ("progress_keeps_coming", _set("subscription", 0, got=4000)),
+    ("progress_comes_about_every_100_ms", _set("subscription", 0, lines=[[500 * beat, 3] for beat in range(60)])),
+    ("a_cut_off_node_says_so", _set("subscription", 0, lines=[[1100 + 100 * beat, 3] for beat in range(50)])),
+    ("everything_finishes", _set("run", 0, urls=["n", "silent"])),
+]
+
+
+def violated(events):
+    evidence = Evidence(events)
+    return {check.__name__ for check in CHECKS if any(check(evidence))}
+
+
+class ChecksTest(unittest.TestCase):
+    def test_a_sound_history_passes(self):
+        self.assertEqual(violated(sound_history()), set())
+
+    def test_each_forgery_is_caught(self):
+        for check, forge in FORGERIES:
+            with self.subTest(check):
+                events = sound_history()
+                forge(events)
+                self.assertIn(check, violated(events))
+
+    def test_every_check_has_a_forgery(self):
+        self.assertEqual({check for check, _ in FORGERIES}, {check.__name__ for check in CHECKS})
