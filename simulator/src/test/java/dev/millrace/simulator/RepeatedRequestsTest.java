@@ -1,0 +1,63 @@
+package dev.millrace.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.records.Ack;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.Limits;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.Bytes;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class RepeatedRequestsTest {
+    private final Scene scene = new Scene(3, "SELECT id FROM s");
+
+    @Test
+    void aNumberIsBoundToItsContentUntilItIsTooOldToCheck() {
+        Ack first = scene.await(send(0, 0, 7));
+        assertRefused(send(1, 0, 8), ErrorCode.SEQUENCE_REUSED);
+        for (int number = 1; number < Limits.REMEMBERED_SEQUENCES; number++) {
+            scene.await(send(number % 3, number, 7));
+        }
+        Ack repeat = scene.await(send(2, 0, 7));
+        assertThat(repeat.duplicate()).isTrue();
+        assertThat(repeat.firstOffset()).isEqualTo(first.firstOffset());
+
+        Ack next = scene.await(send(0, Limits.REMEMBERED_SEQUENCES, 7));
+
+        assertThat(next.firstOffset()).isEqualTo(Limits.REMEMBERED_SEQUENCES);
+        assertRefused(send(1, 0, 7), ErrorCode.SEQUENCE_TOO_OLD);
+    }
+
+    @Test
+    void statementsRepeatTheirFirstReplyAndAClashUndoesItsWholeRequest() {
+        String create = "CREATE QUERY once AS SELECT id FROM s";
+        var created = scene.await(scene.node(0).sql(create, null));
+        assertThat(scene.await(scene.node(1).sql(create, null))).isEqualTo(created);
+
+        assertRefused(
+                scene.node(2).sql("CREATE STREAM t (k INT); " + create + " WHERE id > 0", null), ErrorCode.NAME_IN_USE);
+        assertRefused(scene.node(0).stream("t"), ErrorCode.UNKNOWN_STREAM);
+
+        var dropped = scene.await(scene.node(1).sql("DROP QUERY once", null));
+        assertThat(scene.await(scene.node(2).sql("DROP QUERY once", null))).isEqualTo(dropped);
+    }
+
+    private CompletableFuture<Ack> send(int node, long number, long id) {
+        Bytes body = Bytes.of(("{\"id\": " + id + "}").getBytes(StandardCharsets.UTF_8));
+        return scene.node(node).ingest("s", RecordFormat.NDJSON, body, new ProducerNumber("p", number));
+    }
+
+    private void assertRefused(CompletableFuture<?> reply, ErrorCode code) {
+        assertThatThrownBy(() -> scene.await(reply))
+                .cause()
+                .isInstanceOfSatisfying(
+                        MillraceException.class,
+                        error -> assertThat(error.code()).isEqualTo(code));
+    }
+}
