@@ -36,6 +36,7 @@ Seeds are not given, since every change to the cluster or the simulator changes 
 | No leader for good, after the operator's word had been acknowledged; 1 in 1,000 | Raft keeps "declared lost" in memory, and the other voters restarted before the vote had moved | The reply waits until the vote has moved |
 | A node made slow refused 206 of 250 requests, and routed none away. Found by the rerouting test | With small jobs the cost estimate moved 1% a job, so the router still thought the work was quick | Long jobs weigh more. It then routed 90% of its records away, and refused 53 requests |
 | An acknowledgment took 1,016 ms after a relay froze, in 22 nodes; 1 in about 4,500 | The same kind as the dead parent above, which had been fixed too narrowly. A former parent was still pushing ticks | A parent is judged only by the ticks that it sends itself |
+| All three replicas of a shard were 5 s late a minute after a power cut, with 150 KB of memory a node; 1 in 4,000 | Probably this, from reading the code: live partials fill a late replica's inbox, which then drops the reruns of all but two epochs | Earlier epochs have a second budget. The seed then passed, but the change also altered its course |
 
 ## Wrong guesses
 
@@ -54,3 +55,13 @@ Seeds are not given, since every change to the cluster or the simulator changes 
 
 A name is created again only if its results do not expire. If an earlier life has expired and been forgotten, a cursor inside it
 resumes at the new life with no 410, since nothing records that the old one existed.
+
+## Long runs
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| 03f31b0, with milder faults and no lone faults | 6,000 | none |
+| 785fe9a | about 4,500, then stopped | 2: the former parent, and the power cut that landed late |
+| 832ca7f | 4,000, then stopped | 1: the full inbox |
+
+No run of 10,000 has yet been completed on one commit.

@@ -26,14 +26,14 @@ final class Inbox {
     /** A partial that finds no room is dropped. Its batches are rerun when their turn comes. */
     void offer(LanePartial partial) {
         long end = partial.epochEnd();
-        if (end > closedThrough && (hasRoom() || epochsByEnd.headMap(end).size() < ALWAYS_OPEN_EPOCHS)) {
+        if (end > closedThrough && takes(end)) {
             epoch(end).offer(partial, partition);
         }
     }
 
-    /** Whether a partial would find room in the epoch that follows so many open ones. */
-    boolean takesEpochAfter(int count) {
-        return count < ALWAYS_OPEN_EPOCHS || hasRoom();
+    /** Whether a partial would find room in the epoch with this end. */
+    boolean takes(long end) {
+        return hasRoomBefore(end) || epochsByEnd.headMap(end).size() < ALWAYS_OPEN_EPOCHS;
     }
 
     Epoch epoch(long end) {
@@ -57,8 +57,18 @@ final class Inbox {
         return reopened;
     }
 
-    private boolean hasRoom() {
-        return epochsByEnd.size() < MOST_EPOCHS
-                && epochsByEnd.values().stream().mapToLong(Epoch::heldBytes).sum() < budgetBytes;
+    /**
+     * A replica that is behind fills up with live partials that it cannot use yet. Earlier epochs have a second budget,
+     * or their reruns would be dropped and it would never gain on the present.
+     */
+    private boolean hasRoomBefore(long end) {
+        long earlierBytes = bytesIn(epochsByEnd.headMap(end, true));
+        return (epochsByEnd.size() < MOST_EPOCHS || epochsByEnd.containsKey(end))
+                && earlierBytes < budgetBytes
+                && earlierBytes + bytesIn(epochsByEnd.tailMap(end, false)) < 2 * budgetBytes;
+    }
+
+    private static long bytesIn(NavigableMap<Long, Epoch> epochs) {
+        return epochs.values().stream().mapToLong(Epoch::heldBytes).sum();
     }
 }

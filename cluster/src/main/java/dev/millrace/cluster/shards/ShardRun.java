@@ -134,11 +134,15 @@ final class ShardRun {
         boolean lost = false;
         long rows = 0;
         int count = 0;
-        for (Epoch epoch : inbox.epochs().headMap(overdueThrough, true).values()) {
-            List<BatchRef> missing = epoch.settle();
+        for (Map.Entry<Long, Epoch> epoch :
+                inbox.epochs().headMap(overdueThrough, true).entrySet()) {
+            List<BatchRef> missing = epoch.getValue().settle();
+            if (!missing.isEmpty() && !inbox.takes(epoch.getKey())) {
+                break;
+            }
             lost |= reruns.want(shard, missing);
             rows += BatchRef.rowsIn(missing);
-            if (rows > pace.mostRowsChased() || ++count == MOST_EPOCHS_CHASED || !inbox.takesEpochAfter(count)) {
+            if (rows > pace.mostRowsChased() || ++count == MOST_EPOCHS_CHASED) {
                 break;
             }
         }
