@@ -14,7 +14,10 @@ import org.jspecify.annotations.Nullable;
 /** One node's decisions to take or refuse requests. A refusal says how long it will be until its cause has passed. */
 public final class Admission implements Ticks.Listener {
     /** Over this much excess wait, refusal spreads from the heaviest producer to the lightest. */
-    private static final double SPREAD_MS = 80;
+    private static final double SPREAD_MS = 100;
+
+    /** Refusing a producer far below this rate saves little, and its retries cost as much as its requests. */
+    private static final double HEAVY_RATE = 100_000;
 
     private static final long LEAST_RETRY_MS = 10;
     private static final long MOST_RETRY_MS = 2000;
@@ -70,7 +73,7 @@ public final class Admission implements Ticks.Listener {
         if (excessMs <= 0) {
             return null;
         }
-        double share = rates.of(number, nowMs) / Math.max(1, rates.heaviestAt(nowMs));
+        double share = rates.of(number, nowMs) / Math.max(HEAVY_RATE, rates.heaviestAt(nowMs));
         double overOwnLimitMs = excessMs - SPREAD_MS * (1 - share);
         return overOwnLimitMs <= 0 ? null : refuse("too many records are waiting on this node", (long) overOwnLimitMs);
     }

@@ -26,7 +26,7 @@ public final class Throttle {
     private static final double DEEPEST_CUT = 0.6;
     private static final double SLIGHTEST_CUT = 0.94;
     private static final double FIRST_GROWTH = 0.03;
-    private static final long LOWEST_LIMIT = 1000;
+    private static final long LOWEST_LIMIT = 10_000;
 
     /**
      * What the nodes last reported.
@@ -64,6 +64,9 @@ public final class Throttle {
         long heaviest = readings.stream().mapToLong(Reading::heaviestRate).max().orElseThrow();
         boolean standing = overdueMs.getMin() > STANDING_MS;
         boolean missesTarget = overdueMs.getMax() > TARGET_MS && readingsWithoutTarget == 0 && keepsRefusing();
+        if (standing && readings.getLast().overdueMs() < readings.getFirst().overdueMs() * DEEPEST_CUT) {
+            return limit; // The shards are catching up.
+        }
         if (standing || (missesTarget && cutsInARow < MOST_CUTS_FOR_TARGET)) {
             cutsInARow = standing ? 0 : cutsInARow + 1;
             growth = FIRST_GROWTH;
@@ -79,7 +82,7 @@ public final class Throttle {
             return NO_LIMIT;
         }
         long grown = Math.round(limit * (1 + growth));
-        growth = Math.min(1, 2 * growth);
+        growth = Math.min(1, 3 * growth);
         return grown > 2 * heaviest ? NO_LIMIT : grown;
     }
 

@@ -22,6 +22,7 @@ public final class Dispatcher implements Ticks.Listener {
     /** Small enough to spread, and large enough to be worth a hop. */
     private static final double JOB_MS = 3;
 
+    private static final int FEWEST_ROWS_IN_JOB = 16_000;
     private static final int MOST_ROWS_IN_JOB = 48_000;
     private static final long HEDGE_AFTER_MS = 20;
     private static final long GIVE_UP_ON_HOP_MS = 200;
@@ -84,7 +85,7 @@ public final class Dispatcher implements Ticks.Listener {
                 : BatchRef.allOf(tick).stream()
                         .filter(ref -> ref.batch().id().incarnation() == self.incarnation())
                         .toList();
-        int rowsInJob = (int) Math.min(MOST_ROWS_IN_JOB, JOB_MS / stage.msPerRow());
+        int rowsInJob = (int) Math.max(FEWEST_ROWS_IN_JOB, Math.min(MOST_ROWS_IN_JOB, JOB_MS / stage.msPerRow()));
         for (List<BatchRef> run : BatchRef.inRunsOf(rowsInJob, entered)) {
             run.forEach(ref -> inHand.add(ref.key()));
             LoadedBatch.loadAll(run, source, this::enqueue, (ref, fetched) -> release(run));

@@ -4,6 +4,7 @@ import dev.millrace.cluster.routing.rivals.CreditRouter;
 import dev.millrace.cluster.routing.rivals.GreedyRouter;
 import dev.millrace.cluster.routing.rivals.RoundRobinRouter;
 import dev.millrace.cluster.routing.rivals.StaleSignals;
+import dev.millrace.cluster.routing.rivals.StaticPlacement;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import java.util.Optional;
@@ -17,7 +18,7 @@ public final class Routers {
 
     private static final Pattern NAME = Pattern.compile("([a-z-]+)(?::(\\d{1,4}))?");
     private static final String NAMES =
-            "default, local, round-robin, credits, greedy[:MS], first-fit[:MS] and stale[:MS]";
+            "default, static, local, round-robin, credits, greedy[:MS], first-fit[:MS] and stale[:MS]";
 
     private Routers() {}
 
@@ -41,6 +42,7 @@ public final class Routers {
             case DEFAULT -> context -> new ExpectedDelayRouter(0);
             case "local" -> context -> (job, neighbours) -> Router.Choice.HERE;
             case "round-robin" -> context -> new RoundRobinRouter();
+            case "static" -> StaticPlacement::new;
             case "credits" -> context -> new CreditRouter();
             default -> throw unknown(name);
         };

@@ -55,6 +55,15 @@ class RoutedIngestTest {
     }
 
     @Test
+    void staticPlacementGivesTheSameAnswersWithNoReruns() {
+        CountingCluster cluster = start("static");
+        offer(cluster, 1000, 20, List.of("p"));
+        cluster.settleAndCheck();
+        assertThat(cluster.status().nodes().stream().flatMap(node -> node.steps().stream()))
+                .allMatch(step -> !step.step().equals("rerun") || step.ranForOthers() == 0);
+    }
+
+    @Test
     void aRequestWithNoNumberCountsOnceThoughTheNetworkRepeatsIt() {
         CountingCluster cluster = start("round-robin");
         cluster.world().network().setRepeatRate(0.3);
