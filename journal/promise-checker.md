@@ -14,8 +14,12 @@ had passed.
 
 ## What it found
 
-No acknowledged record was lost and no result was wrong, on local clusters or on five separate machines. The faults were at the edges,
-and came from trying the operator's procedures and reading how `ingest` cuts its input:
+No acknowledged record was lost and no window had a wrong value, on local clusters or on five separate machines. One promise was broken:
+**a dropped query came back to life.** A numbered CREATE timed out on a stalled node, was sent to another, and got 409 because the name was
+taken. The client later dropped the query. When the stalled node woke, its copy of the CREATE succeeded, because the sequencer remembered
+only numbers that had succeeded. It now remembers refusals too. The conformance runs and the simulator had not shown it.
+
+Other faults came from trying the operator's procedures and reading how `ingest` cuts its input:
 
 | Fault | Cause | Fix |
 |---|---|---|

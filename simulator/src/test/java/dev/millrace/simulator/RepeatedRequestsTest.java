@@ -48,6 +48,18 @@ class RepeatedRequestsTest {
         assertThat(scene.await(scene.node(2).sql("DROP QUERY once", null))).isEqualTo(dropped);
     }
 
+    @Test
+    void aLateCopyOfRefusedStatementsIsRefusedToo() {
+        String clash = "CREATE QUERY q AS SELECT id FROM s WHERE id > 0";
+        assertRefused(scene.node(0).sql(clash, new ProducerNumber("p", 0)), ErrorCode.NAME_IN_USE);
+        assertRefused(scene.node(0).sql("DROP QUERY later", new ProducerNumber("p", 1)), ErrorCode.UNKNOWN_QUERY);
+
+        scene.await(scene.node(0).sql("DROP QUERY q; CREATE QUERY later AS SELECT id FROM s", null));
+
+        assertRefused(scene.node(1).sql(clash, new ProducerNumber("p", 0)), ErrorCode.NAME_IN_USE);
+        assertRefused(scene.node(1).sql("DROP QUERY later", new ProducerNumber("p", 1)), ErrorCode.UNKNOWN_QUERY);
+    }
+
     private CompletableFuture<Ack> send(int node, long number, long id) {
         Bytes body = Bytes.of(("{\"id\": " + id + "}").getBytes(StandardCharsets.UTF_8));
         return scene.node(node).ingest("s", RecordFormat.NDJSON, body, new ProducerNumber("p", number));

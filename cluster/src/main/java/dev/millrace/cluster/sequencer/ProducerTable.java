@@ -28,12 +28,12 @@ final class ProducerTable {
     sealed interface Lookup {
         record New() implements Lookup {}
 
-        record Repeat(Ack records, Outcome.@Nullable Defined definitions) implements Lookup {}
+        record Repeat(Ack records, @Nullable Outcome definitions) implements Lookup {}
 
         record Refusal(Outcome.Refused refused) implements Lookup {}
     }
 
-    record SqlReply(long sequence, Outcome.Defined reply) {}
+    record SqlReply(long sequence, Outcome reply) {}
 
     /** The entries are {@code WIDTH} longs each, in order of sequence. */
     record Saved(String id, long lastRequestAt, long forgottenThrough, long[] entries, List<SqlReply> sqlReplies) {}
@@ -78,7 +78,7 @@ final class ProducerTable {
             return refusal(ErrorCode.SEQUENCE_REUSED, number, "was already used with other content");
         }
         Ack ack = new Ack((int) entries[at + ACCEPTED], entries[at + ACCEPTED_AT], entries[at + FIRST_OFFSET], true);
-        Outcome.Defined definitions = producer.sqlReplies.stream()
+        Outcome definitions = producer.sqlReplies.stream()
                 .filter(sql -> sql.sequence() == number.sequence())
                 .map(SqlReply::reply)
                 .findAny()
@@ -90,7 +90,8 @@ final class ProducerTable {
         insert(producer(number, time), new long[] {number.sequence(), digest, accepted, time - 1, firstOffset});
     }
 
-    void rememberDefinitions(ProducerNumber number, long digest, long time, Outcome.Defined reply) {
+    /** A refusal too: otherwise a copy that was held up on another node could succeed later, once the catalog allows. */
+    void rememberDefinitions(ProducerNumber number, long digest, long time, Outcome reply) {
         Producer producer = producer(number, time);
         producer.sqlReplies = Stream.concat(
                         producer.sqlReplies.stream(), Stream.of(new SqlReply(number.sequence(), reply)))

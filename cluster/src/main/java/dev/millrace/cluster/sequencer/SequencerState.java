@@ -165,8 +165,8 @@ final class SequencerState {
             }
         }
         Outcome outcome = registry.define(request.statements(), view.time(), this::make);
-        if (number != null && outcome instanceof Outcome.Defined defined) {
-            producers.rememberDefinitions(number, request.digest(), view.time(), defined);
+        if (number != null) {
+            producers.rememberDefinitions(number, request.digest(), view.time(), outcome);
         }
         return outcome;
     }
