@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Which replicas one feed follows. While one is timely, that is the only one. When none is, the feed follows them all,
- * and so goes at the pace of the fastest. A replica on this node costs nothing, so it is always followed.
+ * and so goes at the pace of the fastest. A replica on this node costs nothing, so it is always followed. So is the one
+ * whose turn it is to close windows first.
  */
 final class Sources {
     /** A replica that has been silent for this long is not timely, and is asked again. */
@@ -75,7 +76,8 @@ final class Sources {
         List<String> replicas = new ArrayList<>(ReplicaReader.replicasOf(shard, view));
         Collections.rotate(replicas, rotation);
         replicas.sort(Comparator.comparing((String address) -> !isTimely(address))
-                .thenComparing(address -> !address.equals(self))
+                .thenComparing(address -> view.roles().turnOf(address, shard))
+.thenComparing(address -> !address.equals(self))
                 .thenComparing(
                         address -> !Objects.requireNonNull(view.member(address)).up()));
         return replicas;
@@ -108,11 +110,17 @@ final class Sources {
         if (nowMs - openedAtMs < FeedMessages.HEARTBEAT_MS) {
             return;
         }
+        String earliest = replicas.stream()
+                .min(Comparator.comparing(address -> view.roles().turnOf(address, shard)))
+                .orElse(null);
+        if (earliest != null) {
+            followed.computeIfAbsent(earliest, address -> new Source());
+        }
         if (replicas.isEmpty() || !isTimely(replicas.get(0))) {
             troubleAtMs = nowMs;
             replicas.forEach(replica -> followed.computeIfAbsent(replica, address -> new Source()));
         } else if (nowMs - troubleAtMs >= CALM_MS) {
-            followed.keySet().removeIf(address -> !address.equals(replicas.get(0)) && !address.equals(self));
+            followed.keySet().removeIf(address -> !address.equals(replicas.get(0)) && !address.equals(self) && !address.equals(earliest));
         }
     }
 

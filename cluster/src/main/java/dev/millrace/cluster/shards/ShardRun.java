@@ -1,5 +1,6 @@
 package dev.millrace.cluster.shards;
 
+import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.coverage.Epoch;
 import dev.millrace.cluster.coverage.RerunRequests;
@@ -44,6 +45,9 @@ final class ShardRun {
 
     private static final Pace ORDINARY = new Pace(100, 3_000_000);
     private static final Pace HEAVY = new Pace(400, 500_000);
+
+    /** How much later each turn closes an epoch. It is about as long as the first takes to close and deliver it. */
+    private static final long TURN_MS = 60;
 
     private final ShardId shard;
     private final Ticks ticks;
@@ -211,6 +215,9 @@ final class ShardRun {
             return advanceIfLater(emptyUntil);
         }
         long end = first.getKey();
+        if (!isOurTurnFor(end)) {
+            return advanceIfLater(emptyUntil);
+        }
         Epoch epoch = first.getValue();
         boolean covered = end <= sealedThrough && epoch.settle().isEmpty();
         // Alerts have no windows that could end between two ticks, which spares them a second advance for each.
@@ -221,6 +228,12 @@ final class ShardRun {
             epoch.drainAccepted(nextTickIndex, partial -> windows.merge(end, partial));
         }
         return covered && advanceIfLater(end);
+    }
+
+    private boolean isOurTurnFor(long epochEnd) {
+        Member self = ticks.self();
+        int turn = self == null ? 0 : ticks.view().roles().turnOf(self.address(), shard);
+        return turn == 0 || ticks.view().time() >= epochEnd + turn * TURN_MS;
     }
 
     private boolean advanceIfLater(long time) {

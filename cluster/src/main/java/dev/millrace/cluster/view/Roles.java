@@ -1,5 +1,10 @@
 package dev.millrace.cluster.view;
 
+import java.util.Collections;
+import java.util.Map;
+import java.util.HashMap;
+import java.util.ArrayList;
+import dev.millrace.engine.Lane;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -16,12 +21,15 @@ public final class Roles {
     /** Up to this many nodes, a partial has so few places to go that combining would not pay. */
     private static final int DIRECT_PARTIAL_NODES = 8;
 
-    private final ClusterView view;
+    private static final int MOST_OWNERS_TAKING_TURNS = 12;
+
+private final ClusterView view;
     private long version = -1;
     private List<Member> active = List.of();
     private List<Member> relays = List.of();
     private List<Member> combiners = List.of();
     private Set<Integer> owners = Set.of();
+private List<List<String>> turns = List.of();
 
     Roles(ClusterView view) {
         this.view = view;
@@ -55,6 +63,19 @@ public final class Roles {
         return owners.contains(member.id());
     }
 
+    /**
+     * A node with many partitions would close them all at the same instant. So the replicas take turns: the one whose
+     * turn is 0 closes a partition's long panes at once and serves subscribers, and the others follow a little later.
+     * Where nodes have few partitions there is no such burst, and every turn is 0.
+     */
+    public int turnOf(String address, ShardId shard) {
+        refresh();
+        if (shard.lane() != Lane.LONG_PANES || owners.size() > MOST_OWNERS_TAKING_TURNS) {
+            return 0;
+        }
+        return Math.max(0, turns.get(shard.partition()).indexOf(address));
+    }
+
     /** Each divides 200, so that the long panes close on a tick. Large clusters trade delay for fewer messages. */
     public long tickPeriodMs() {
         int nodes = active().size();
@@ -63,6 +84,21 @@ public final class Roles {
 
     public long reportPeriodMs() {
         return active().size() <= 64 ? 250 : 500;
+    }
+
+    /** First turns are shared out evenly. A replica that is down, or was added to take another's place, goes last. */
+    private List<List<String>> shareOutTurns() {
+        List<List<String>> byPartition = new ArrayList<>();
+        Map<Integer, Integer> firstTurns = new HashMap<>();
+        for (int partition = 0; partition < ClusterView.PARTITIONS; partition++) {
+            List<Member> replicas = view.replicaMembers(partition);
+            List<Member> ordered = new ArrayList<>(replicas);
+            ordered.sort(Comparator.comparing((Member member) -> !member.up() || replicas.indexOf(member) >= ClusterView.COPIES)
+                    .thenComparing(member -> firstTurns.getOrDefault(member.id(), 0)));
+            ordered.stream().limit(1).forEach(first -> firstTurns.merge(first.id(), 1, Integer::sum));
+            byPartition.add(ordered.stream().map(Member::address).toList());
+        }
+        return byPartition;
     }
 
     private void refresh() {
@@ -75,7 +111,8 @@ public final class Roles {
         for (int partition = 0; partition < ClusterView.PARTITIONS; partition++) {
             owners.addAll(view.replicas(partition));
         }
-        List<Member> leastBusyFirst = active.stream()
+        turns = shareOutTurns();
+List<Member> leastBusyFirst = active.stream()
                 .filter(member -> !view.voters().contains(member.address()))
                 .sorted(Comparator.comparing(member -> owners.contains(member.id())))
                 .toList();

@@ -1,5 +1,7 @@
 package dev.millrace.server.http;
 
+import java.util.ArrayList;
+import java.util.List;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.text.JsonValues;
@@ -21,6 +23,7 @@ import java.util.concurrent.Executor;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, and that is handled.
 final class LineStream {
     private static final int CHUNK_BYTES = 128 << 10;
+private static final int FIRST_CHUNK_BYTES = 4 << 10;
 
     /** Text that is rendered a little at a time. */
     interface Source {
@@ -35,6 +38,7 @@ final class LineStream {
     private final Sink sink = new Sink();
     private final JsonGenerator json;
     private final ArrayDeque<Sending> waiting = new ArrayDeque<>();
+private boolean writing;
 
     LineStream(Channel channel, Runnable onEnd) throws IOException {
         this.channel = channel;
@@ -50,9 +54,10 @@ final class LineStream {
     /** Runs {@code sent} once the socket has taken all of the text, or never if the connection closes first. */
     void send(Source source, Runnable sent) {
         waiting.add(new Sending(source, sent));
-        if (waiting.size() == 1) {
-            writeChunk();
-        }
+        if (!writing) {
+writing = true;
+channel.eventLoop().execute(this::writeChunk);
+}
     }
 
     /** Marks the reply as whole. Nothing may be waiting. */
@@ -71,13 +76,14 @@ final class LineStream {
         channel.pipeline().fireExceptionCaught(bug);
     }
 
+    /** Whatever is waiting shares the chunk, so a thread that falls behind makes fewer system calls. */
     private void writeChunk() {
-        ByteBuf chunk = channel.alloc().directBuffer(1024);
+        ByteBuf chunk = channel.alloc().directBuffer(FIRST_CHUNK_BYTES);
         try {
-            boolean finished = render(waiting.element().source(), chunk);
+            List<Runnable> finished = render(chunk);
             channel.writeAndFlush(new DefaultHttpContent(chunk.retain())).addListener(write -> {
                 if (write.isSuccess()) {
-                    Sockets.afterPolling(channel.eventLoop(), finished ? this::finishFirst : this::writeChunk);
+                    onWritten(finished);
                 }
             });
         } catch (IOException | RuntimeException bug) {
@@ -87,23 +93,25 @@ final class LineStream {
         }
     }
 
-    private boolean render(Source source, ByteBuf chunk) throws IOException {
+    private List<Runnable> render(ByteBuf chunk) throws IOException {
         sink.chunk = chunk;
-        boolean more = true;
-        while (more && chunk.readableBytes() < CHUNK_BYTES) {
-            more = source.writeNext(json);
+        List<Runnable> finished = new ArrayList<>();
+        while (!waiting.isEmpty() && chunk.readableBytes() < CHUNK_BYTES) {
+            if (!waiting.element().source().writeNext(json)) {
+                finished.add(waiting.remove().sent());
+            }
         }
         json.flush();
-        return !more;
+        return finished;
     }
 
-    private void finishFirst() {
-        Runnable sent = waiting.remove().sent();
-        if (!waiting.isEmpty()) {
-            writeChunk();
+    private void onWritten(List<Runnable> finished) {
+        writing = !waiting.isEmpty();
+        if (writing) {
+            Sockets.afterPolling(channel.eventLoop(), this::writeChunk);
         }
         try {
-            sent.run();
+            finished.forEach(Runnable::run);
         } catch (RuntimeException bug) {
             fail(bug);
         }
