@@ -68,6 +68,7 @@ public final class FoldStage {
 
     private Consumer<List<LoadedBatch>> sharer = batches -> {};
     private boolean spareIsNext;
+private long moreExpectedFrom = Long.MAX_VALUE;
     private long unfinishedWork;
     private long queuedBytes;
     private double nanosPerRow = 100;
@@ -130,6 +131,11 @@ public final class FoldStage {
 
     public boolean isWorkingOn(BatchRef batch, Lane lane) {
         return (unsentLanes.get(batch.key()) & TickBatch.bitOf(lane)) != 0;
+    }
+
+    /** Keeps the partials of this instant's epoch open. Many small ones would cost every replica more than the folds. */
+    public void expectMoreFrom(long acceptedAt) {
+        moreExpectedFrom = acceptedAt;
     }
 
     public boolean isFull() {
@@ -260,7 +266,7 @@ public final class FoldStage {
     }
 
     private long closedThrough() {
-        long sealed = view.time();
+        long sealed = Math.min(view.time(), moreExpectedFrom);
         return live.isEmpty() ? sealed : Math.min(sealed, live.element().first().acceptedAt());
     }
 

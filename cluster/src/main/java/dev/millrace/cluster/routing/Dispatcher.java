@@ -58,7 +58,8 @@ public final class Dispatcher implements Ticks.Listener {
     /** The batches that are waiting to be routed, or are with a neighbour that has yet to ack. */
     private final LongSet inHand = new LongOpenHashSet();
 
-    private long unroutedWork;
+    private final FirstRuns firstRuns;
+private long unroutedWork;
     private double hedgesSaved = MOST_HEDGES_SAVED;
     private long rowsRunHere;
     private long rowsRoutedOn;
@@ -71,6 +72,7 @@ public final class Dispatcher implements Ticks.Listener {
         environment = node.environment();
         messenger = node.messenger();
         ticks = node.ticks();
+firstRuns = new FirstRuns(messenger, environment.clock());
         neighbourhood =
                 new Neighbourhood(environment, messenger, ticks.view(), router.mostNeighbours(node.memoryBytes()));
         hops = new HopService(messenger, source, stage, node.mail(), () -> router.advertised(load.soon()));
@@ -111,8 +113,9 @@ public final class Dispatcher implements Ticks.Listener {
         return waitMs + Math.max(unroutedMs, (double) (nowMs() - unrouted.element().madeAtMs));
     }
 
+    /** Whether the batch's first run has yet to start, or can still be expected to reach the shards. */
     public boolean isRouting(BatchRef batch) {
-        return inHand.contains(batch.key());
+        return inHand.contains(batch.key()) || firstRuns.isUnderWay(batch);
     }
 
     public ClusterStatus.StepCounts counts() {
@@ -154,11 +157,13 @@ public final class Dispatcher implements Ticks.Listener {
                 runHere(job, false);
             }
         }
+        stage.expectMoreFrom(unrouted.isEmpty() ? Long.MAX_VALUE : unrouted.element().refs.get(0).acceptedAt());
         stage.run();
     }
 
     private void runHere(Job job, boolean spare) {
         release(job.refs);
+        firstRuns.began(job.refs, environment.address());
         hops.fold(job.batches, spare, () -> environment.loop().execute(this::route));
     }
 
@@ -172,6 +177,7 @@ public final class Dispatcher implements Ticks.Listener {
             }
         });
         to.onSent(described.work());
+firstRuns.began(job.refs, to.address());
         Runnable settle = () -> {
             hedge.cancel();
             to.onSettled(described.work(), (double) (nowMs() - described.nowMs() - expectedMs), nowMs());
