@@ -64,7 +64,7 @@ public final class NodeProcess {
                 new SplittableRandom(new SecureRandom().nextLong()),
                 new PeerNetwork(config.address(), loop, memoryBytes),
                 disk,
-                Pools.newPool("cpu", cores, NodeProcess::halt),
+                Pools.newComputePool("cpu", cores, NodeProcess::halt),
                 cores,
                 Pools.newLowPriorityPool("background", cores, NodeProcess::halt),
                 Pools.newPool("disk", cores == 1 ? 2 : 8, NodeProcess::halt));

@@ -16,6 +16,9 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
     /** Set by the launcher to a class-data archive for these jars. */
     private static final String ARCHIVE_PROPERTY = "millrace.classArchive";
 
+    /** Set by the launcher to the flags that it gives a node of its own. */
+    private static final String SERVER_FLAGS_PROPERTY = "millrace.serverFlags";
+
     private static final long MIB = 1 << 20;
     private static final int FEW_NODES = 8;
     private static final long LEAST_LARGE_HEAP = 384 * MIB;
@@ -27,7 +30,7 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
         long heapBytes = Math.min(memoryBytes / 2 / nodes, MOST_HEAP);
         JvmProfile base = nodes > Math.max(FEW_NODES, cores) || heapBytes < LEAST_LARGE_HEAP
                 ? small(heapBytes)
-                : large(heapBytes, cores);
+                : large(heapBytes, nodes, cores);
         List<String> flags = new ArrayList<>(base.flags);
         if (userFlags.stream().anyMatch(COLLECTOR.asMatchPredicate())) {
             flags.removeIf(COLLECTOR.asMatchPredicate());
@@ -60,14 +63,15 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
         return new JvmProfile(flags, Map.of("MALLOC_ARENA_MAX", "1"), 48 * MIB, 18);
     }
 
-    private static JvmProfile large(long heapBytes, int cores) {
-        List<String> flags = List.of(
-                "-XX:+UseG1GC",
-                "-XX:MaxGCPauseMillis=20",
-                "-XX:G1HeapRegionSize=8m",
-                "-XX:+UseTransparentHugePages",
-                "-Xms" + Math.min(heapBytes / MIB, 1024) + "m",
-                "-Xmx" + heapBytes / MIB + "m");
-        return new JvmProfile(flags, Map.of(), 160 * MIB, 32 + 2 * cores);
+    /** A node that counted on all the cores would start more collector and folding threads than could ever run. */
+    private static JvmProfile large(long heapBytes, int nodes, int cores) {
+        int share = Math.min(cores, 1 + (cores + nodes - 1) / nodes);
+        List<String> flags = new ArrayList<>(List.of(
+                System.getProperty(SERVER_FLAGS_PROPERTY, "-XX:+UseG1GC").split(" ")));
+        flags.addAll(List.of(
+                "-XX:ActiveProcessorCount=" + share,
+                "-Xms" + Math.min(heapBytes / MIB, 400L * share) + "m",
+                "-Xmx" + heapBytes / MIB + "m"));
+        return new JvmProfile(flags, Map.of(), 160 * MIB, 32 + 3 * share);
     }
 }

@@ -77,7 +77,7 @@ final class Sources {
         Collections.rotate(replicas, rotation);
         replicas.sort(Comparator.comparing((String address) -> !isTimely(address))
                 .thenComparing(address -> view.roles().turnOf(address, shard))
-.thenComparing(address -> !address.equals(self))
+                .thenComparing(address -> !address.equals(self))
                 .thenComparing(
                         address -> !Objects.requireNonNull(view.member(address)).up()));
         return replicas;
@@ -120,7 +120,9 @@ final class Sources {
             troubleAtMs = nowMs;
             replicas.forEach(replica -> followed.computeIfAbsent(replica, address -> new Source()));
         } else if (nowMs - troubleAtMs >= CALM_MS) {
-            followed.keySet().removeIf(address -> !address.equals(replicas.get(0)) && !address.equals(self) && !address.equals(earliest));
+            followed.keySet()
+                    .removeIf(address ->
+                            !address.equals(replicas.get(0)) && !address.equals(self) && !address.equals(earliest));
         }
     }
 

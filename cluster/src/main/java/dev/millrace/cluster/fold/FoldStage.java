@@ -68,7 +68,7 @@ public final class FoldStage {
 
     private Consumer<List<LoadedBatch>> sharer = batches -> {};
     private boolean spareIsNext;
-private long moreExpectedFrom = Long.MAX_VALUE;
+    private long moreExpectedFrom = Long.MAX_VALUE;
     private long unfinishedWork;
     private long queuedBytes;
     private double nanosPerRow = 100;

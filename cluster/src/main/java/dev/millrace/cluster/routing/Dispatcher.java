@@ -59,7 +59,7 @@ public final class Dispatcher implements Ticks.Listener {
     private final LongSet inHand = new LongOpenHashSet();
 
     private final FirstRuns firstRuns;
-private long unroutedWork;
+    private long unroutedWork;
     private double hedgesSaved = MOST_HEDGES_SAVED;
     private long rowsRunHere;
     private long rowsRoutedOn;
@@ -72,7 +72,7 @@ private long unroutedWork;
         environment = node.environment();
         messenger = node.messenger();
         ticks = node.ticks();
-firstRuns = new FirstRuns(messenger, environment.clock());
+        firstRuns = new FirstRuns(messenger, environment.clock());
         neighbourhood =
                 new Neighbourhood(environment, messenger, ticks.view(), router.mostNeighbours(node.memoryBytes()));
         hops = new HopService(messenger, source, stage, node.mail(), () -> router.advertised(load.soon()));
@@ -157,7 +157,10 @@ firstRuns = new FirstRuns(messenger, environment.clock());
                 runHere(job, false);
             }
         }
-        stage.expectMoreFrom(unrouted.isEmpty() ? Long.MAX_VALUE : unrouted.element().refs.get(0).acceptedAt());
+        stage.expectMoreFrom(
+                unrouted.isEmpty()
+                        ? Long.MAX_VALUE
+                        : unrouted.element().refs.get(0).acceptedAt());
         stage.run();
     }
 
@@ -177,7 +180,7 @@ firstRuns = new FirstRuns(messenger, environment.clock());
             }
         });
         to.onSent(described.work());
-firstRuns.began(job.refs, to.address());
+        firstRuns.began(job.refs, to.address());
         Runnable settle = () -> {
             hedge.cancel();
             to.onSettled(described.work(), (double) (nowMs() - described.nowMs() - expectedMs), nowMs());

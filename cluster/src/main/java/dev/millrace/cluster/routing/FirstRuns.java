@@ -3,8 +3,8 @@ package dev.millrace.cluster.routing;
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Messenger;
-import java.util.List;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.List;
 
 /**
  * Where this node's newest batches went to be folded. A late partial is far more often slow than lost, and a rerun

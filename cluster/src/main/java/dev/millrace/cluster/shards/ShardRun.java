@@ -1,6 +1,5 @@
 package dev.millrace.cluster.shards;
 
-import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.coverage.Epoch;
 import dev.millrace.cluster.coverage.RerunRequests;
@@ -9,6 +8,7 @@ import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.Tick;

@@ -1,13 +1,12 @@
 package dev.millrace.cluster.view;
 
-import java.util.Collections;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.ArrayList;
 import dev.millrace.engine.Lane;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -23,13 +22,13 @@ public final class Roles {
 
     private static final int MOST_OWNERS_TAKING_TURNS = 12;
 
-private final ClusterView view;
+    private final ClusterView view;
     private long version = -1;
     private List<Member> active = List.of();
     private List<Member> relays = List.of();
     private List<Member> combiners = List.of();
     private Set<Integer> owners = Set.of();
-private List<List<String>> turns = List.of();
+    private List<List<String>> turns = List.of();
 
     Roles(ClusterView view) {
         this.view = view;
@@ -93,7 +92,8 @@ private List<List<String>> turns = List.of();
         for (int partition = 0; partition < ClusterView.PARTITIONS; partition++) {
             List<Member> replicas = view.replicaMembers(partition);
             List<Member> ordered = new ArrayList<>(replicas);
-            ordered.sort(Comparator.comparing((Member member) -> !member.up() || replicas.indexOf(member) >= ClusterView.COPIES)
+            ordered.sort(Comparator.comparing(
+                            (Member member) -> !member.up() || replicas.indexOf(member) >= ClusterView.COPIES)
                     .thenComparing(member -> firstTurns.getOrDefault(member.id(), 0)));
             ordered.stream().limit(1).forEach(first -> firstTurns.merge(first.id(), 1, Integer::sum));
             byPartition.add(ordered.stream().map(Member::address).toList());
@@ -112,7 +112,7 @@ private List<List<String>> turns = List.of();
             owners.addAll(view.replicas(partition));
         }
         turns = shareOutTurns();
-List<Member> leastBusyFirst = active.stream()
+        List<Member> leastBusyFirst = active.stream()
                 .filter(member -> !view.voters().contains(member.address()))
                 .sorted(Comparator.comparing(member -> owners.contains(member.id())))
                 .toList();

@@ -1,7 +1,5 @@
 package dev.millrace.server.http;
 
-import java.util.ArrayList;
-import java.util.List;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.text.JsonValues;
@@ -14,6 +12,8 @@ import io.netty.handler.codec.http.DefaultHttpContent;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Executor;
 
 /**
@@ -23,7 +23,7 @@ import java.util.concurrent.Executor;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, and that is handled.
 final class LineStream {
     private static final int CHUNK_BYTES = 128 << 10;
-private static final int FIRST_CHUNK_BYTES = 4 << 10;
+    private static final int FIRST_CHUNK_BYTES = 4 << 10;
 
     /** Text that is rendered a little at a time. */
     interface Source {
@@ -38,7 +38,7 @@ private static final int FIRST_CHUNK_BYTES = 4 << 10;
     private final Sink sink = new Sink();
     private final JsonGenerator json;
     private final ArrayDeque<Sending> waiting = new ArrayDeque<>();
-private boolean writing;
+    private boolean writing;
 
     LineStream(Channel channel, Runnable onEnd) throws IOException {
         this.channel = channel;
@@ -55,9 +55,9 @@ private boolean writing;
     void send(Source source, Runnable sent) {
         waiting.add(new Sending(source, sent));
         if (!writing) {
-writing = true;
-channel.eventLoop().execute(this::writeChunk);
-}
+            writing = true;
+            channel.eventLoop().execute(this::writeChunk);
+        }
     }
 
     /** Marks the reply as whole. Nothing may be waiting. */

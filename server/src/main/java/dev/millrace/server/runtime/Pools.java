@@ -17,6 +17,12 @@ public final class Pools {
         return newPool(name, threads, () -> {}, onFailure);
     }
 
+    /** A pool whose threads give way to those that serve sockets and disks, where the JVM's flags allow that. */
+    @SuppressWarnings("ThreadPriorityCheck") // Only delay depends on it.
+    public static Executor newComputePool(String name, int threads, Consumer<Throwable> onFailure) {
+        return newPool(name, threads, () -> Thread.currentThread().setPriority(Thread.MIN_PRIORITY), onFailure);
+    }
+
     /** A pool whose threads get little of a core that others want. */
     public static Executor newLowPriorityPool(String name, int threads, Consumer<Throwable> onFailure) {
         return newPool(name, threads, LowPriority::applyToThisThread, onFailure);
