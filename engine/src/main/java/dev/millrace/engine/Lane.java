@@ -18,13 +18,19 @@ public enum Lane {
     SHORT_PANES(1),
 
     LONG_PANES(200),
+
+    /** Windows whose edges are all whole seconds. Their groups go to the shards once a second, and not five times. */
+    WHOLE_SECONDS(1000),
+
     HEAVY_ALERTS(1),
     HEAVY_SHORT_PANES(1),
     HEAVY_LONG_PANES(200);
 
-    public static final List<Lane> ORDINARY = List.of(ALERTS, SHORT_PANES, LONG_PANES);
+    public static final List<Lane> ORDINARY = List.of(ALERTS, SHORT_PANES, LONG_PANES, WHOLE_SECONDS);
 
-    private final long epochMs;
+    public static final List<Lane> HEAVY = List.of(HEAVY_ALERTS, HEAVY_SHORT_PANES, HEAVY_LONG_PANES);
+
+private final long epochMs;
 
     Lane(long epochMs) {
         this.epochMs = epochMs;
@@ -32,10 +38,13 @@ public enum Lane {
 
     public static Lane of(QueryPlan plan) {
         if (plan instanceof QueryPlan.Windowed windowed) {
-            long grid = LONG_PANES.epochMs;
-            return windowed.slideMs() % grid == 0 && windowed.sizeMs() % grid == 0 ? LONG_PANES : SHORT_PANES;
+            return WHOLE_SECONDS.fits(windowed) ? WHOLE_SECONDS : LONG_PANES.fits(windowed) ? LONG_PANES : SHORT_PANES;
         }
         return ALERTS;
+    }
+
+    private boolean fits(QueryPlan.Windowed plan) {
+        return plan.slideMs() % epochMs == 0 && plan.sizeMs() % epochMs == 0;
     }
 
     public boolean isHeavy() {
@@ -46,7 +55,7 @@ public enum Lane {
         return switch (this) {
             case ALERTS, HEAVY_ALERTS -> HEAVY_ALERTS;
             case SHORT_PANES, HEAVY_SHORT_PANES -> HEAVY_SHORT_PANES;
-            case LONG_PANES, HEAVY_LONG_PANES -> HEAVY_LONG_PANES;
+            case LONG_PANES, WHOLE_SECONDS, HEAVY_LONG_PANES -> HEAVY_LONG_PANES;
         };
     }
 

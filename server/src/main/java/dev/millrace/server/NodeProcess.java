@@ -55,7 +55,7 @@ public final class NodeProcess {
 
         FileDisk disk = FileDisk.lock(config.dataDir());
         NettyLoop loop = new NettyLoop(Sockets.newLoops("loop", 1).next(), NodeProcess::halt);
-        EventLoopGroup httpLoops = cores == 1 ? loop.thread() : Sockets.newLoops("http", Math.min((cores + 3) / 4, 8));
+        EventLoopGroup httpLoops = cores == 1 ? loop.thread() : Sockets.newLoops("http", Math.min((cores + 1) / 2, 8));
         HttpServer http = new HttpServer(config.address(), httpLoops, HttpLimits.forMemory(memoryBytes));
         Environment environment = new Environment(
                 config.address().toString(),

@@ -66,11 +66,13 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
     /** A node that counted on all the cores would start more collector and folding threads than could ever run. */
     private static JvmProfile large(long heapBytes, int nodes, int cores) {
         int share = Math.min(cores, 1 + (cores + nodes - 1) / nodes);
-        List<String> flags = new ArrayList<>(List.of(
-                System.getProperty(SERVER_FLAGS_PROPERTY, "-XX:+UseG1GC").split(" ")));
+        long startMib = Math.min(heapBytes / MIB, 400L * Math.min(share, 4));
+List<String> flags = new ArrayList<>(List.of(System.getProperty(SERVER_FLAGS_PROPERTY, "-XX:+UseG1GC").split(" ")));
         flags.addAll(List.of(
                 "-XX:ActiveProcessorCount=" + share,
-                "-Xms" + Math.min(heapBytes / MIB, 400L * share) + "m",
+                "-Xms" + startMib + "m",
+"-Xmn" + startMib / 4 + "m",
+"-XX:+AlwaysPreTouch",
                 "-Xmx" + heapBytes / MIB + "m"));
         return new JvmProfile(flags, Map.of(), 160 * MIB, 32 + 3 * share);
     }

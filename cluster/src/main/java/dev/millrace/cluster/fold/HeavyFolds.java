@@ -34,8 +34,8 @@ public final class HeavyFolds implements Ticks.Listener {
 
     /** Takes batches of one tick that this node is folding for the ordinary lanes. */
     public void offer(List<LoadedBatch> batches) {
-        for (Lane ordinary : Lane.ORDINARY) {
-            HeavyLane heavy = ticks.view().heavyLane(ordinary.heavyTwin());
+        for (Lane lane : Lane.HEAVY) {
+            HeavyLane heavy = ticks.view().heavyLane(lane);
             if (heavy != null
                     && batches.stream().anyMatch(batch -> batch.ref().batch().concerns(heavy.lane()))) {
                 ShardId.allOf(heavy.lane())

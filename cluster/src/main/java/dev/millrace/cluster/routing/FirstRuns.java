@@ -11,7 +11,8 @@ import java.util.List;
  * would double the work just when there is too much. So none is made while the node that has the batch is being heard.
  */
 final class FirstRuns {
-    private static final long EXPECTED_FOR_MS = 1200;
+    /** The longest epoch, and a second more. */
+private static final long EXPECTED_FOR_MS = 2000;
     private static final long SILENT_AFTER_MS = 100;
 
     private record Run(String node, long beganAtMs) {}

@@ -26,7 +26,7 @@ import java.util.Map;
 final class ShardRun {
     private static final long CHECKPOINT_GAP_MS = 10_000;
 
-    /** Checkpoints keep away from whole seconds, when most windows close. */
+    /** Where a lane's epochs allow, checkpoints keep away from whole seconds, when most windows close. */
     private static final long CHECKPOINT_PHASE_MS = 600;
 
     /** A large state is saved less often, so that saving it stays a small share of the work. */
@@ -49,7 +49,9 @@ final class ShardRun {
     /** How much later each turn closes an epoch. It is about as long as the first takes to close and deliver it. */
     private static final long TURN_MS = 60;
 
-    private final ShardId shard;
+    private static final long PROGRESS_STEP_MS = 200;
+
+private final ShardId shard;
     private final Ticks ticks;
     private final TickHistory history;
     private final Pace pace;
@@ -77,7 +79,7 @@ final class ShardRun {
         WorkQueue queue = shard.lane().isHeavy()
                 ? context.environment().newBackgroundQueue()
                 : context.environment().newCpuQueue();
-        windows = new Windows(queue, shard.lane(), new CostMeter(context.shardBudget()), output, this::run);
+        windows = new Windows(queue, shard.lane(), new CostMeter(context.shardBudget()), start.time(), output, this::run);
         nextTickIndex = start.nextTickIndex();
         sealedThrough = advancedTo = start.time();
         inbox.closeThrough(start.time());
@@ -130,6 +132,9 @@ final class ShardRun {
             readTicks();
         } while (windows.hasRoom() && closeNext());
         windows.flush();
+        // No window ends inside an epoch, so subscribers can be told of progress through a long one.
+        long quietThrough = Math.min(sealedThrough, shard.lane().epochEnd(advancedTo) - 1);
+        windows.passTime(quietThrough - Math.floorMod(quietThrough, PROGRESS_STEP_MS));
     }
 
     /** Asks for the batches that are overdue, oldest first. Returns whether one of them seems lost for good. */

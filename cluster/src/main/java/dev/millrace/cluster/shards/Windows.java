@@ -40,13 +40,15 @@ final class Windows {
     private final Runnable onRoom;
     private List<Runnable> steps = new ArrayList<>();
     private boolean changedSinceAdvance = true;
+private long reportedThrough;
     private Advanced latest = new Advanced(ResultBlock.EMPTY, 0, List.of(), Map.of(), Map.of());
 
-    Windows(WorkQueue queue, Lane lane, CostMeter meter, Output output, Runnable onRoom) {
+    Windows(WorkQueue queue, Lane lane, CostMeter meter, long startTime, Output output, Runnable onRoom) {
         this.queue = queue;
         this.output = output;
         this.onRoom = onRoom;
         this.meter = meter;
+reportedThrough = startTime;
         shard = Engine.newShard(lane);
         shard.countWorkFrom(meter.leastCountedStep());
     }
@@ -87,7 +89,7 @@ final class Windows {
     void advance(long from, long to, @Nullable Long checkpointTickIndex) {
         if (!changedSinceAdvance && queue.size() == 0 && to < latest.nextWindowEnd() && checkpointTickIndex == null) {
             meter.add(from, to, Map.of());
-            output.results(from, to, ResultBlock.EMPTY, latest.stops());
+            report(to, ResultBlock.EMPTY);
             return;
         }
         List<Runnable> first = takeSteps();
@@ -106,7 +108,7 @@ final class Windows {
                 advanced -> {
                     latest = advanced;
                     meter.add(from, to, advanced.work());
-                    output.results(from, to, advanced.results(), advanced.stops());
+                    report(to, advanced.results());
                     onRoom.run();
                 });
         if (checkpointTickIndex != null) {
@@ -117,12 +119,25 @@ final class Windows {
         }
     }
 
+    /** Reports that no window ends between the last advance and this time. */
+    void passTime(long time) {
+        if (queue.size() == 0 && time > reportedThrough) {
+            report(time, ResultBlock.EMPTY);
+        }
+    }
+
     /** Starts on the steps so far, so that less is left to do when the epoch closes. */
     void flush() {
         if (!steps.isEmpty()) {
             List<Runnable> all = takeSteps();
             queue.post(() -> all.forEach(Runnable::run));
         }
+    }
+
+    private void report(long to, ResultBlock results) {
+        long from = reportedThrough;
+        reportedThrough = to;
+        output.results(from, to, results, latest.stops());
     }
 
     private void step(Runnable step) {

@@ -64,12 +64,12 @@ public final class Roles {
 
     /**
      * A node with many partitions would close them all at the same instant. So the replicas take turns: the one whose
-     * turn is 0 closes a partition's long panes at once and serves subscribers, and the others follow a little later.
+     * turn is 0 closes a partition's whole seconds at once and serves subscribers, and the others follow a little later.
      * Where nodes have few partitions there is no such burst, and every turn is 0.
      */
     public int turnOf(String address, ShardId shard) {
         refresh();
-        if (shard.lane() != Lane.LONG_PANES || owners.size() > MOST_OWNERS_TAKING_TURNS) {
+        if (shard.lane() != Lane.WHOLE_SECONDS || owners.size() > MOST_OWNERS_TAKING_TURNS) {
             return 0;
         }
         return Math.max(0, turns.get(shard.partition()).indexOf(address));

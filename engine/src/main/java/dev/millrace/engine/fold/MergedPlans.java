@@ -75,7 +75,7 @@ public final class MergedPlans implements MegaGraph {
             }
         }
         // An open partial may still have to move on from an earlier instant of this epoch.
-        changes.headMap(Lane.LONG_PANES.epochStart(time), true).clear();
+        changes.headMap(Lane.WHOLE_SECONDS.epochStart(time), true).clear();
     }
 
     @Override
