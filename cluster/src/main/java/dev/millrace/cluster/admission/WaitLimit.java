@@ -1,4 +1,5 @@
 package dev.millrace.cluster.admission;
+import dev.millrace.cluster.runtime.FadingSum;
 
 /**
  * How long work may wait on a node before requests are refused. A burst is better queued than refused, so the limit is

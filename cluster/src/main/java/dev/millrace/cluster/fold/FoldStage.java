@@ -1,5 +1,6 @@
 package dev.millrace.cluster.fold;
 
+import dev.millrace.cluster.runtime.FadingSum;
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.coverage.LanePartial;
 import dev.millrace.cluster.runtime.Environment;
@@ -21,13 +22,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * This node's instance of the match and fold steps: a queue of jobs, oldest first, in front of a few {@link Folder}s.
- * Each busy folder makes its own partials, so no more of them work than the backlog needs.
+ * Each busy folder makes its own partials, so no more of them work than the load needs.
  */
 public final class FoldStage {
     /** What a job costs besides its rows, counted in rows. */
     private static final int ROWS_PER_JOB = 2000;
 
-    private static final double BACKLOG_PER_FOLDER_MS = 10;
+    /** Another folder joins when the load has lately kept the others this busy, or each has this much waiting. */
+    private static final double SHARE_PER_FOLDER = 0.7;
+
+    private static final long BACKLOG_PER_FOLDER_MS = 50;
+    private static final double LOAD_MEMORY_MS = 300;
 
     /** A spare job has lanes of its own, and its result goes to its caller. */
     private record Job(
@@ -67,7 +72,8 @@ public final class FoldStage {
     private final Long2IntOpenHashMap unsentLanes = new Long2IntOpenHashMap();
 
     private Consumer<List<LoadedBatch>> sharer = batches -> {};
-    private boolean spareIsNext;
+    private final FadingSum recentWork = new FadingSum(LOAD_MEMORY_MS);
+private boolean spareIsNext;
     private long moreExpectedFrom = Long.MAX_VALUE;
     private long unfinishedWork;
     private long queuedBytes;
@@ -100,6 +106,7 @@ public final class FoldStage {
             return;
         }
         sharer.accept(batches);
+recentWork.add((double) workOf(batches.stream().map(LoadedBatch::ref).toList()), environment.clock().steadyMs());
         batches.forEach(this::markUnsent);
         enqueue(live, batches, null, partials -> {
             partials.forEach(this::send);
@@ -187,12 +194,11 @@ public final class FoldStage {
         if (!live.isEmpty() || !spare.isEmpty()) {
             prepare();
         }
+        double share = recentWork.perMsAt(environment.clock().steadyMs()) * nanosPerRow / 1e6;
         for (int index = 0; index < folders.size(); index++) {
             Folder folder = folders.get(index);
-            boolean needed = index * BACKLOG_PER_FOLDER_MS <= unfinishedWork * nanosPerRow / 1e6
-                    || (index == 1 && oldestWaitMs() > BACKLOG_PER_FOLDER_MS);
-            if (folder.isIdle() && needed) {
-                Job job = takeNext();
+            if (folder.isIdle()) {
+                Job job = takeNext(index * SHARE_PER_FOLDER <= share || index * BACKLOG_PER_FOLDER_MS <= unfinishedWork * nanosPerRow / 1e6);
                 if (job != null) {
                     start(job, folder);
                 }
@@ -222,8 +228,8 @@ public final class FoldStage {
     }
 
     /** Live and spare jobs take turns, so that neither catching up nor the live load can starve the other. */
-    private @Nullable Job takeNext() {
-        boolean liveReady = !live.isEmpty() && knowsQueriesOf(live.element());
+    private @Nullable Job takeNext(boolean mayBeLive) {
+        boolean liveReady = mayBeLive && !live.isEmpty() && knowsQueriesOf(live.element());
         boolean spareReady = !spare.isEmpty() && knowsQueriesOf(spare.element());
         if (!liveReady && !spareReady) {
             return null;

@@ -1,6 +1,6 @@
 package dev.millrace.cluster.routing;
 
-import dev.millrace.cluster.admission.FadingSum;
+import dev.millrace.cluster.runtime.FadingSum;
 import dev.millrace.cluster.view.Member;
 import org.jspecify.annotations.Nullable;
 

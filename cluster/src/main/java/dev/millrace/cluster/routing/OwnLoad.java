@@ -1,6 +1,6 @@
 package dev.millrace.cluster.routing;
 
-import dev.millrace.cluster.admission.FadingSum;
+import dev.millrace.cluster.runtime.FadingSum;
 import dev.millrace.cluster.fold.FoldStage;
 import dev.millrace.cluster.runtime.Clock;
 import java.util.function.DoubleSupplier;
