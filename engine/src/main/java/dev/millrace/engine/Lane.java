@@ -30,7 +30,7 @@ public enum Lane {
 
     public static final List<Lane> HEAVY = List.of(HEAVY_ALERTS, HEAVY_SHORT_PANES, HEAVY_LONG_PANES);
 
-private final long epochMs;
+    private final long epochMs;
 
     Lane(long epochMs) {
         this.epochMs = epochMs;

@@ -152,7 +152,7 @@ public final class EngineBenchmark {
                 if (lane.epochEnd(now - 1) == now) {
                     long[] before = costs.closing();
                     closeEpoch(lane);
-                    if (lane == Lane.LONG_PANES && now % 1000 == 0) {
+                    if (lane == Lane.WHOLE_SECONDS) {
                         long[] burst = costs.closing();
                         Arrays.setAll(burst, step -> burst[step] - before[step]);
                         costs.wholeSeconds.add(burst);
@@ -223,7 +223,7 @@ public final class EngineBenchmark {
         int bytes = 0;
         for (int i = 0; i < 10; i++) {
             long started = System.nanoTime();
-            bytes = shards.get(Lane.LONG_PANES).get(0).checkpoint().length();
+            bytes = shards.get(Lane.WHOLE_SECONDS).get(0).checkpoint().length();
             least = Math.min(least, System.nanoTime() - started);
         }
         return "checkpoint %.1f ms, %.1f MB".formatted(least / 1e6, bytes / 1e6);

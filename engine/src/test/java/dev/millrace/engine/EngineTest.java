@@ -138,7 +138,8 @@ class EngineTest {
     }
 
     private long add(String select, long startsAt) {
-        RegisteredQuery query = stream.query(queryCount, startsAt, 1, select);
+        byte[] plan = stream.query(queryCount, startsAt, 1, select).encodedPlan();
+        RegisteredQuery query = new RegisteredQuery(queryCount, 0, Lane.LONG_PANES, 0, startsAt, plan);
         graph.add(query);
         shard.add(query);
         return queryCount++;

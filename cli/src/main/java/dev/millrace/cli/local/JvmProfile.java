@@ -67,12 +67,13 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
     private static JvmProfile large(long heapBytes, int nodes, int cores) {
         int share = Math.min(cores, 1 + (cores + nodes - 1) / nodes);
         long startMib = Math.min(heapBytes / MIB, 400L * Math.min(share, 4));
-List<String> flags = new ArrayList<>(List.of(System.getProperty(SERVER_FLAGS_PROPERTY, "-XX:+UseG1GC").split(" ")));
+        List<String> flags = new ArrayList<>(List.of(
+                System.getProperty(SERVER_FLAGS_PROPERTY, "-XX:+UseG1GC").split(" ")));
         flags.addAll(List.of(
                 "-XX:ActiveProcessorCount=" + share,
                 "-Xms" + startMib + "m",
-"-Xmn" + startMib / 4 + "m",
-"-XX:+AlwaysPreTouch",
+                "-Xmn" + startMib / 4 + "m",
+                "-XX:+AlwaysPreTouch",
                 "-Xmx" + heapBytes / MIB + "m"));
         return new JvmProfile(flags, Map.of(), 160 * MIB, 32 + 3 * share);
     }

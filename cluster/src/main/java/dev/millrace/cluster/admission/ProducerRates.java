@@ -1,6 +1,6 @@
 package dev.millrace.cluster.admission;
-import dev.millrace.cluster.runtime.FadingSum;
 
+import dev.millrace.cluster.runtime.FadingSum;
 import dev.millrace.records.ProducerNumber;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,4 +1,5 @@
 package dev.millrace.cluster.admission;
+
 import dev.millrace.cluster.runtime.FadingSum;
 
 /**

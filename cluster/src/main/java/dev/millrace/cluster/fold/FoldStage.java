@@ -1,9 +1,9 @@
 package dev.millrace.cluster.fold;
 
-import dev.millrace.cluster.runtime.FadingSum;
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.coverage.LanePartial;
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.FadingSum;
 import dev.millrace.cluster.ticks.TickLink;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Tick;
@@ -73,7 +73,7 @@ public final class FoldStage {
 
     private Consumer<List<LoadedBatch>> sharer = batches -> {};
     private final FadingSum recentWork = new FadingSum(LOAD_MEMORY_MS);
-private boolean spareIsNext;
+    private boolean spareIsNext;
     private long moreExpectedFrom = Long.MAX_VALUE;
     private long unfinishedWork;
     private long queuedBytes;
@@ -106,7 +106,9 @@ private boolean spareIsNext;
             return;
         }
         sharer.accept(batches);
-recentWork.add((double) workOf(batches.stream().map(LoadedBatch::ref).toList()), environment.clock().steadyMs());
+        recentWork.add(
+                (double) workOf(batches.stream().map(LoadedBatch::ref).toList()),
+                environment.clock().steadyMs());
         batches.forEach(this::markUnsent);
         enqueue(live, batches, null, partials -> {
             partials.forEach(this::send);
@@ -198,7 +200,8 @@ recentWork.add((double) workOf(batches.stream().map(LoadedBatch::ref).toList()),
         for (int index = 0; index < folders.size(); index++) {
             Folder folder = folders.get(index);
             if (folder.isIdle()) {
-                Job job = takeNext(index * SHARE_PER_FOLDER <= share || index * BACKLOG_PER_FOLDER_MS <= unfinishedWork * nanosPerRow / 1e6);
+                Job job = takeNext(index * SHARE_PER_FOLDER <= share
+                        || index * BACKLOG_PER_FOLDER_MS <= unfinishedWork * nanosPerRow / 1e6);
                 if (job != null) {
                     start(job, folder);
                 }

@@ -12,7 +12,8 @@ import java.util.List;
  */
 final class FirstRuns {
     /** The longest epoch, and a second more. */
-private static final long EXPECTED_FOR_MS = 2000;
+    private static final long EXPECTED_FOR_MS = 2000;
+
     private static final long SILENT_AFTER_MS = 100;
 
     private record Run(String node, long beganAtMs) {}

@@ -1,8 +1,8 @@
 package dev.millrace.cluster.routing;
 
-import dev.millrace.cluster.runtime.FadingSum;
 import dev.millrace.cluster.fold.FoldStage;
 import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.runtime.FadingSum;
 import java.util.function.DoubleSupplier;
 
 /** What is waiting on this node, and what is coming at it. */

@@ -51,7 +51,7 @@ final class ShardRun {
 
     private static final long PROGRESS_STEP_MS = 200;
 
-private final ShardId shard;
+    private final ShardId shard;
     private final Ticks ticks;
     private final TickHistory history;
     private final Pace pace;
@@ -79,7 +79,8 @@ private final ShardId shard;
         WorkQueue queue = shard.lane().isHeavy()
                 ? context.environment().newBackgroundQueue()
                 : context.environment().newCpuQueue();
-        windows = new Windows(queue, shard.lane(), new CostMeter(context.shardBudget()), start.time(), output, this::run);
+        windows =
+                new Windows(queue, shard.lane(), new CostMeter(context.shardBudget()), start.time(), output, this::run);
         nextTickIndex = start.nextTickIndex();
         sealedThrough = advancedTo = start.time();
         inbox.closeThrough(start.time());

@@ -40,7 +40,7 @@ final class Windows {
     private final Runnable onRoom;
     private List<Runnable> steps = new ArrayList<>();
     private boolean changedSinceAdvance = true;
-private long reportedThrough;
+    private long reportedThrough;
     private Advanced latest = new Advanced(ResultBlock.EMPTY, 0, List.of(), Map.of(), Map.of());
 
     Windows(WorkQueue queue, Lane lane, CostMeter meter, long startTime, Output output, Runnable onRoom) {
@@ -48,7 +48,7 @@ private long reportedThrough;
         this.output = output;
         this.onRoom = onRoom;
         this.meter = meter;
-reportedThrough = startTime;
+        reportedThrough = startTime;
         shard = Engine.newShard(lane);
         shard.countWorkFrom(meter.leastCountedStep());
     }
