@@ -8,6 +8,7 @@ import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.TickLink;
 import dev.millrace.cluster.view.TickBatch;
+import dev.millrace.engine.Lane;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -16,7 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The reruns that wait for one {@link FoldStage}. Each run serves every replica that asks for it around that time. */
@@ -47,7 +48,7 @@ final class RerunQueue {
     private final TickLink ticks;
     private final BatchSource source;
     private final FoldStage stage;
-    private final Predicate<BatchRef> isBeingRouted;
+    private final BiPredicate<BatchRef, Lane> isBeingRouted;
     private final int mostRunning;
     private final long budgetBytes;
     private final Map<RunName, Run> runs = new HashMap<>();
@@ -63,7 +64,7 @@ final class RerunQueue {
             TickLink ticks,
             BatchSource source,
             FoldStage stage,
-            Predicate<BatchRef> isBeingRouted,
+            BiPredicate<BatchRef, Lane> isBeingRouted,
             int mostRunning,
             long budgetBytes) {
         this.loop = loop;
@@ -93,7 +94,7 @@ final class RerunQueue {
             return;
         }
         List<BatchRef> batches = rerun.batches().stream()
-                .filter(batch -> !stage.isWorkingOn(batch, rerun.lane()) && !isBeingRouted.test(batch))
+                .filter(batch -> !stage.isWorkingOn(batch, rerun.lane()) && !isBeingRouted.test(batch, rerun.lane()))
                 .toList();
         RunName name = new RunName(
                 rerun.lane().name(), batches.stream().map(BatchRef::key).toList());

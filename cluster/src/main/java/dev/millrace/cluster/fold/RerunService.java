@@ -7,14 +7,15 @@ import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.TickLink;
 import dev.millrace.cluster.view.ShardId;
+import dev.millrace.engine.Lane;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
 /** Runs batches again for shards that lack them. Each heavy shard's reruns wait apart, where they hold up no others. */
@@ -33,7 +34,7 @@ public final class RerunService {
             BatchSource source,
             FoldStage stage,
             HeavyFolds heavyFolds,
-            Predicate<BatchRef> isBeingRouted,
+            BiPredicate<BatchRef, Lane> isBeingRouted,
             long memoryBytes) {
         ordinary = new RerunQueue(loop, messenger, ticks, source, stage, isBeingRouted, MOST_RUNNING, memoryBytes / 16);
         newHeavyQueue = shard -> new RerunQueue(

@@ -11,6 +11,7 @@ import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Tick;
+import dev.millrace.engine.Lane;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
@@ -72,7 +73,7 @@ public final class Dispatcher implements Ticks.Listener {
         environment = node.environment();
         messenger = node.messenger();
         ticks = node.ticks();
-        firstRuns = new FirstRuns(messenger, environment.clock());
+        firstRuns = new FirstRuns(messenger, environment.clock(), ticks.view());
         neighbourhood =
                 new Neighbourhood(environment, messenger, ticks.view(), router.mostNeighbours(node.memoryBytes()));
         hops = new HopService(messenger, source, stage, node.mail(), () -> router.advertised(load.soon()));
@@ -114,8 +115,8 @@ public final class Dispatcher implements Ticks.Listener {
     }
 
     /** Whether the batch's first run has yet to start, or can still be expected to reach the shards. */
-    public boolean isRouting(BatchRef batch) {
-        return inHand.contains(batch.key()) || firstRuns.isUnderWay(batch);
+    public boolean isRouting(BatchRef batch, Lane lane) {
+        return inHand.contains(batch.key()) || firstRuns.isUnderWay(batch, lane);
     }
 
     public ClusterStatus.StepCounts counts() {
@@ -166,8 +167,11 @@ public final class Dispatcher implements Ticks.Listener {
 
     private void runHere(Job job, boolean spare) {
         release(job.refs);
-        firstRuns.began(job.refs, environment.address());
-        hops.fold(job.batches, spare, () -> environment.loop().execute(this::route));
+        Runnable folded = firstRuns.begin(job.refs, environment.address());
+        hops.fold(job.batches, spare, () -> {
+            folded.run();
+            environment.loop().execute(this::route);
+        });
     }
 
     private void send(Job job, Neighbour to, boolean spare) {
@@ -180,7 +184,7 @@ public final class Dispatcher implements Ticks.Listener {
             }
         });
         to.onSent(described.work());
-        firstRuns.began(job.refs, to.address());
+        Runnable folded = firstRuns.begin(job.refs, to.address());
         Runnable settle = () -> {
             hedge.cancel();
             to.onSettled(described.work(), (double) (nowMs() - described.nowMs() - expectedMs), nowMs());
@@ -193,6 +197,7 @@ public final class Dispatcher implements Ticks.Listener {
                 expectedMs + GIVE_UP_ON_HOP_MS,
                 ack -> {
                     settle.run();
+                    folded.run();
                     to.onLoad(ack.load(), nowMs());
                     router.onAck(to, ack.load());
                     if (!ack.folded()) {
