@@ -5,6 +5,7 @@ import dev.millrace.cluster.results.ReplicaReader;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.HeavyLane;
 import dev.millrace.cluster.view.ShardId;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -172,6 +173,13 @@ final class Sources {
         }
         long allowedMs = LAG_MS + (address.equals(self) ? 0 : FeedMessages.HEARTBEAT_MS);
         return clock.steadyMs() - source.heardAtMs <= SILENCE_MS
-                && source.head >= shard.lane().epochStart(view.time() - allowedMs);
+                && (source.head >= shard.lane().epochStart(view.time() - allowedMs)
+                        || (isLateEverywhere() && source.dataLost == null));
+    }
+
+    /** Then following more replicas would gain little, and bring a heavy shard's large results several times. */
+    private boolean isLateEverywhere() {
+        HeavyLane heavy = view.heavyLane(shard.lane());
+        return heavy != null && heavy.isBehind(shard.partition());
     }
 }

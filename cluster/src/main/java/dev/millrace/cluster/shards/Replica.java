@@ -29,6 +29,9 @@ final class Replica {
     /** Less than this is quicker to rerun than to fetch another replica's state for. */
     private static final long WORTH_A_JUMP_MS = 2000;
 
+    /** A jump means copying the results too. A heavy shard's are large, and copying has no low priority. */
+    private static final long WORTH_A_HEAVY_JUMP_MS = 20_000;
+
     private static final long FAR_BEHIND_MS = 3000;
     private static final long SEARCH_GAP_MS = 400;
     private static final long FRESH_CHECKPOINT_WITHIN_MS = 1000;
@@ -154,8 +157,9 @@ final class Replica {
     private void search() {
         searching = true;
         long have = run != null ? run.advancedTo() : own != null ? own.time() : 0;
+        long worthMs = shard.lane().isHeavy() ? WORTH_A_HEAVY_JUMP_MS : WORTH_A_JUMP_MS;
         long laterThan = have >= view.cut().time() && have > 0
-                ? have + WORTH_A_JUMP_MS
+                ? have + worthMs
                 : Math.max(have, view.cut().time() - 1);
         List<Member> others = new ArrayList<>(view.replicaMembers(shard.partition()));
         others.removeIf(member -> member.address().equals(context.environment().address()));
