@@ -29,15 +29,21 @@ Other faults came from trying the operator's procedures and reading how `ingest`
 Of 192 respelt copies of three small files, one was misread in silence: a spreadsheet's day number `46389` in a TIMESTAMP column. That
 is also valid epoch milliseconds, which the API must accept, so it is documented and not refused.
 
-## A check that was wrong
+## Checks that were wrong
 
 `a_cut_off_node_says_so` first took 4 s without an ack as proof that ticks had stopped, and wanted an error line. It reported 1 violation
 in a local run and 7 on separate machines, all after a restart of every node. The histories showed ticks flowing: every node was
 answering 429, "queries are behind the log", and sending unchanged `progress` lines while its windows were computed again. The API
 allows that. The check now counts a 429 as a sign of ticks, its time limits are unchanged, and the same histories pass.
 
+`number_of_queries` once waited for ever for a result. It had ignored the reply to its own record, which the log showed was never
+accepted: the leader had changed on a starved machine. Such records are now numbered and retried, and their replies are checked.
+
 ## Left as it is
 
+- Once, on 6 cores shared with a build and other clusters, a node that rejoined with an empty disk answered nothing for about 45 s. The
+  other two served throughout. Nine more such rejoins showed three silences of 2 s or more, with the loop busy copying. The cause of the
+  long one is not known.
 - With two of five nodes able to send but not hear, results stood still for all 8 s. The likely cause is a batch that was synced on only
   those two. Waiting for a third sync would cure that, but one slow disk would then delay acks. It was not tried.
 - When every copy of a needed batch is gone, the cluster refuses ingest until it is restored. Skipping the gap would give results that

@@ -85,13 +85,12 @@ def _fill(target, kind, limit, statement):
 def number_of_queries(target):
     stream = target.stream("k INT")
     yield from _fill(target, "queries", 200_000, lambda k: f"CREATE QUERY q{k} AS SELECT k FROM {stream} WHERE k = {k}")
-    target.ingest(stream, b'{"k": 199000}')
+    target.supply(stream, b'{"k": 199000}')
     yield equal("one of them", target.first_line("q199000").get("rows"), [{"k": 199_000}])
     yield accepted(
         "a DROP, then a CREATE", target.sql(f"DROP QUERY q0; CREATE QUERY {fresh_name()} AS SELECT k FROM {stream}")
     )
-    with api.subscribe(target.url(), {f"q{k}": 0 for k in range(1, 199_001)}, TIMEOUT_S) as lines:
-        line = next((line for line in map(json.loads, lines) if "progress" not in line), {})
+    line = target.first_line(*(f"q{k}" for k in range(1, 199_001)))
     yield equal("a subscription to nearly all", line.get("query", line), "q199000")
     cursors = json.dumps({"queries": [{"name": f"q{k}"} for k in range(200_001)]})
     yield refused("a subscription to 200,001", target.call("POST", "/v1/subscribe", cursors.encode()), 413, 200_000)
@@ -101,4 +100,4 @@ def number_of_streams(target):
     return _fill(target, "streams", 10_000, lambda k: f"CREATE STREAM s{k} (k INT)")
 
 
-CHECKS = [overload_applies_nothing, number_of_producers, number_of_queries, number_of_streams]
+CHECKS = [overload_applies_nothing, number_of_queries, number_of_producers, number_of_streams]

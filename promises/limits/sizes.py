@@ -68,7 +68,7 @@ def query_width(target):
         "aggregates", lambda n: target.try_query(f"SELECT 1 AS one {window} HAVING {having(n)}"), 1024, 1024
     )
     widest = target.query(f"SELECT COUNT(*) AS n {window}, {_listed('k + {}', 256)} HAVING {having(1023)}")
-    target.ingest(stream, b'{"k": 1}')
+    target.supply(stream, b'{"k": 1}')
     yield equal("the widest query", target.first_line(widest).get("rows"), [{"n": 1}])
 
 
@@ -97,7 +97,7 @@ def expression_depth(target):
         "k" + " + k" * 499: 500,
     }
     queries = {target.query(select(expression)): value for expression, value in deepest.items()}
-    target.ingest(stream, b'{"k": 1}')
+    target.supply(stream, b'{"k": 1}')
     for query, value in queries.items():
         yield equal("a deep expression", target.first_line(query).get("rows"), [{"v": value}])
 
@@ -118,7 +118,7 @@ def lengths_of_time(target):
     yield from edge("slides in a size", lambda ms: target.try_query(hop(10, ms)), 100_000, 10_000)
     yield from edge("retention", keep, 36_500 * _DAY_MS, 36_500)
     finest = target.query(hop(10, 100_000))
-    at = target.ingest(stream, b"{}").body["accepted_at"]
+    at = target.supply(stream, b"{}")
     line = target.first_line(finest)
     yield equal("the finest window", (line.get("window_end"), line.get("rows")), (at // 10 * 10 + 10, [{"n": 1}]))
 
@@ -126,16 +126,16 @@ def lengths_of_time(target):
 def joined_text_size(target):
     stream = target.stream("label VARCHAR")
     query = target.query(f"SELECT label || '!' IS NULL AS lost FROM {stream}")
-    target.ingest(stream, "\n".join(json.dumps({"label": "x" * size}) for size in (65_535, 65_536)).encode())
+    target.supply(stream, "\n".join(json.dumps({"label": "x" * size}) for size in (65_535, 65_536)).encode())
     yield equal("|| at and past its limit", target.first_line(query).get("rows"), [{"lost": False}, {"lost": True}])
 
 
 def _send_keys(target, stream, start, end):
-    return target.ingest(stream, ("k\n" + "\n".join(map(str, range(start, end)))).encode(), api.CSV)
+    return target.supply(stream, ("k\n" + "\n".join(map(str, range(start, end)))).encode(), api.CSV)
 
 
 def _stops(target, what, query, after, limit):
-    error = target.first_line(query, after).get("error", {})
+    error = target.first_line(query, after=after).get("error", {})
     return equal(
         what, (error.get("code"), str(limit) in error.get("message", "").replace(",", "")), ("limit_exceeded", True)
     )
@@ -161,7 +161,7 @@ def groups_in_a_window(target):
     for start in range(0, 4_000_000, 1_000_000):
         _send_keys(target, stream, start, start + 1_000_000)
     yield equal("4,000,000 groups", target.first_line(query).get("rows"), [{"k": 3_999_999}])
-    at = _send_keys(target, stream, 4_000_000, 4_000_001).body["accepted_at"]
+    at = _send_keys(target, stream, 4_000_000, 4_000_001)
     yield _stops(target, "4,000,001 groups", query, at, 4_000_000)
 
 

@@ -50,13 +50,13 @@ class Target:
         return next(self._urls)
 
     def call(self, method, path, body=None, headers=None):
-        """Waits out 429s, as any client must."""
+        """Sends again whatever is marked retryable, as any client must."""
         deadline = time.monotonic() + TIMEOUT_S
         while True:
             reply = api.call(self.url(), method, path, body, headers, TIMEOUT_S)
-            if reply.status != 429 or time.monotonic() > deadline:
+            if not reply.error.get("retryable") or time.monotonic() > deadline:
                 return reply
-            time.sleep(reply.error["retry_after_ms"] / 1000)
+            time.sleep(max(reply.error["retry_after_ms"], 100) / 1000)
 
     def sql(self, text):
         return self.call("POST", "/v1/sql", text.encode(), api.SQL)
@@ -77,13 +77,20 @@ class Target:
     def ingest(self, stream, body, headers=api.NDJSON):
         return self.call("POST", api.records_path(stream), body, headers)
 
+    def supply(self, stream, body, headers=api.NDJSON):
+        """Adds records that a check builds on, exactly once, and gives their `accepted_at`."""
+        reply = self.ingest(stream, body, headers | api.numbered("supplier", next(_serial)))
+        if complaint := accepted(f"records for {stream}", reply):
+            raise AssertionError(complaint)
+        return reply.body["accepted_at"]
+
     def records(self, stream):
         with api.Lines(self.url(), "GET", api.records_path(stream), timeout=TIMEOUT_S) as lines:
             return [json.loads(line) for line in lines]
 
-    def first_line(self, query, after=0):
+    def first_line(self, *queries, after=0):
         """The first that is not progress."""
-        with api.subscribe(self.url(), {query: after}, TIMEOUT_S) as lines:
+        with api.subscribe(self.url(), dict.fromkeys(queries, after), TIMEOUT_S) as lines:
             for line in map(json.loads, lines):
                 if "progress" not in line or api.now() > lines.sent + TIMEOUT_S * 1000:
                     return line
