@@ -60,7 +60,18 @@ final class RandomQueries {
     }
 
     private String keys() {
-        return pick("", "", ", a", ", b", ", t", ", x", ", f, t", ", t, b, y", ", b % 3@k", ", UPPER(t)@k, a / 2@l");
+        return pick(
+                "",
+                "",
+                ", a",
+                ", b",
+                ", t",
+                ", x",
+                ", f, t",
+                ", t, b, y",
+                ", b % 3@k",
+                ", b % 50@k",
+                ", UPPER(t)@k, a / 2@l");
     }
 
     private String aggregates() {

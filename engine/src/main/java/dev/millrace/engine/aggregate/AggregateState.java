@@ -7,26 +7,29 @@ import dev.millrace.sql.plan.Aggregate;
 
 /**
  * How one kind of state is kept in {@link Cells}. Adding and merging must be exact, associative and commutative. Nothing
- * needs an inverse. Subclasses hold no data. It is not an interface, because a call
- * through one costs more, and there are several for each group of a partial.
+ * needs an inverse. Implementations hold no data.
+ *
+ * <p>Every method works through many cells in a tight loop, so that their cache misses overlap. The state is {@code
+ * offset} words into each cell.
  */
-abstract class AggregateState {
-    abstract int wordCount();
+interface AggregateState {
+    int wordCount();
 
-    /** Adds the value of each {@code rows[i]}, which is not NULL, to the state at {@code cells[i] + offset}. */
-    abstract void accumulate(ColumnVector values, int[] rows, int[] cells, int count, Cells into, int offset);
+    /** Adds the value of each {@code rows[i]}, which is not NULL, to {@code cells[i]}. */
+    void accumulate(ColumnVector values, int[] rows, int[] cells, int count, Cells into, int offset);
 
-    abstract void merge(Cells from, int fromAt, Cells into, int at);
+    /** Merges each {@code fromCells[i]} into {@code cells[i]}, in order. */
+    void merge(Cells from, int[] fromCells, int[] cells, int count, Cells into, int offset);
 
-    abstract void write(Cells cells, int at, ByteWriter out);
+    void write(Cells from, int[] cells, int first, int end, int offset, ByteWriter out);
 
-    /** Merges a state that {@link #write} wrote. */
-    abstract void mergeWritten(ByteReader in, Cells into, int at);
+    /** Merges states that {@link #write} wrote. */
+    void mergeWritten(ByteReader in, int[] cells, int first, int end, Cells into, int offset);
 
     /**
-     * Sets a row to the aggregate's value.
+     * Sets each row {@code i} to the aggregate of {@code cells[i]}.
      *
-     * @return false if it is NULL because the value does not fit its type
+     * @return how many are NULL because the value does not fit its type
      */
-    abstract boolean finish(Aggregate.Kind aggregate, Cells cells, int at, ColumnVector result, int row);
+    int finish(Aggregate.Kind aggregate, Cells from, int[] cells, int count, int offset, ColumnVector result);
 }

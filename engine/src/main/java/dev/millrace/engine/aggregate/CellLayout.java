@@ -10,6 +10,8 @@ import java.util.List;
 
 /** The states that make up a cell, and where each lies in it. Immutable. */
 public final class CellLayout {
+    public static final int RUN = 128;
+
     private static final List<StateKind> KINDS = List.of(StateKind.values());
 
     private final AggregateState[] states;
@@ -54,26 +56,33 @@ public final class CellLayout {
         states[state].accumulate(values, rows, cells, count, into, offsets[state]);
     }
 
-    public void merge(Cells from, int fromCell, Cells into, int cell) {
+    /** Merges each {@code fromCells[i]} into {@code cells[i]}, in order. */
+    public void merge(Cells from, int[] fromCells, int[] cells, int count, Cells into) {
         for (int i = 0; i < states.length; i++) {
-            states[i].merge(from, fromCell + offsets[i], into, cell + offsets[i]);
+            states[i].merge(from, fromCells, cells, count, into, offsets[i]);
         }
     }
 
-    public void write(Cells cells, int cell, ByteWriter out) {
-        for (int i = 0; i < states.length; i++) {
-            states[i].write(cells, cell + offsets[i], out);
+    /** Writes runs of {@link #RUN} cells. In a run, all the first states come first, then all the second ones. */
+    public void write(Cells from, int[] cells, int count, ByteWriter out) {
+        for (int first = 0; first < count; first += RUN) {
+            for (int i = 0; i < states.length; i++) {
+                states[i].write(from, cells, first, Math.min(count, first + RUN), offsets[i], out);
+            }
         }
     }
 
-    public void mergeWritten(ByteReader in, Cells into, int cell) {
-        for (int i = 0; i < states.length; i++) {
-            states[i].mergeWritten(in, into, cell + offsets[i]);
+    /** Merges written cells, which may be taken a whole run at a time. */
+    public void mergeWritten(ByteReader in, int[] cells, int count, Cells into) {
+        for (int first = 0; first < count; first += RUN) {
+            for (int i = 0; i < states.length; i++) {
+                states[i].mergeWritten(in, cells, first, Math.min(count, first + RUN), into, offsets[i]);
+            }
         }
     }
 
-    /** Sets a row to an aggregate of one state. Returns false if it is NULL because it does not fit its type. */
-    public boolean finish(int state, Aggregate.Kind aggregate, Cells cells, int cell, ColumnVector result, int row) {
-        return states[state].finish(aggregate, cells, cell + offsets[state], result, row);
+    /** Sets each row {@code i} to an aggregate of one state of {@code cells[i]}. Returns how many did not fit their type. */
+    public int finish(int state, Aggregate.Kind aggregate, Cells from, int[] cells, int count, ColumnVector result) {
+        return states[state].finish(aggregate, from, cells, count, offsets[state], result);
     }
 }

@@ -6,14 +6,14 @@ import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.sql.plan.Aggregate;
 
 /** One word: how many values there were. */
-final class Count extends AggregateState {
+final class Count implements AggregateState {
     @Override
-    int wordCount() {
+    public int wordCount() {
         return 1;
     }
 
     @Override
-    void accumulate(ColumnVector values, int[] rows, int[] cells, int count, Cells into, int offset) {
+    public void accumulate(ColumnVector values, int[] rows, int[] cells, int count, Cells into, int offset) {
         long[] words = into.words;
         for (int i = 0; i < count; i++) {
             words[cells[i] + offset]++;
@@ -21,23 +21,36 @@ final class Count extends AggregateState {
     }
 
     @Override
-    void merge(Cells from, int fromAt, Cells into, int at) {
-        into.words[at] += from.words[fromAt];
+    public void merge(Cells from, int[] fromCells, int[] cells, int count, Cells into, int offset) {
+        for (int i = 0; i < count; i++) {
+            int fromAt = fromCells[i] + offset;
+            int at = cells[i] + offset;
+            into.words[at] += from.words[fromAt];
+        }
     }
 
     @Override
-    void write(Cells cells, int at, ByteWriter out) {
-        out.putUnsigned(cells.words[at]);
+    public void write(Cells from, int[] cells, int first, int end, int offset, ByteWriter out) {
+        for (int i = first; i < end; i++) {
+            int at = cells[i] + offset;
+            out.putUnsigned(from.words[at]);
+        }
     }
 
     @Override
-    void mergeWritten(ByteReader in, Cells into, int at) {
-        into.words[at] += in.getUnsigned();
+    public void mergeWritten(ByteReader in, int[] cells, int first, int end, Cells into, int offset) {
+        for (int i = first; i < end; i++) {
+            int at = cells[i] + offset;
+            into.words[at] += in.getUnsigned();
+        }
     }
 
     @Override
-    boolean finish(Aggregate.Kind aggregate, Cells cells, int at, ColumnVector result, int row) {
-        result.longs[row] = cells.words[at];
-        return true;
+    public int finish(Aggregate.Kind aggregate, Cells from, int[] cells, int count, int offset, ColumnVector result) {
+        for (int row = 0; row < count; row++) {
+            int at = cells[row] + offset;
+            result.longs[row] = from.words[at];
+        }
+        return 0;
     }
 }

@@ -12,7 +12,7 @@ import dev.millrace.sql.plan.Aggregate;
  *
  * <p>Written as the count shifted above two flags, then {@code high}, then {@code low} and the spill where flagged.
  */
-final class DoubleSum extends AggregateState {
+final class DoubleSum implements AggregateState {
     private static final int HIGH = 1;
     private static final int LOW = 2;
     private static final int HAS_LOW = 1;
@@ -20,12 +20,12 @@ final class DoubleSum extends AggregateState {
     private static final int FLAG_BITS = 2;
 
     @Override
-    int wordCount() {
+    public int wordCount() {
         return 3;
     }
 
     @Override
-    void accumulate(ColumnVector values, int[] rows, int[] cells, int count, Cells into, int offset) {
+    public void accumulate(ColumnVector values, int[] rows, int[] cells, int count, Cells into, int offset) {
         long[] words = into.words;
         double[] doubles = values.doubles;
         for (int i = 0; i < count; i++) {
@@ -38,44 +38,63 @@ final class DoubleSum extends AggregateState {
     }
 
     @Override
-    void merge(Cells from, int fromAt, Cells into, int at) {
-        into.words[at] += from.words[fromAt];
-        add(into, into.words, at, get(from.words, fromAt + HIGH));
-        add(into, into.words, at, get(from.words, fromAt + LOW));
-        if (from.attachment(fromAt) instanceof WideSum spill) {
-            spill(into, at, spill);
+    public void merge(Cells from, int[] fromCells, int[] cells, int count, Cells into, int offset) {
+        for (int i = 0; i < count; i++) {
+            int fromAt = fromCells[i] + offset;
+            int at = cells[i] + offset;
+            into.words[at] += from.words[fromAt];
+            add(into, into.words, at, get(from.words, fromAt + HIGH));
+            add(into, into.words, at, get(from.words, fromAt + LOW));
+            if (from.attachment(fromAt) instanceof WideSum spill) {
+                spill(into, at, spill);
+            }
         }
     }
 
     @Override
-    void write(Cells cells, int at, ByteWriter out) {
-        long low = cells.words[at + LOW];
-        WideSum spill = (WideSum) cells.attachment(at);
-        out.putUnsigned(cells.words[at] << FLAG_BITS | (low != 0 ? HAS_LOW : 0) | (spill != null ? HAS_SPILL : 0));
-        out.putLong(cells.words[at + HIGH]);
-        if (low != 0) {
-            out.putLong(low);
-        }
-        if (spill != null) {
-            spill.write(out);
+    public void write(Cells from, int[] cells, int first, int end, int offset, ByteWriter out) {
+        for (int i = first; i < end; i++) {
+            int at = cells[i] + offset;
+            long low = from.words[at + LOW];
+            WideSum spill = (WideSum) from.attachment(at);
+            out.putUnsigned(from.words[at] << FLAG_BITS | (low != 0 ? HAS_LOW : 0) | (spill != null ? HAS_SPILL : 0));
+            out.putLong(from.words[at + HIGH]);
+            if (low != 0) {
+                out.putLong(low);
+            }
+            if (spill != null) {
+                spill.write(out);
+            }
         }
     }
 
     @Override
-    void mergeWritten(ByteReader in, Cells into, int at) {
-        long header = in.getUnsigned();
-        into.words[at] += header >>> FLAG_BITS;
-        add(into, into.words, at, in.getDouble());
-        if ((header & HAS_LOW) != 0) {
+    public void mergeWritten(ByteReader in, int[] cells, int first, int end, Cells into, int offset) {
+        for (int i = first; i < end; i++) {
+            int at = cells[i] + offset;
+            long header = in.getUnsigned();
+            into.words[at] += header >>> FLAG_BITS;
             add(into, into.words, at, in.getDouble());
-        }
-        if ((header & HAS_SPILL) != 0) {
-            spill(into, at, WideSum.read(in));
+            if ((header & HAS_LOW) != 0) {
+                add(into, into.words, at, in.getDouble());
+            }
+            if ((header & HAS_SPILL) != 0) {
+                spill(into, at, WideSum.read(in));
+            }
         }
     }
 
     @Override
-    boolean finish(Aggregate.Kind aggregate, Cells cells, int at, ColumnVector result, int row) {
+    public int finish(Aggregate.Kind aggregate, Cells from, int[] cells, int count, int offset, ColumnVector result) {
+        int overflows = 0;
+        for (int row = 0; row < count; row++) {
+            overflows += finish(aggregate, from, cells[row] + offset, result, row) ? 0 : 1;
+        }
+        return overflows;
+    }
+
+    /** Returns false if the value does not fit its type. */
+    private static boolean finish(Aggregate.Kind aggregate, Cells cells, int at, ColumnVector result, int row) {
         long count = cells.words[at];
         double high = get(cells.words, at + HIGH);
         double low = get(cells.words, at + LOW);

@@ -10,17 +10,17 @@ import java.math.BigInteger;
  * A count, and a total that is {@code low + wraps * 2^64} with both signed. So only the true total can overflow, never a
  * step on the way to it.
  */
-final class IntegerSum extends AggregateState {
+final class IntegerSum implements AggregateState {
     private static final int LOW = 1;
     private static final int WRAPS = 2;
 
     @Override
-    int wordCount() {
+    public int wordCount() {
         return 3;
     }
 
     @Override
-    void accumulate(ColumnVector values, int[] rows, int[] cells, int count, Cells into, int offset) {
+    public void accumulate(ColumnVector values, int[] rows, int[] cells, int count, Cells into, int offset) {
         long[] words = into.words;
         long[] longs = values.longs;
         for (int i = 0; i < count; i++) {
@@ -31,26 +31,45 @@ final class IntegerSum extends AggregateState {
     }
 
     @Override
-    void merge(Cells from, int fromAt, Cells into, int at) {
-        into.words[at] += from.words[fromAt];
-        add(into.words, at, from.words[fromAt + LOW]);
-        into.words[at + WRAPS] += from.words[fromAt + WRAPS];
+    public void merge(Cells from, int[] fromCells, int[] cells, int count, Cells into, int offset) {
+        for (int i = 0; i < count; i++) {
+            int fromAt = fromCells[i] + offset;
+            int at = cells[i] + offset;
+            into.words[at] += from.words[fromAt];
+            add(into.words, at, from.words[fromAt + LOW]);
+            into.words[at + WRAPS] += from.words[fromAt + WRAPS];
+        }
     }
 
     @Override
-    void write(Cells cells, int at, ByteWriter out) {
-        out.putUnsigned(cells.words[at]).putSigned(cells.words[at + LOW]).putSigned(cells.words[at + WRAPS]);
+    public void write(Cells from, int[] cells, int first, int end, int offset, ByteWriter out) {
+        for (int i = first; i < end; i++) {
+            int at = cells[i] + offset;
+            out.putUnsigned(from.words[at]).putSigned(from.words[at + LOW]).putSigned(from.words[at + WRAPS]);
+        }
     }
 
     @Override
-    void mergeWritten(ByteReader in, Cells into, int at) {
-        into.words[at] += in.getUnsigned();
-        add(into.words, at, in.getSigned());
-        into.words[at + WRAPS] += in.getSigned();
+    public void mergeWritten(ByteReader in, int[] cells, int first, int end, Cells into, int offset) {
+        for (int i = first; i < end; i++) {
+            int at = cells[i] + offset;
+            into.words[at] += in.getUnsigned();
+            add(into.words, at, in.getSigned());
+            into.words[at + WRAPS] += in.getSigned();
+        }
     }
 
     @Override
-    boolean finish(Aggregate.Kind aggregate, Cells cells, int at, ColumnVector result, int row) {
+    public int finish(Aggregate.Kind aggregate, Cells from, int[] cells, int count, int offset, ColumnVector result) {
+        int overflows = 0;
+        for (int row = 0; row < count; row++) {
+            overflows += finish(aggregate, from, cells[row] + offset, result, row) ? 0 : 1;
+        }
+        return overflows;
+    }
+
+    /** Returns false if the value does not fit its type. */
+    private static boolean finish(Aggregate.Kind aggregate, Cells cells, int at, ColumnVector result, int row) {
         long count = cells.words[at];
         long low = cells.words[at + LOW];
         long wraps = cells.words[at + WRAPS];

@@ -10,7 +10,7 @@ import dev.millrace.sql.plan.Aggregate;
  * MIN or MAX of anything but text: whether there was a value, and the highest <em>rank</em>. A rank is the ordered value,
  * inverted for MIN. It is stored with its sign flipped, so that a zero word is the lowest.
  */
-final class NumberExtreme extends AggregateState {
+final class NumberExtreme implements AggregateState {
     private static final int RANK = 1;
 
     private final long inversion;
@@ -20,12 +20,12 @@ final class NumberExtreme extends AggregateState {
     }
 
     @Override
-    int wordCount() {
+    public int wordCount() {
         return 2;
     }
 
     @Override
-    void accumulate(ColumnVector values, int[] rows, int[] cells, int count, Cells into, int offset) {
+    public void accumulate(ColumnVector values, int[] rows, int[] cells, int count, Cells into, int offset) {
         long[] words = into.words;
         if (values.type == ColumnType.DOUBLE) {
             for (int i = 0; i < count; i++) {
@@ -39,34 +39,47 @@ final class NumberExtreme extends AggregateState {
     }
 
     @Override
-    void merge(Cells from, int fromAt, Cells into, int at) {
-        if (from.words[fromAt] != 0) {
-            offer(into.words, at, rank(from.words, fromAt));
+    public void merge(Cells from, int[] fromCells, int[] cells, int count, Cells into, int offset) {
+        for (int i = 0; i < count; i++) {
+            int fromAt = fromCells[i] + offset;
+            int at = cells[i] + offset;
+            if (from.words[fromAt] != 0) {
+                offer(into.words, at, rank(from.words, fromAt));
+            }
         }
     }
 
     @Override
-    void write(Cells cells, int at, ByteWriter out) {
-        out.putByte((int) cells.words[at]).putLong(rank(cells.words, at));
-    }
-
-    @Override
-    void mergeWritten(ByteReader in, Cells into, int at) {
-        boolean present = in.getByte() != 0;
-        long rank = in.getLong();
-        if (present) {
-            offer(into.words, at, rank);
+    public void write(Cells from, int[] cells, int first, int end, int offset, ByteWriter out) {
+        for (int i = first; i < end; i++) {
+            int at = cells[i] + offset;
+            out.putByte((int) from.words[at]).putLong(rank(from.words, at));
         }
     }
 
     @Override
-    boolean finish(Aggregate.Kind aggregate, Cells cells, int at, ColumnVector result, int row) {
-        if (cells.words[at] == 0) {
-            result.setNull(row);
-        } else {
-            OrderedLongs.set(result, row, rank(cells.words, at) ^ inversion);
+    public void mergeWritten(ByteReader in, int[] cells, int first, int end, Cells into, int offset) {
+        for (int i = first; i < end; i++) {
+            int at = cells[i] + offset;
+            boolean present = in.getByte() != 0;
+            long rank = in.getLong();
+            if (present) {
+                offer(into.words, at, rank);
+            }
         }
-        return true;
+    }
+
+    @Override
+    public int finish(Aggregate.Kind aggregate, Cells from, int[] cells, int count, int offset, ColumnVector result) {
+        for (int row = 0; row < count; row++) {
+            int at = cells[row] + offset;
+            if (from.words[at] == 0) {
+                result.setNull(row);
+            } else {
+                OrderedLongs.set(result, row, rank(from.words, at) ^ inversion);
+            }
+        }
+        return 0;
     }
 
     private static long rank(long[] words, int at) {

@@ -7,7 +7,7 @@ import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.sql.plan.Aggregate;
 
 /** MIN or MAX of text, by code point. The best value so far is attached to an otherwise unused word. */
-final class TextExtreme extends AggregateState {
+final class TextExtreme implements AggregateState {
     private final int direction;
 
     TextExtreme(boolean greatest) {
@@ -15,48 +15,61 @@ final class TextExtreme extends AggregateState {
     }
 
     @Override
-    int wordCount() {
+    public int wordCount() {
         return 1;
     }
 
     @Override
-    void accumulate(ColumnVector values, int[] rows, int[] cells, int count, Cells into, int offset) {
+    public void accumulate(ColumnVector values, int[] rows, int[] cells, int count, Cells into, int offset) {
         for (int i = 0; i < count; i++) {
             offer(into, cells[i] + offset, values.texts[rows[i]]);
         }
     }
 
     @Override
-    void merge(Cells from, int fromAt, Cells into, int at) {
-        if (from.attachment(fromAt) instanceof String text) {
-            offer(into, at, text);
+    public void merge(Cells from, int[] fromCells, int[] cells, int count, Cells into, int offset) {
+        for (int i = 0; i < count; i++) {
+            int fromAt = fromCells[i] + offset;
+            int at = cells[i] + offset;
+            if (from.attachment(fromAt) instanceof String text) {
+                offer(into, at, text);
+            }
         }
     }
 
     @Override
-    void write(Cells cells, int at, ByteWriter out) {
-        if (cells.attachment(at) instanceof String text) {
-            out.putByte(1).putText(text);
-        } else {
-            out.putByte(0);
+    public void write(Cells from, int[] cells, int first, int end, int offset, ByteWriter out) {
+        for (int i = first; i < end; i++) {
+            int at = cells[i] + offset;
+            if (from.attachment(at) instanceof String text) {
+                out.putByte(1).putText(text);
+            } else {
+                out.putByte(0);
+            }
         }
     }
 
     @Override
-    void mergeWritten(ByteReader in, Cells into, int at) {
-        if (in.getByte() != 0) {
-            offer(into, at, in.getText());
+    public void mergeWritten(ByteReader in, int[] cells, int first, int end, Cells into, int offset) {
+        for (int i = first; i < end; i++) {
+            int at = cells[i] + offset;
+            if (in.getByte() != 0) {
+                offer(into, at, in.getText());
+            }
         }
     }
 
     @Override
-    boolean finish(Aggregate.Kind aggregate, Cells cells, int at, ColumnVector result, int row) {
-        if (cells.attachment(at) instanceof String text) {
-            result.texts[row] = text;
-        } else {
-            result.setNull(row);
+    public int finish(Aggregate.Kind aggregate, Cells from, int[] cells, int count, int offset, ColumnVector result) {
+        for (int row = 0; row < count; row++) {
+            int at = cells[row] + offset;
+            if (from.attachment(at) instanceof String text) {
+                result.texts[row] = text;
+            } else {
+                result.setNull(row);
+            }
         }
-        return true;
+        return 0;
     }
 
     private void offer(Cells cells, int at, String text) {

@@ -2,14 +2,12 @@ package dev.millrace.engine.fold;
 
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.aggregate.CellLayout;
-import dev.millrace.engine.aggregate.Cells;
 import dev.millrace.engine.group.BodyMerger;
 import dev.millrace.engine.group.Groups;
 import dev.millrace.engine.sharing.PartialEntry;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,8 +18,6 @@ import java.util.Map;
 final class Combiner {
     private final Map<Bytes, CellLayout> layouts = new HashMap<>();
     private final BodyMerger merger = new BodyMerger();
-    private final IntArrayList scratch = new IntArrayList();
-    private final byte[] keyScratch = new byte[Long.BYTES];
 
     private Combiner() {}
 
@@ -48,6 +44,7 @@ final class Combiner {
 
     private PartialEntry merge(List<PartialEntry> entries) {
         long faults = 0;
+        ByteWriter body = new ByteWriter(0);
         Groups groups = null;
         for (PartialEntry entry : entries) {
             faults += entry.faults();
@@ -56,26 +53,14 @@ final class Combiner {
                 Bytes description = in.getBytes();
                 if (groups == null) {
                     groups = new Groups(layouts.computeIfAbsent(description, CellLayout::describedBy));
+                    body.putBytes(description);
                 }
                 merger.merge(in, groups, new Groups.Placement(0, 0, 0));
             }
         }
-        return new PartialEntry(entries.get(0).queryId(), faults, groups == null ? Bytes.EMPTY : bodyOf(groups));
-    }
-
-    private Bytes bodyOf(Groups groups) {
-        CellLayout layout = groups.layout();
-        Cells total = new Cells(layout.wordCount());
-        ByteWriter keys = new ByteWriter();
-        for (int group = 0; group < groups.size(); group++) {
-            keys.putBytes(groups.key(group, keyScratch));
+        if (groups != null) {
+            groups.writeBody(body);
         }
-        ByteWriter body = new ByteWriter().putBytes(layout.description()).putBytes(keys.view());
-        for (int group = 0; group < groups.size(); group++) {
-            total.clear(0, layout.wordCount());
-            groups.mergeSince(group, 0, total, scratch);
-            layout.write(total, 0, body);
-        }
-        return body.view();
+        return new PartialEntry(entries.get(0).queryId(), faults, body.view());
     }
 }

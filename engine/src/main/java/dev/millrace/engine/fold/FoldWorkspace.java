@@ -1,5 +1,6 @@
 package dev.millrace.engine.fold;
 
+import dev.millrace.engine.aggregate.Merges;
 import dev.millrace.engine.match.MatchWorkspace;
 import dev.millrace.engine.match.Pairs;
 import dev.millrace.engine.match.RowEvaluator;
@@ -17,6 +18,7 @@ final class FoldWorkspace {
     final int[] cells = new int[Pairs.CAPACITY];
     final int[] strayPositions = new int[Pairs.CAPACITY];
     final IntArrayList groups = new IntArrayList();
+    final Merges merges = new Merges();
     final long[] longs = new long[Pairs.CAPACITY];
     final ByteWriter body = new ByteWriter();
     final ByteWriter keys = new ByteWriter();

@@ -2,6 +2,7 @@ package dev.millrace.engine.fold;
 
 import dev.millrace.engine.aggregate.CellLayout;
 import dev.millrace.engine.aggregate.Cells;
+import dev.millrace.engine.aggregate.Merges;
 import dev.millrace.engine.match.Pairs;
 import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.records.ColumnVector;
@@ -54,7 +55,7 @@ final class GroupTable extends FoldTable {
         groups.clear();
         grouping.list(entry, groups);
         if (looserEntry != NO_ENTRY) {
-            copy(entry, groups, looserEntry);
+            copy(entry, groups, looserEntry, work.merges);
         }
         return groups.isEmpty() ? Bytes.EMPTY : bodyOf(entry, groups, work);
     }
@@ -69,27 +70,25 @@ final class GroupTable extends FoldTable {
         grouping.clear();
     }
 
-    private void copy(int entry, IntArrayList groups, int toEntry) {
+    private void copy(int entry, IntArrayList groups, int toEntry, Merges merges) {
         int stride = layout.wordCount();
         for (int i = 0; i < groups.size(); i++) {
-            int copy = grouping.sameKeysIn(toEntry, entry, groups.getInt(i));
-            if ((copy + 1L) * stride > cells.capacity()) {
-                makeRoom();
-            }
-            layout.merge(cells, groups.getInt(i) * stride, cells, copy * stride);
+            merges.add(groups.getInt(i) * stride, grouping.sameKeysIn(toEntry, entry, groups.getInt(i)) * stride);
         }
+        makeRoom();
+        merges.run(layout, cells, cells);
     }
 
     private Bytes bodyOf(int entry, IntArrayList groups, FoldWorkspace work) {
+        int[] listed = groups.elements();
         work.keys.truncate(0);
         for (int i = 0; i < groups.size(); i++) {
-            grouping.writeKey(entry, groups.getInt(i), work.keys);
+            grouping.writeKey(entry, listed[i], work.keys);
+            listed[i] *= layout.wordCount();
         }
         work.body.truncate(0);
         work.body.putBytes(layout.description()).putBytes(work.keys.view());
-        for (int i = 0; i < groups.size(); i++) {
-            layout.write(cells, groups.getInt(i) * layout.wordCount(), work.body);
-        }
+        layout.write(cells, listed, groups.size(), work.body);
         return work.body.view();
     }
 

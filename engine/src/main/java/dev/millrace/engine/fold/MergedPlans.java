@@ -14,6 +14,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -29,6 +30,9 @@ public final class MergedPlans implements MegaGraph {
     private final Map<FoldIdentity, SharedFold> folds = new Object2ObjectOpenHashMap<>();
     private final PriorityQueue<SharedFold.Member> ending =
             new PriorityQueue<>(Comparator.comparingLong(member -> member.endsAt));
+
+    /** For each lane, the sizes of its last partials. */
+    private final Map<Lane, int[]> partialSizes = new EnumMap<>(Lane.class);
 
     /** The folds that had a query start or end inside an epoch, by when. */
     private final NavigableMap<Long, List<SharedFold>> changes = new TreeMap<>();
@@ -80,7 +84,7 @@ public final class MergedPlans implements MegaGraph {
 
     @Override
     public Fold open(Lane lane, long epochEnd) {
-        return new OpenFold(lane, epochEnd, partitions, work);
+        return new OpenFold(lane, epochEnd, partialSizes.computeIfAbsent(lane, absent -> new int[partitions]), work);
     }
 
     @Override

@@ -15,16 +15,19 @@ import java.util.NavigableMap;
 final class OpenFold implements MegaGraph.Fold {
     private final Lane lane;
     private final long epochEnd;
-    private final int partitions;
+
+    /** By partition, and shared by the lane's folds. Starting at about this size saves growing a partial. */
+    private final int[] lastSizes;
+
     private final FoldWorkspace work;
     private final Map<Template, FoldTable> tables = new LinkedHashMap<>();
     private long acceptedAt;
     private boolean finished;
 
-    OpenFold(Lane lane, long epochEnd, int partitions, FoldWorkspace work) {
+    OpenFold(Lane lane, long epochEnd, int[] lastSizes, FoldWorkspace work) {
         this.lane = lane;
         this.epochEnd = epochEnd;
-        this.partitions = partitions;
+        this.lastSizes = lastSizes;
         this.work = work;
         acceptedAt = epochEnd - 1;
     }
@@ -55,13 +58,16 @@ final class OpenFold implements MegaGraph.Fold {
     public List<Bytes> finish() {
         Invariants.check(!finished, "a fold is finished once");
         finished = true;
-        ByteWriter[] partials = new ByteWriter[partitions];
-        Arrays.setAll(partials, partition -> new ByteWriter(0));
+        ByteWriter[] partials = new ByteWriter[lastSizes.length];
+        Arrays.setAll(
+                partials,
+                partition -> new ByteWriter(tables.isEmpty() ? 0 : lastSizes[partition] + lastSizes[partition] / 8));
         tables.forEach((template, table) -> {
             table.drainTo(partials, work);
             template.giveBack(table);
         });
         tables.clear();
+        Arrays.setAll(lastSizes, partition -> partials[partition].size());
         return Arrays.stream(partials).map(ByteWriter::view).toList();
     }
 

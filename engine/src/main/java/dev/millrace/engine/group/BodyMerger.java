@@ -1,5 +1,6 @@
 package dev.millrace.engine.group;
 
+import dev.millrace.engine.aggregate.CellLayout;
 import dev.millrace.engine.aggregate.OrderedLongs;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
@@ -11,7 +12,7 @@ import java.util.Arrays;
  * a lookup in turn: the processor then waits for many at once, and not for each in a row.
  */
 public final class BodyMerger {
-    private static final int RUN = 128;
+    private static final int RUN = CellLayout.RUN;
 
     /** Walking pays while it passes at most about so many groups for each byte of the keys. */
     private static final int GROUPS_FOR_A_BYTE = 4;
@@ -21,6 +22,9 @@ public final class BodyMerger {
     private final int[] keyLengths = new int[RUN];
     private final int[] guesses = new int[RUN];
     private final long[] guessedPrefixes = new long[RUN];
+
+    /** Only written, so that the compiler keeps the reads that warm the cache. */
+    long warmed;
 
     /** Reads a body from just after its layout. Returns how many panes that began. */
     public int merge(ByteReader body, Groups into, Groups.Placement placement) {
@@ -47,9 +51,7 @@ public final class BodyMerger {
             if (walkable) {
                 into.noteWalkable(guesses, count);
             }
-            for (int i = 0; i < count; i++) {
-                begun += into.add(guesses[i], body, placement) ? 1 : 0;
-            }
+            begun += into.add(guesses, count, body, placement);
         }
         return begun;
     }
@@ -76,6 +78,7 @@ public final class BodyMerger {
 
     /** Guesses the first sorted group from the cursor on that is not below each key. Returns the cursor after that. */
     private int walk(Groups groups, int cursor, int count) {
+        warmed = groups.warmRecords(cursor, 2 * count);
         int last = groups.sortedCount() - 1;
         int group = cursor;
         for (int i = 0; i < count; ) {

@@ -54,7 +54,7 @@ public final class GroupKeys {
     }
 
     /** Sets a row to the value that starts at {@code from}, and returns where the next one starts. */
-    public static int read(byte[] key, int from, ColumnVector into, int row) {
+    static int read(byte[] key, int from, ColumnVector into, int row) {
         int tag = key[from] & 0xFF;
         int at = from + 1;
         if (tag == NULL) {
@@ -74,6 +74,17 @@ public final class GroupKeys {
             OrderedLongs.set(into, row, ordered);
         }
         return at;
+    }
+
+    /** Whether the first value is a number above zero that lies within the prefix. */
+    static boolean startsWithShortNumber(long prefix) {
+        long length = (prefix >>> (Long.SIZE - Byte.SIZE)) - ZERO;
+        return length > 0 && length < Long.BYTES;
+    }
+
+    static long shortNumber(long prefix) {
+        long length = (prefix >>> (Long.SIZE - Byte.SIZE)) - ZERO;
+        return prefix << Byte.SIZE >>> (Long.SIZE - length * Byte.SIZE);
     }
 
     /** The first eight bytes, padded with zeros. It sorts as the key does, and is all of a short key. */

@@ -1,6 +1,8 @@
 package dev.millrace.engine.group;
 
 import dev.millrace.engine.aggregate.Cells;
+import dev.millrace.engine.aggregate.OrderedLongs;
+import dev.millrace.records.ColumnVector;
 import dev.millrace.records.wire.Bytes;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -42,7 +44,7 @@ class GroupRecords extends Cells {
      * The key as {@link GroupKeys} encodes it. A short one is a view of {@code scratch}, which has eight bytes, without
      * the zeros at its end.
      */
-    public final Bytes key(int group, byte[] scratch) {
+    final Bytes key(int group, byte[] scratch) {
         byte[] longKey = longKey(group);
         if (longKey != null) {
             return Bytes.of(longKey);
@@ -50,6 +52,19 @@ class GroupRecords extends Cells {
         long prefix = words[group * stride];
         GroupKeys.PREFIX.set(scratch, 0, prefix);
         return new Bytes(scratch, 0, Long.BYTES - Long.numberOfTrailingZeros(prefix) / Byte.SIZE);
+    }
+
+    /** Sets a row of the columns to the group's keys. */
+    public final void readKeys(int group, ColumnVector[] columns, int row, byte[] scratch) {
+        if (columns.length == 1 && GroupKeys.startsWithShortNumber(prefixOf(group))) {
+            OrderedLongs.set(columns[0], row, GroupKeys.shortNumber(prefixOf(group)));
+            return;
+        }
+        byte[] key = key(group, scratch).array();
+        int at = 0;
+        for (ColumnVector column : columns) {
+            at = GroupKeys.read(key, at, column, row);
+        }
     }
 
     /** The first record to try for a short key, or {@link #ABSENT}. There are more than {@link #SCANNED}. */

@@ -2,13 +2,14 @@ package dev.millrace.engine.group;
 
 import dev.millrace.engine.aggregate.CellLayout;
 import dev.millrace.engine.aggregate.Cells;
+import dev.millrace.engine.aggregate.Merges;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
 import java.util.function.LongUnaryOperator;
-import java.util.stream.IntStream;
 
 /**
  * The groups of one fold, with their panes. A group's newest pane is in its record, so that merging a partial touches
@@ -41,6 +42,9 @@ public final class Groups extends GroupRecords {
     private final CellLayout layout;
     private final History history;
 
+    /** No pane of this epoch is later. */
+    private long latestTime = NEVER;
+
     /** The first so many groups are in order of key. */
     private int sortedCount;
 
@@ -53,37 +57,92 @@ public final class Groups extends GroupRecords {
         history = new History(layout);
     }
 
-    public CellLayout layout() {
-        return layout;
+    /** Merges a run of written cells into distinct groups, whose numbers it overwrites. Returns how many panes began. */
+    int add(int[] groups, int count, ByteReader cells, Placement placement) {
+        if (!isLatest(placement.time)) {
+            return addOutOfOrder(groups, count, cells, placement);
+        }
+        latestTime = placement.time;
+        int begun = 0;
+        for (int i = 0; i < count; i++) {
+            begun += beginPaneIfDue(groups[i], placement) ? 1 : 0;
+            groups[i] = groups[i] * stride + CELL;
+        }
+        layout.mergeWritten(cells, groups, count, this);
+        return begun;
     }
 
-    /** Merges a written cell into a group. Returns whether that began a pane. */
-    boolean add(int group, ByteReader cell, Placement placement) {
+    /** A query started inside the epoch, and rows from after that have come first. */
+    private int addOutOfOrder(int[] groups, int count, ByteReader cells, Placement placement) {
+        Totals late = new Totals(layout, count);
+        layout.mergeWritten(cells, late.cells, count, late);
+        Merges merges = new Merges();
+        int begun = 0;
+        for (int i = 0; i < count; i++) {
+            if (newestTime(groups[i]) > placement.time) {
+                begun += history.add(groups[i], late, late.cells[i], placement.time, placement.paneStart) ? 1 : 0;
+            } else {
+                begun += beginPaneIfDue(groups[i], placement) ? 1 : 0;
+                merges.add(late.cells[i], groups[i] * stride + CELL);
+            }
+        }
+        merges.run(layout, late, this);
+        return begun;
+    }
+
+    private boolean beginPaneIfDue(int group, Placement placement) {
         long newest = newestTime(group);
-        if (newest > placement.time) {
-            return history.add(group, cell, placement.time, placement.paneStart);
+        if (newest != NEVER && newest >= placement.paneStart) {
+            return false;
         }
         int at = group * stride + CELL;
-        boolean begins = newest == NEVER || newest < placement.paneStart;
-        if (begins) {
-            if (newest != NEVER && newest >= placement.neededFrom) {
-                history.append(group, newest, this, at);
-            }
-            clear(at, at + layout.wordCount());
-            words[group * stride + TIME] = placement.time ^ NEVER;
+        if (newest != NEVER && newest >= placement.neededFrom) {
+            history.append(group, newest, this, at);
         }
-        layout.mergeWritten(cell, this, at);
-        return begins;
+        clear(at, at + layout.wordCount());
+        words[group * stride + TIME] = placement.time ^ NEVER;
+        return true;
+    }
+
+    /** Merges one cell, whose place is the only element of {@code cell}. */
+    public void addToNewestPane(int group, Cells from, int[] cell) {
+        layout.merge(from, cell, new int[] {group * stride + CELL}, 1, this);
+    }
+
+    /** Whether rows of this time go to the newest panes. */
+    public boolean isLatest(long time) {
+        return time >= latestTime;
     }
 
     public boolean hasRowsSince(int group, long time) {
         return newestTime(group) >= time;
     }
 
-    /** Merges the group's rows since {@code time}, of which it has some, into the first cell of {@code total}. */
-    public void mergeSince(int group, long time, Cells total, IntArrayList scratch) {
-        history.mergeSince(group, time, total, scratch);
-        layout.merge(this, group * stride + CELL, total, 0);
+    /** Sets the first totals to these groups' rows since {@code time}, of which each has some. */
+    public void totalSince(int[] groups, int count, long time, Totals totals, GroupScratch scratch) {
+        totals.clearFirst(count);
+        for (int i = 0; i < count; i++) {
+            scratch.merges.add(groups[i] * stride + CELL, totals.cells[i]);
+        }
+        scratch.merges.run(layout, this, totals);
+        history.mergeSince(groups, count, time, totals, scratch);
+    }
+
+    /** Does now what it can of {@link #totalSince} for every group. Call it only between epochs. */
+    public void prepareSince(long time, GroupScratch scratch) {
+        history.prepareSince(time, scratch.stretches);
+    }
+
+    /** A body from just after its layout, of groups that have one pane each. */
+    public void writeBody(ByteWriter out) {
+        byte[] scratch = new byte[Long.BYTES];
+        ByteWriter keys = new ByteWriter();
+        int[] cells = new int[size()];
+        for (int group = 0; group < size(); group++) {
+            keys.putBytes(key(group, scratch));
+            cells[group] = group * stride + CELL;
+        }
+        layout.write(this, cells, cells.length, out.putBytes(keys.view()));
     }
 
     /** In how many of the slides that begin at {@code start} the group has rows since {@code time}. */
@@ -98,7 +157,8 @@ public final class Groups extends GroupRecords {
     /** Numbers the groups in the order of their keys. It costs nothing if none is new. */
     public void sort() {
         if (size() > Math.max(1, sortedCount)) {
-            int[] order = IntStream.range(0, size()).toArray();
+            int[] order = new int[size()];
+            Arrays.setAll(order, group -> group);
             IntArrays.stableSort(order, this::compareKeys);
             rearrange(order, order.length);
             history.repack();
@@ -113,6 +173,11 @@ public final class Groups extends GroupRecords {
 
     boolean isMostlySorted() {
         return sortedCount > size() - size() / 4;
+    }
+
+    /** Reads these groups' records, or as many as there are, and returns something of them. */
+    long warmRecords(int from, int count) {
+        return warmWords(from * stride, Math.min(size(), from + count) * stride);
     }
 
     /** Hears of groups that were looked for in order of key. */
@@ -135,17 +200,8 @@ public final class Groups extends GroupRecords {
      */
     public long warm(int step, long paneTime) {
         int few = Math.min(size(), SCANNED);
-        long read = step == 0 ? few + stride : step == 1 ? warmWords(0, few * stride) : 0;
+        long read = step == 0 ? few + stride : step == 1 ? warmRecords(0, few) : 0;
         return paneTime == NO_PANES || step == 0 ? read : read + history.warm(step - 1, 0, few, paneTime);
-    }
-
-    /** Reads the panes that merging these groups since {@code time} will start with, and returns something of them. */
-    public long warmPanes(int from, int to, long time) {
-        long read = 0;
-        for (int step = History.FIRST_PANE_STEP; step < History.WARMING_STEPS; step++) {
-            read += history.warm(step, from, to, time);
-        }
-        return read;
     }
 
     /**
@@ -153,42 +209,46 @@ public final class Groups extends GroupRecords {
      *
      * @param paneStart the latest start of an open window at or before a given time
      */
-    public void tidy(long time, LongUnaryOperator paneStart, IntArrayList scratch) {
-        scratch.clear();
+    public void tidy(long time, LongUnaryOperator paneStart, GroupScratch scratch) {
+        IntArrayList kept = scratch.numbers;
+        kept.clear();
         int stillSorted = 0;
         for (int group = 0; group < size(); group++) {
             if (hasRowsSince(group, time)) {
-                scratch.add(group);
+                kept.add(group);
                 stillSorted += group < sortedCount ? 1 : 0;
             }
         }
-        if (scratch.size() < size() - size() / 4) {
-            rearrange(scratch.elements(), scratch.size());
+        if (kept.size() < size() - size() / 4) {
+            rearrange(kept.elements(), kept.size());
             sortedCount = stillSorted;
             unsortedLookups = 0;
         }
-        history.tidy(time, paneStart, scratch);
+        history.tidy(time, paneStart, scratch.stretches);
     }
 
     /** For each group: its key's length, its key, its newest pane's time and cell, and its history. */
-    public void write(ByteWriter out) {
-        byte[] scratch = new byte[Long.BYTES];
+    public void write(ByteWriter out, GroupScratch scratch) {
+        byte[] keyScratch = new byte[Long.BYTES];
+        int[] cell = new int[1];
         for (int group = 0; group < size(); group++) {
-            out.putBytes(key(group, scratch)).putUnsigned(newestTime(group));
-            layout.write(this, group * stride + CELL, out);
-            history.write(group, newestTime(group), out);
+            out.putBytes(key(group, keyScratch)).putUnsigned(newestTime(group));
+            cell[0] = group * stride + CELL;
+            layout.write(this, cell, 1, out);
+            history.write(group, newestTime(group), scratch.numbers, out);
         }
     }
 
     /** Takes up what {@link #write} wrote, and returns the number of panes. */
-    public long read(ByteReader in) {
+    public long read(ByteReader in, GroupScratch scratch) {
         long panes = 0;
         while (in.remaining() > 0) {
             Bytes key = in.getBytes();
             int group = find(GroupKeys.prefixOf(key), key.array(), key.offset(), key.length());
             long time = in.getUnsigned();
-            add(group, in, new Placement(time, time, time));
-            panes += 1 + history.read(group, time, in);
+            words[group * stride + TIME] = time ^ NEVER;
+            layout.mergeWritten(in, new int[] {group * stride + CELL}, 1, this);
+            panes += 1 + history.read(group, time, scratch.numbers, in);
         }
         return panes;
     }

@@ -2,6 +2,7 @@ package dev.millrace.engine.group;
 
 import dev.millrace.engine.aggregate.CellLayout;
 import dev.millrace.engine.aggregate.Cells;
+import dev.millrace.engine.aggregate.Merges;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -17,8 +18,8 @@ import java.util.function.LongUnaryOperator;
  * subtraction, and keeps no state for any one query.
  */
 final class History extends PaneQueues {
-    static final int FIRST_PANE_STEP = 2;
     static final int WARMING_STEPS = 5;
+    private static final int FIRST_PANE_STEP = 2;
 
     private static final int TIME = 0;
     private static final int REACH = 1;
@@ -42,21 +43,41 @@ final class History extends PaneQueues {
         from.copy(cell, this, pane + CELL, layout.wordCount());
     }
 
-    /** Merges a cell that came after a later one of its epoch. Returns whether that began a pane. */
-    boolean add(int group, ByteReader cell, long time, long paneStart) {
+    /**
+     * Merges a cell that came after a later one of its epoch. Returns whether that began a pane.
+     */
+    boolean add(int group, Cells from, int cell, long time, long paneStart) {
         int after = firstPaneSince(group, time + 1);
         boolean begins = after == oldest(group) || words[after - stride + TIME] < paneStart;
         int pane = begins ? begin(group, end(group) - after, time) : after - stride;
-        layout.mergeWritten(cell, this, pane + CELL);
+        layout.merge(from, new int[] {cell}, new int[] {pane + CELL}, 1, this);
         return begins;
     }
 
-    void mergeSince(int group, long time, Cells total, IntArrayList scratch) {
-        int first = firstPaneSince(group, time);
-        if (first < end(group)) {
-            stretch(first, end(group), scratch);
-            layout.merge(this, first + CELL, total, 0);
+    void mergeSince(int[] groups, int count, long time, Totals totals, GroupScratch scratch) {
+        if (groupLimit() == 0) {
+            return;
         }
+        for (int i = 0; i < count; i++) {
+            int first = firstPaneSince(groups[i], time);
+            int end = end(groups[i]);
+            if (first < end) {
+                planStretch(first, end, scratch.stretches);
+                scratch.merges.add(first + CELL, totals.cells[i]);
+            }
+        }
+        stretch(scratch.stretches);
+        scratch.merges.run(layout, this, totals);
+    }
+
+    void prepareSince(long time, Merges stretches) {
+        for (int group = 0; group < groupLimit(); group++) {
+            planStretch(firstPaneSince(group, time), end(group), stretches);
+            if (group % CellLayout.RUN == 0) {
+                stretch(stretches);
+            }
+        }
+        stretch(stretches);
     }
 
     /** Reads what {@link #mergeSince} will need for these groups, this many references away, and returns it. */
@@ -69,12 +90,11 @@ final class History extends PaneQueues {
             int oldest = oldest(group);
             int end = end(group);
             if (oldest < end && step == FIRST_PANE_STEP) {
-                read += words[oldest] + words[end - stride] + words[end - 1];
+                read += words[oldest] + words[oldest + stride - 1];
             } else if (oldest < end) {
                 int first = likelyPaneSince(oldest, end, time);
-                int pane = step == FIRST_PANE_STEP + 1
-                        ? first
-                        : Math.min(end - stride, first + (int) words[first + REACH]);
+                int reached = first + (int) words[first + REACH];
+                int pane = step > FIRST_PANE_STEP + 1 && reached < end ? reached : first;
                 read += words[pane] + words[pane + stride - 1];
             }
         }
@@ -94,7 +114,7 @@ final class History extends PaneQueues {
     }
 
     /** Drops the panes before {@code time}, and now and then those at which no window starts any more. */
-    void tidy(long time, LongUnaryOperator paneStart, IntArrayList scratch) {
+    void tidy(long time, LongUnaryOperator paneStart, Merges scratch) {
         for (int group = 0; group < groupLimit(); group++) {
             int oldest = oldest(group);
             int end = end(group);
@@ -105,30 +125,40 @@ final class History extends PaneQueues {
             if (end - oldest >= 2 * Math.max(RUN, field(group, PANES_AFTER_THINNING)) * stride) {
                 thin(group, paneStart, scratch);
             } else if (field(group, PANES_SINCE_RUN) >= RUN) {
-                stretch(Math.max(oldest, end - field(group, PANES_SINCE_RUN) * stride), end, scratch);
+                planStretch(Math.max(oldest, end - field(group, PANES_SINCE_RUN) * stride), end, scratch);
+                stretch(scratch);
                 setField(group, PANES_SINCE_RUN, 0);
             }
         }
     }
 
-    /** The pane count, then for each pane its age at {@code now}, its reach in panes, and its cell. */
-    void write(int group, long now, ByteWriter out) {
+    /** The pane count, then each pane's age at {@code now} and reach in panes, then their cells. */
+    void write(int group, long now, IntArrayList scratch, ByteWriter out) {
         out.putUnsigned((end(group) - oldest(group)) / stride);
         for (int pane = oldest(group); pane < end(group); pane += stride) {
             out.putUnsigned(now - words[pane + TIME]).putUnsigned((int) words[pane + REACH] / stride);
-            layout.write(this, pane + CELL, out);
         }
+        listCells(group, scratch);
+        layout.write(this, scratch.elements(), scratch.size(), out);
     }
 
     /** Takes up what {@link #write} wrote, and returns the pane count. */
-    int read(int group, long now, ByteReader in) {
+    int read(int group, long now, IntArrayList scratch, ByteReader in) {
         int count = in.getCount();
         for (int i = 0; i < count; i++) {
             int pane = begin(group, 0, now - in.getUnsigned());
             words[pane + REACH] = in.getUnsigned() * stride;
-            layout.mergeWritten(in, this, pane + CELL);
         }
+        listCells(group, scratch);
+        layout.mergeWritten(in, scratch.elements(), count, this);
         return count;
+    }
+
+    private void listCells(int group, IntArrayList cells) {
+        cells.clear();
+        for (int pane = oldest(group); pane < end(group); pane += stride) {
+            cells.add(pane + CELL);
+        }
     }
 
     private int begin(int group, int laterWords, long time) {
@@ -171,27 +201,31 @@ final class History extends PaneQueues {
         return oldest + stride * (int) Math.round(share * ((end - oldest) / stride - 1));
     }
 
-    private void stretch(int first, int end, IntArrayList path) {
-        path.clear();
-        for (int pane = first; pane < end; pane += (int) words[pane + REACH]) {
-            path.add(pane);
-        }
-        for (int i = path.size() - 2; i >= 0; i--) {
-            int pane = path.getInt(i);
-            layout.merge(this, path.getInt(i + 1) + CELL, this, pane + CELL);
+    /** Makes the panes on the path from the first reach the end. Their cells only follow at {@link #stretch}. */
+    private void planStretch(int first, int end, Merges stretches) {
+        for (int pane = first; pane < end && pane + words[pane + REACH] < end; ) {
+            int next = pane + (int) words[pane + REACH];
+            stretches.add(next + CELL, pane + CELL);
             words[pane + REACH] = (long) end - pane;
+            pane = next;
         }
     }
 
+    private void stretch(Merges planned) {
+        planned.reverse();
+        planned.run(layout, this, this);
+    }
+
     /** Without this, a long window would keep a pane for every slide of a short one that shares its group. */
-    private void thin(int group, LongUnaryOperator paneStart, IntArrayList scratch) {
+    private void thin(int group, LongUnaryOperator paneStart, Merges scratch) {
         int oldest = oldest(group);
         int kept = oldest;
         long previous = Long.MIN_VALUE;
         for (int pane = oldest; pane < end(group); pane += stride) {
             long time = words[pane + TIME];
             if (pane == oldest || paneStart.applyAsLong(time) > previous) {
-                stretch(pane, end(group), scratch);
+                planStretch(pane, end(group), scratch);
+                stretch(scratch);
                 copy(pane, this, kept, stride);
                 kept += stride;
             }

@@ -1,5 +1,7 @@
 package dev.millrace.engine.sharing;
 
+import dev.millrace.engine.aggregate.CellLayout;
+import dev.millrace.records.Invariants;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
@@ -12,7 +14,7 @@ import dev.millrace.records.wire.Bytes;
  * entry          query id, faults, body's length, body
  * alert body     for each row: offset, length, values as in a result
  * windowed body  length and description of the cell layout; length of the keys; each group's key behind its length;
- *                each group's cell
+ *                the groups' cells, as the layout writes them
  * </pre>
  *
  * @param queryId the newest of the fold's queries that was live when the rows were accepted. That names the fold on
@@ -24,6 +26,14 @@ import dev.millrace.records.wire.Bytes;
 public record PartialEntry(long queryId, long faults, Bytes body) {
     public static PartialEntry read(ByteReader in) {
         return new PartialEntry(in.getUnsigned(), in.getUnsigned(), in.getBytes());
+    }
+
+    /** Reads a windowed body from just after its layout. */
+    public static ByteReader afterLayout(Bytes body, CellLayout layout) {
+        ByteReader in = new ByteReader(body);
+        Invariants.check(in.getCount() == layout.description().length(), "a partial has its fold's layout");
+        in.getRaw(layout.description().length());
+        return in;
     }
 
     public void write(ByteWriter out) {

@@ -1,6 +1,7 @@
 package dev.millrace.engine.window;
 
 import dev.millrace.engine.sharing.FoldIdentity;
+import dev.millrace.engine.sharing.PartialEntry;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
@@ -21,9 +22,9 @@ final class AlertState extends FoldState {
     }
 
     @Override
-    boolean merge(Bytes body, long time) {
+    boolean merge(PartialEntry entry, long time) {
         // One row past the limit is enough to stop the query when its window closes.
-        for (ByteReader in = new ByteReader(body); in.remaining() > 0 && rows.size() <= rowLimit; ) {
+        for (ByteReader in = new ByteReader(entry.body()); in.remaining() > 0 && rows.size() <= rowLimit; ) {
             rows.add(new Row(in.getUnsigned(), in.getBytes()));
         }
         return false;

@@ -4,7 +4,6 @@ import dev.millrace.engine.sharing.FoldIdentity;
 import dev.millrace.engine.sharing.PartialEntry;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
-import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -27,14 +26,17 @@ abstract class FoldState {
     }
 
     /**
-     * Takes in the body of a {@link PartialEntry} whose rows count from this time.
+     * Takes in the body of an entry whose rows count from this time.
      *
      * @return whether a query may now be past a limit
      */
-    abstract boolean merge(Bytes body, long time);
+    abstract boolean merge(PartialEntry entry, long time);
 
     /** Stops each query whose oldest open window is already past a limit, rather than hold it until its end. */
     abstract void enforceLimits(Results results);
+
+    /** Does now what it can of closing the query's oldest open window, which ends later. */
+    void prepareWindow(StandingQuery query) {}
 
     /**
      * Gives the query's oldest open window, which ends now.

@@ -1,18 +1,18 @@
 package dev.millrace.engine.window;
 
 import dev.millrace.engine.aggregate.CellLayout;
-import dev.millrace.engine.aggregate.Cells;
 import dev.millrace.engine.aggregate.StateKind;
-import dev.millrace.engine.group.GroupKeys;
+import dev.millrace.engine.group.GroupScratch;
 import dev.millrace.engine.group.Groups;
+import dev.millrace.engine.group.Totals;
 import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.sql.plan.Aggregate;
 import dev.millrace.sql.plan.QueryPlan;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 
@@ -41,9 +41,9 @@ final class GroupRows {
 
     final ColumnBatch batch;
     final CellLayout layout;
-    private final int keyCount;
+    private final ColumnVector[] keys;
     private final Finisher[] finishers;
-    private final Cells total;
+    private final Totals totals;
     private final byte[] keyScratch = new byte[Long.BYTES];
 
     GroupRows(Shape shape) {
@@ -52,26 +52,29 @@ final class GroupRows {
         shape.finishers.forEach(finisher -> types.add(finisher.type));
         batch = new ColumnBatch(types, CAPACITY);
         layout = new CellLayout(shape.states);
-        keyCount = shape.keyTypes.size();
+        keys = new ColumnVector[shape.keyTypes.size()];
+        Arrays.setAll(keys, key -> batch.column(FIRST_KEY + key));
         finishers = shape.finishers.toArray(Finisher[]::new);
-        total = new Cells(layout.wordCount());
+        totals = new Totals(layout, CAPACITY);
     }
 
-    /** Sets a row to the group in the query's oldest open window. Returns how many aggregates overflowed. */
-    int set(int row, Groups groups, int group, StandingQuery query, IntArrayList scratch) {
-        batch.column(0).longs[row] = query.nextEnd - query.sizeMs;
-        batch.column(1).longs[row] = query.nextEnd;
-        byte[] key = groups.key(group, keyScratch).array();
-        int at = 0;
-        for (int i = 0; i < keyCount; i++) {
-            at = GroupKeys.read(key, at, batch.column(FIRST_KEY + i), row);
+    boolean hasKeys() {
+        return keys.length > 0;
+    }
+
+    /** Becomes these groups in the query's oldest open window. Returns how many aggregates overflowed. */
+    int set(Groups groups, int[] chosen, int count, StandingQuery query, GroupScratch scratch) {
+        batch.clear();
+        Arrays.fill(batch.column(0).longs, 0, count, query.nextEnd - query.sizeMs);
+        Arrays.fill(batch.column(1).longs, 0, count, query.nextEnd);
+        for (int row = 0; keys.length > 0 && row < count; row++) {
+            groups.readKeys(chosen[row], keys, row, keyScratch);
         }
-        total.clear(0, layout.wordCount());
-        groups.mergeSince(group, query.seesFrom(), total, scratch);
+        groups.totalSince(chosen, count, query.seesFrom(), totals, scratch);
         int faults = 0;
         for (int i = 0; i < finishers.length; i++) {
-            ColumnVector column = batch.column(FIRST_KEY + keyCount + i);
-            faults += layout.finish(finishers[i].state, finishers[i].kind, total, 0, column, row) ? 0 : 1;
+            ColumnVector column = batch.column(FIRST_KEY + keys.length + i);
+            faults += layout.finish(finishers[i].state, finishers[i].kind, totals, totals.cells, count, column);
         }
         return faults;
     }

@@ -3,10 +3,9 @@ package dev.millrace.engine.window;
 import dev.millrace.engine.aggregate.CellLayout;
 import dev.millrace.engine.group.Groups;
 import dev.millrace.engine.sharing.FoldIdentity;
-import dev.millrace.records.Invariants;
+import dev.millrace.engine.sharing.PartialEntry;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
-import dev.millrace.records.wire.Bytes;
 import org.jspecify.annotations.Nullable;
 
 /** The groups of a windowed fold, each with a pane wherever one of the fold's queries starts a window. */
@@ -14,7 +13,9 @@ final class PaneState extends FoldState {
     private final CellLayout layout;
     private final WindowWriter writer;
     private final WindowLimits limits;
+    private final boolean keyless;
     private @Nullable Groups groups;
+    private int tally = Tallies.NONE;
 
     /** The parts of a placement, worked out once for all of an epoch's partials. */
     private long mergedTime = Long.MIN_VALUE;
@@ -26,25 +27,28 @@ final class PaneState extends FoldState {
     /** No query can pass a limit before this many more panes are made, since each adds at most one to any count. */
     private long headroom;
 
-    PaneState(FoldIdentity identity, CellLayout layout, WindowWriter writer, WindowLimits limits) {
+    PaneState(FoldIdentity identity, GroupRows rows, WindowWriter writer, WindowLimits limits) {
         super(identity);
-        this.layout = layout;
+        layout = rows.layout;
+        keyless = !rows.hasKeys();
         this.writer = writer;
         this.limits = limits;
         headroom = fullHeadroom();
     }
 
     @Override
-    boolean merge(Bytes body, long time) {
+    boolean merge(PartialEntry entry, long time) {
+        settleTally();
         if (time != mergedTime) {
             mergedTime = time;
             mergedPaneStart = paneStart(time);
             mergedNeededFrom = neededFrom();
         }
-        ByteReader in = new ByteReader(body);
-        Invariants.check(in.getCount() == layout.description().length(), "a partial has its fold's layout");
-        in.getRaw(layout.description().length());
+        ByteReader in = PartialEntry.afterLayout(entry.body(), layout);
         headroom -= writer.merger.merge(in, groups(), new Groups.Placement(time, mergedPaneStart, mergedNeededFrom));
+        if (keyless && groups().isLatest(time)) {
+            openTally(entry.queryId(), time);
+        }
         return headroom < 0;
     }
 
@@ -58,13 +62,17 @@ final class PaneState extends FoldState {
         }
     }
 
+    @Override
+    void prepareWindow(StandingQuery query) {
+        tidyFor(query);
+        groups().prepareSince(query.seesFrom(), writer.scratch);
+    }
+
     /** A window with no rows makes the query idle. Until then its groups are kept, since they are likely to recur. */
     @Override
     boolean closeWindow(StandingQuery query, Results results) {
-        if (tidiedAt != query.nextEnd) {
-            tidiedAt = query.nextEnd;
-            groups().tidy(neededFrom(), this::paneStart, writer.scratch);
-        }
+        settleTally();
+        tidyFor(query);
         if (query.isRehearsing()) {
             return true;
         }
@@ -74,6 +82,7 @@ final class PaneState extends FoldState {
 
     @Override
     void clear() {
+        destroyTally();
         groups = null;
         headroom = fullHeadroom();
     }
@@ -94,17 +103,55 @@ final class PaneState extends FoldState {
         if (groups == null || step == 0) {
             return wokenFor + headroom;
         }
-        return warmQueries(step) + groups.warm(step - 1, query.seesFrom());
+        if (step == 1 && tally != Tallies.NONE) {
+            writer.warmed = writer.tallies.queryOf(tally);
+        }
+        boolean prepared = tidiedAt == query.nextEnd;
+        return (prepared ? 0 : warmQueries(step)) + groups.warm(step - 1, query.seesFrom());
     }
 
     @Override
     void write(ByteWriter out) {
-        groups().write(out);
+        settleTally();
+        groups().write(out, writer.scratch);
     }
 
     @Override
     void read(ByteReader in) {
-        headroom -= groups().read(in);
+        headroom -= groups().read(in, writer.scratch);
+    }
+
+    private void openTally(long queryId, long time) {
+        if (tally == Tallies.NONE || writer.tallies.queryOf(tally) != queryId) {
+            destroyTally();
+            tally = writer.tallies.create(queryId, layout);
+        }
+        long paneEnd = Long.MAX_VALUE;
+        for (StandingQuery query : queries) {
+            paneEnd = Math.min(paneEnd, query.paneEnd(time));
+        }
+        writer.tallies.open(tally, paneEnd);
+    }
+
+    private void settleTally() {
+        if (tally != Tallies.NONE) {
+            writer.tallies.settle(tally, groups());
+        }
+    }
+
+    private void destroyTally() {
+        settleTally();
+        if (tally != Tallies.NONE) {
+            writer.tallies.destroy(tally);
+            tally = Tallies.NONE;
+        }
+    }
+
+    private void tidyFor(StandingQuery query) {
+        if (tidiedAt != query.nextEnd) {
+            tidiedAt = query.nextEnd;
+            groups().tidy(neededFrom(), this::paneStart, writer.scratch);
+        }
     }
 
     private long warmQueries(int step) {

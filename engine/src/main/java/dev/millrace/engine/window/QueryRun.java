@@ -6,14 +6,14 @@ import dev.millrace.records.Invariants;
 import dev.millrace.records.wire.ByteReader;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The next few queries to be merged into or closed. Reaching a fold's groups takes several dependent cache misses.
  * Taking a run of queries through each in turn lets the processor wait for them together.
  */
 final class QueryRun {
-    static final int CAPACITY = 64;
-
+    private static final int CAPACITY = 64;
     private static final int MERGE_STEPS = 4;
     private static final int CLOSE_STEPS = 1 + Groups.WARMING_STEPS;
 
@@ -23,11 +23,29 @@ final class QueryRun {
     /** Only written, so that the compiler keeps the reads that warm the cache. */
     final long[] warmed = new long[CAPACITY];
 
-    /** Reads entries of a partial, and finds the queries that they name. Returns how many. */
-    int read(ByteReader partial, Long2ObjectOpenHashMap<StandingQuery> known, long epochStart) {
+    private final int[] foundTallies = new int[CAPACITY];
+
+    /**
+     * Reads entries of a partial, and adds to the tallies those that have one. Keeps the others, with the queries that
+     * they name, and returns how many those are.
+     */
+    int read(ByteReader partial, Long2ObjectOpenHashMap<StandingQuery> known, Tallies tallies, long epochStart) {
+        int read = 0;
+        for (; read < CAPACITY && partial.remaining() > 0; read++) {
+            entries[read] = PartialEntry.read(partial);
+        }
+        for (int i = 0; i < read; i++) {
+            foundTallies[i] = tallies.find(entries[i].queryId(), epochStart);
+        }
         int count = 0;
-        for (; count < CAPACITY && partial.remaining() > 0; count++) {
-            entries[count] = PartialEntry.read(partial);
+        for (int i = 0; i < read; i++) {
+            if (foundTallies[i] != Tallies.NONE
+                    && entries[i].faults() == 0
+                    && entries[i].body().length() > 0) {
+                tallies.add(foundTallies[i], entries[i].body());
+            } else {
+                entries[count++] = entries[i];
+            }
         }
         for (int i = 0; i < count; i++) {
             queries[i] = known.get(entries[i].queryId());
@@ -44,10 +62,21 @@ final class QueryRun {
         return count;
     }
 
-    void warmForClose(List<StandingQuery> due) {
-        for (int step = 0; step < CLOSE_STEPS; step++) {
-            for (int i = 0; i < due.size(); i++) {
-                warmed[i] = due.get(i).fold.warmForClose(step, due.get(i));
+    /** Hands on each query in turn, once what its oldest open window needs is in the cache. */
+    static void forEachWarmed(List<StandingQuery> due, Consumer<StandingQuery> action) {
+        QueryRun run = new QueryRun();
+        for (int from = 0; from < due.size(); from += CAPACITY) {
+            int count = Math.min(CAPACITY, due.size() - from);
+            for (int i = 0; i < count; i++) {
+                run.queries[i] = due.get(from + i);
+            }
+            for (int step = 0; step < CLOSE_STEPS; step++) {
+                for (int i = 0; i < count; i++) {
+                    run.warmed[i] = run.queries[i].fold.warmForClose(step, run.queries[i]);
+                }
+            }
+            for (int i = 0; i < count; i++) {
+                action.accept(run.queries[i]);
             }
         }
     }

@@ -31,6 +31,10 @@ final class Schedule {
         query.nextEnd = StandingQuery.IDLE;
     }
 
+    List<StandingQuery> dueAt(long end) {
+        return byEnd.getOrDefault(end, List.of());
+    }
+
     long firstEnd() {
         return byEnd.isEmpty() ? StandingQuery.IDLE : byEnd.firstKey();
     }

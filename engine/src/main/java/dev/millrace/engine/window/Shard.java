@@ -14,6 +14,7 @@ import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.QueryPlan;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -27,6 +28,8 @@ import java.util.function.Consumer;
 
 /** The {@link WindowShard}. */
 public final class Shard implements WindowShard {
+    private static final int PREPARING_EPOCHS = 3;
+
     private final Lane lane;
     private final Results results;
     private final WindowWriter writer = new WindowWriter();
@@ -59,7 +62,7 @@ public final class Shard implements WindowShard {
                 new FoldIdentity(registered, plan.filter(), shape),
                 identity -> projection == null
                         ? new AlertState(identity, results.limits)
-                        : new PaneState(identity, projection.groupRows().layout, writer, results.limits));
+                        : new PaneState(identity, projection.groupRows(), writer, results.limits));
         StandingQuery query = new StandingQuery(registered, plan, fold, projection);
         Invariants.check(queries.put(query.id, query) == null, "a query is added once");
         fold.queries.add(query);
@@ -82,7 +85,7 @@ public final class Shard implements WindowShard {
         closeThrough(epochStart);
         QueryRun run = new QueryRun();
         for (ByteReader in = new ByteReader(partial); in.remaining() > 0; ) {
-            int count = run.read(in, queries, epochStart);
+            int count = run.read(in, queries, writer.tallies, epochStart);
             for (int i = 0; i < count; i++) {
                 merge(run.entries[i], run.queries[i].fold, Math.max(epochStart, run.queries[i].startsAt));
             }
@@ -97,6 +100,7 @@ public final class Shard implements WindowShard {
         }
         crowded.clear();
         closeThrough(time);
+        prepareLaterWindows(time);
         return results.takeWindows();
     }
 
@@ -199,7 +203,7 @@ public final class Shard implements WindowShard {
             fold.wokenFor = time;
             wake(fold, time);
         }
-        if (fold.scheduledCount > 0 && fold.merge(entry.body(), time)) {
+        if (fold.scheduledCount > 0 && fold.merge(entry, time)) {
             crowded.add(fold);
         }
     }
@@ -218,18 +222,31 @@ public final class Shard implements WindowShard {
 
     private void closeThrough(long time) {
         while (schedule.firstEnd() <= time && schedule.firstEnd() != StandingQuery.IDLE) {
-            List<StandingQuery> due = schedule.takeFirst();
-            QueryRun run = new QueryRun();
-            for (int from = 0; from < due.size(); from += QueryRun.CAPACITY) {
-                List<StandingQuery> next = due.subList(from, Math.min(due.size(), from + QueryRun.CAPACITY));
-                run.warmForClose(next);
-                next.forEach(this::closeWindow);
-            }
+            QueryRun.forEachWarmed(schedule.takeFirst(), this::closeWindow);
         }
         while (!ending.isEmpty() && ending.element().endsAt <= time) {
             free(ending.remove());
         }
         closedThrough = Math.max(closedThrough, time);
+    }
+
+    /**
+     * Most windows end together, at round times, and their results wait for all of them. So the epochs before each take
+     * a share of merging their older panes.
+     */
+    private void prepareLaterWindows(long time) {
+        long epochMs = lane.epochEnd(time) - lane.epochStart(time);
+        List<StandingQuery> share = new ArrayList<>();
+        for (int ahead = 1; ahead <= PREPARING_EPOCHS; ahead++) {
+            for (StandingQuery query : schedule.dueAt(time + ahead * epochMs)) {
+                if (query.sizeMs > query.slideMs
+                        && query.slideMs > PREPARING_EPOCHS * epochMs
+                        && query.id % PREPARING_EPOCHS == ahead - 1) {
+                    share.add(query);
+                }
+            }
+        }
+        QueryRun.forEachWarmed(share, query -> query.fold.prepareWindow(query));
     }
 
     private void closeWindow(StandingQuery query) {

@@ -54,6 +54,11 @@ final class StandingQuery {
         return Math.max(startsAt, nextEnd - sizeMs);
     }
 
+    /** The first instant after this one at which the query or one of its windows starts. */
+    long paneEnd(long time) {
+        return time < startsAt ? startsAt : time - Math.floorMod(time + sizeMs, slideMs) + slideMs;
+    }
+
     /** The latest instant at or before this one from which one of its open windows sees, if there is any. */
     long paneStart(long time) {
         return !isScheduled() || time < seesFrom()

@@ -2,6 +2,7 @@ package dev.millrace.engine.window;
 
 import dev.millrace.engine.expression.Evaluator;
 import dev.millrace.engine.group.BodyMerger;
+import dev.millrace.engine.group.GroupScratch;
 import dev.millrace.engine.group.Groups;
 import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.records.ColumnVector;
@@ -22,14 +23,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns a window's groups into result rows, a block at a time. One serves a whole shard. */
 final class WindowWriter {
-    /** So few have been fetched with their query. */
-    private static final int FEW_GROUPS = 8;
+    final GroupScratch scratch = new GroupScratch();
+    final BodyMerger merger = new BodyMerger();
+    final Tallies tallies = new Tallies();
 
     /** Only written, so that the compiler keeps the reads that warm the cache. */
     long warmed;
 
-    final IntArrayList scratch = new IntArrayList();
-    final BodyMerger merger = new BodyMerger();
     private final Evaluator evaluator = new Evaluator();
     private final Map<GroupRows.Shape, GroupRows> groupRowsByShape = new HashMap<>();
 
@@ -113,20 +113,16 @@ final class WindowWriter {
 
     /** Fills a block with the next of the chosen groups, or of all, that have rows. Returns where to go on from. */
     private int fill(GroupRows rows, StandingQuery query, Groups groups, @Nullable IntArrayList chosen, int from) {
-        rows.batch.clear();
         rowCount = 0;
         long seesFrom = query.seesFrom();
         int next = from;
-        if (chosen == null && groups.size() > FEW_GROUPS) {
-            warmed = groups.warmPanes(from, Math.min(groups.size(), from + GroupRows.CAPACITY), seesFrom);
-        }
         for (; next < countOf(groups, chosen) && rowCount < GroupRows.CAPACITY; next++) {
             int group = chosen == null ? next : chosen.getInt(next);
             if (groups.hasRowsSince(group, seesFrom)) {
-                overflows += rows.set(rowCount, groups, group, query, scratch);
                 rowGroups[rowCount++] = group;
             }
         }
+        overflows += rows.set(groups, rowGroups, rowCount, query, scratch);
         return next;
     }
 
