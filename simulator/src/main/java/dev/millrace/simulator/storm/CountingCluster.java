@@ -54,7 +54,8 @@ public final class CountingCluster {
     private long rowsInDoubt;
     private int unanswered;
 
-    public CountingCluster(long seed, int size, String router, int streams) {
+    /** A task of the fold step costs as much as {@code tasksPerFold} others. */
+    public CountingCluster(long seed, int size, String router, int streams, int tasksPerFold) {
         world = new World(seed);
         List<String> founders = IntStream.range(0, Math.min(5, size))
                 .mapToObj(CountingCluster::addressOf)
@@ -62,7 +63,7 @@ public final class CountingCluster {
         for (int number = 0; number < size; number++) {
             Machine machine = world.machine(addressOf(number));
             machine.setCpuCount(1);
-            Environment environment = machine.start();
+            Environment environment = CostlyFolds.in(machine.start(), tasksPerFold);
             machine.execute(() -> nodes.add(new Node(
                     environment,
                     new NodeOptions(founders, null, router, 256 << 20, NodeOptions.DEFAULT_SHARD_BUDGET))));

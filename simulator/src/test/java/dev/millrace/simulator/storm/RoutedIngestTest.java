@@ -109,7 +109,7 @@ class RoutedIngestTest {
     }
 
     private static CountingCluster start(String router) {
-        CountingCluster cluster = new CountingCluster(1, 5, router, 1);
+        CountingCluster cluster = new CountingCluster(1, 5, router, 1, 1);
         cluster.world().machines().forEach(machine -> machine.setCpuTaskMicros(300));
         cluster.machine(1).setCpuTaskMicros(4000);
         return cluster;
