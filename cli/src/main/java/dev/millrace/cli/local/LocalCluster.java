@@ -126,7 +126,7 @@ public final class LocalCluster {
                 .boxed()
                 .toList();
         int cores = Machine.cores(cpus);
-        JvmProfile profile = JvmProfile.choose(size, cores, Machine.memoryBytes(), userJvmFlags());
+        JvmProfile profile = JvmProfile.choose(size, cores, Machine.memoryBytes(), chosenJvmFlags());
         check(before, missing, profile);
 
         Map<Integer, LocalNode> nodes = new TreeMap<>();
@@ -195,9 +195,10 @@ public final class LocalCluster {
         return home.resolve("node-" + id);
     }
 
-    private static List<String> userJvmFlags() {
+    private List<String> chosenJvmFlags() {
         String flags = System.getenv().getOrDefault("MILLRACE_NODE_OPTS", "").strip();
-        return flags.isEmpty() ? List.of() : List.of(flags.split("\\s+"));
+        String all = (coreEach ? "-XX:ActiveProcessorCount=1 " : "") + flags;
+        return all.isEmpty() ? List.of() : List.of(all.split("\\s+"));
     }
 
     private static CommandFailure failure(Path dir, IOException cause) {

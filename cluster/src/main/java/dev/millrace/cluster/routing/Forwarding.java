@@ -25,6 +25,9 @@ final class Forwarding {
 
     private static final long UNNUMBERED_PATIENCE_MS = 10_000;
 
+    /** An unanswered request is mostly waiting for its tick, and the load on the last ack already counts it once. */
+    private static final int WORK_DISCOUNT = 3;
+
     /** It is meant for one start of one node, and serials rise within one start of its sender. */
     record ForwardedIngest(int toIncarnation, int fromIncarnation, long serial, Ingest request) {}
 
@@ -58,7 +61,7 @@ final class Forwarding {
     }
 
     void send(Ingest request, Neighbour to, CompletableFuture<Ack> reply) {
-        long work = request.work();
+        long work = request.work() / WORK_DISCOUNT;
         int bytes = request.body().length();
         boolean numbered = request.number() != null;
         long sentAtMs = nowMs();
