@@ -1,5 +1,9 @@
 package dev.millrace.engine;
 
+import dev.millrace.engine.expression.Evaluator;
+import dev.millrace.records.encoding.RowsReader;
+import dev.millrace.records.ColumnBatch;
+import dev.millrace.records.ColumnType;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,7 +29,8 @@ public final class EngineBenchmark {
     private static final int PARTITIONS = 8;
     private static final int TICK_MS = 20;
     private static final int BATCH_ROWS = 4000;
-    private static final int DISTINCT_BATCHES = 1000;
+    private static final int MOST_DISTINCT_ROWS = 4_000_000;
+    private static final int SAMPLED_ROWS = 500;
     private static final int WARMUP_SECONDS = Integer.getInteger("warmup", 62);
     private static final int MEASURED_SECONDS = Integer.getInteger("seconds", 20);
     private static final int PARTIALS = Integer.getInteger("partials", 1);
@@ -74,7 +79,7 @@ public final class EngineBenchmark {
     private EngineBenchmark(Workload workload) {
         this.workload = workload;
         stream = TestStream.of(0, workload.columns());
-        for (int i = 0; i < DISTINCT_BATCHES; i++) {
+        for (int i = 0; i < Math.min(MOST_DISTINCT_ROWS, 4 * workload.recordsPerSecond()) / BATCH_ROWS; i++) {
             batches.add(stream.encode(Stream.generate(() -> workload.record().apply(random))
                     .limit(BATCH_ROWS)
                     .toList()));
@@ -120,7 +125,7 @@ public final class EngineBenchmark {
         double nanos = seconds.getSum() / records;
         Collections.sort(costs.bursts);
         System.out.printf(
-                "%-16s %5.1fM/s %6.1f ns (best second %.1f; fold %.1f, finish %.1f, merge %.1f, windows %.1f); %d rows/s; partials %.1f MB/s;"
+                "%-16s %5.1fM/s %6.1f ns (best second %.1f; fold %.1f, finish %.1f, merge %.1f, windows %.1f); %.1f matches a record; %d rows/s; partials %.1f MB/s;"
                         + " burst %.1f + %.1f + %.1f ms; worst advance %.1f ms; add %d ms; graph %.1f MB; %s%n",
                 workload.name(),
                 1e3 / nanos,
@@ -130,6 +135,7 @@ public final class EngineBenchmark {
                 costs.finish / records,
                 costs.merge / records,
                 costs.windows / records,
+                matchesForARecord(),
                 costs.resultRows / MEASURED_SECONDS,
                 costs.partialBytes / 1e6 / MEASURED_SECONDS,
                 costs.medianBurstMs(0) / PARTIALS,
@@ -143,7 +149,7 @@ public final class EngineBenchmark {
 
     private void runFor(int seconds) {
         for (long end = now + 1000L * seconds; now < end; ) {
-            if (now % 100 == 40 && workload.queries() > 1) {
+            if (now % 100 == 40 && workload.queries() >= 100) {
                 replaceOneQuery();
             }
             now += TICK_MS;
@@ -182,7 +188,7 @@ public final class EngineBenchmark {
             for (Lane lane : Lane.ORDINARY) {
                 open.add(folds.computeIfAbsent(lane, this::openFolds)[thread]);
             }
-            Bytes batch = batches.get((int) (offset / BATCH_ROWS % DISTINCT_BATCHES));
+            Bytes batch = batches.get((int) (offset / BATCH_ROWS % batches.size()));
             graphs.get(thread).fold(new LoggedRows(0, stream.schema(), now - 1, offset, batch, new int[0]), open);
             offset += BATCH_ROWS;
         }
@@ -215,6 +221,25 @@ public final class EngineBenchmark {
             costs.bursts.add(burst);
             costs.resultRows += IntStream.of(block.rowCounts()).sum();
         }
+    }
+
+    /** How many queries' filters a record passes, in a sample. */
+    private double matchesForARecord() {
+        List<ColumnType> types = stream.schema().types();
+        ColumnBatch batch = new ColumnBatch(types);
+        boolean[] wanted = new boolean[types.size()];
+        Arrays.fill(wanted, true);
+        RowsReader reader = new RowsReader(types);
+        reader.reset(batches.get(0));
+        reader.next(batch, wanted);
+        Evaluator evaluator = new Evaluator();
+        int[] rows = IntStream.range(0, SAMPLED_ROWS).toArray();
+        int[] passed = new int[SAMPLED_ROWS];
+        long matches = 0;
+        for (RegisteredQuery query : queries.subList(0, workload.queries())) {
+            matches += evaluator.filter(query.plan().filter(), batch, rows, SAMPLED_ROWS, passed);
+        }
+        return (double) matches / SAMPLED_ROWS;
     }
 
     /** Of the first shard of long panes, once the code is compiled. */

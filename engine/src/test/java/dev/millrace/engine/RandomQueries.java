@@ -88,7 +88,8 @@ final class RandomQueries {
     }
 
     private String filter() {
-        return switch (random.nextInt(11)) {
+        return switch (random.nextInt(12)) {
+            case 11 -> pick("x", "b") + " BETWEEN " + (small() - 2) + " AND " + small() + " AND " + pick("a", "y") + " < " + small();
             case 8 -> "a = 1 AND x > " + random.nextInt(50) / 10.0;
             case 9 -> "t = 'a' AND b <= " + random.nextInt(30);
             case 10 -> "x - 1 < " + random.nextInt(50) / 10.0;
@@ -104,7 +105,11 @@ final class RandomQueries {
 
     private String condition() {
         String comparison = pick(" < ", " <= ", " > ", " >= ", " = ", " <> ");
-        return switch (random.nextInt(12)) {
+        return switch (random.nextInt(16)) {
+            case 12 -> pick("x", "b") + comparison + small() + pick(" * 2", " - 0.5", " / 0");
+            case 13 -> small() + " + 1" + comparison + pick("x", "a");
+            case 14 -> "t BETWEEN " + pick("'a'", "'ab'", "'a long text kez'") + " AND " + pick("'ab'", "'az'", "'b'");
+            case 15 -> pick("a", "x") + comparison + "b";
             case 0 -> "a = " + small();
             case 1 -> pick("a", "b", "x") + " IN (" + small() + ", " + small() + ", " + small() + ")";
             case 2, 3 -> "x" + comparison + random.nextInt(50) / 10.0;

@@ -1,5 +1,6 @@
 package dev.millrace.engine;
 
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BiFunction;
@@ -27,9 +28,15 @@ record Workload(
     private static final int RATE = 2_000_000;
 
     static List<Workload> all() {
+        return Stream.of(stormsAndProbes(), new FieldWorkloads(1).all(), new FieldWorkloads(10).all()).flatMap(List::stream).toList();
+    }
+
+    /** Each probe stresses one thing. */
+    private static List<Workload> stormsAndProbes() {
         return List.of(
                 new Workload("storm-2M", READINGS, 40_000, RATE, Workload::stormQuery, Workload::stormReading),
                 new Workload("storm-10M", READINGS, 40_000, 5 * RATE, Workload::stormQuery, Workload::stormReading),
+                new Workload("storm-15M", READINGS, 40_000, 15_000_000, Workload::stormQuery, Workload::stormReading),
                 new Workload("storm-30M", READINGS, 40_000, 15 * RATE, Workload::stormQuery, Workload::stormReading),
                 events(
                         "ranges",

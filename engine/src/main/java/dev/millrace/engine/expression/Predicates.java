@@ -70,22 +70,35 @@ final class Predicates {
 
     /** Narrows {@code rows} in place. */
     static int compare(Operator comparison, ColumnVector left, ColumnVector right, int[] rows, int count) {
+        int ifLess = comparison.holdsFor(-1) ? 1 : 0;
+        int ifEqual = comparison.holdsFor(0) ? 1 : 0;
+        int ifGreater = comparison.holdsFor(1) ? 1 : 0;
         int passedCount = 0;
+        if (left.type == ColumnType.DOUBLE && right.type == ColumnType.DOUBLE) {
+            for (int i = 0; i < count; i++) {
+                int row = rows[i];
+                double one = left.doubles[row];
+                double other = right.doubles[row];
+                rows[passedCount] = row;
+                passedCount += one < other ? ifLess : one > other ? ifGreater : ifEqual;
+            }
+            return passedCount;
+        }
         for (int i = 0; i < count; i++) {
             int row = rows[i];
+            int order = order(left, right, row);
             rows[passedCount] = row;
-            passedCount += comparison.holdsFor(order(left, right, row)) ? 1 : 0;
+            passedCount += order < 0 ? ifLess : order > 0 ? ifGreater : ifEqual;
         }
         return passedCount;
     }
 
+    /** They are not both doubles. */
     private static int order(ColumnVector left, ColumnVector right, int row) {
         if (left.type == ColumnType.VARCHAR) {
             return TextOrder.compare(left.texts[row], right.texts[row]);
         } else if (left.type == ColumnType.DOUBLE) {
-            return right.type == ColumnType.DOUBLE
-                    ? Double.compare(left.doubles[row], right.doubles[row])
-                    : -compareExactly(right.longs[row], left.doubles[row]);
+            return -compareExactly(right.longs[row], left.doubles[row]);
         }
         return right.type == ColumnType.DOUBLE
                 ? compareExactly(left.longs[row], right.doubles[row])

@@ -18,6 +18,7 @@ import java.util.List;
 final class KeyColumn {
     private static final int LEAST_CAPACITY = 8;
     private static final int ALWAYS_KEPT = 4096;
+    private static final int CACHED_CAPACITY = 1 << 16;
     private static final long SPREAD = 0x9E3779B97F4A7C15L;
     private static final long PARENT_SPREAD = 0xC2B2AE3D27D4EB4FL;
 
@@ -50,7 +51,7 @@ final class KeyColumn {
         long[] codes = values.type == ColumnType.VARCHAR
                 ? numberTexts(values, rows, count, scratch)
                 : OrderedLongs.of(values, rows, count, scratch);
-        if (table.length > ALWAYS_KEPT) {
+        if (table.length > CACHED_CAPACITY) {
             warm(codes, rows, parents, count);
         }
         if (values.mayHaveNulls) {
@@ -163,7 +164,7 @@ final class KeyColumn {
     private long[] numberTexts(ColumnVector values, int[] rows, int count, long[] codes) {
         for (int i = 0; i < count; i++) {
             int row = rows[i];
-            if (!values.isNull(row)) {
+            if (!values.isNull(row) && (i == 0 || row != rows[i - 1])) {
                 int code = textCodes.getOrDefault(values.texts[row], texts.size());
                 if (code == texts.size()) {
                     textCodes.put(values.texts[row], code);

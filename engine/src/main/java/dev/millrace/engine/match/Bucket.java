@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Bucket {
     /** So few entries are quicker to scan than to search. */
-    private static final int LEAF = 16;
+    private static final int LEAF = 8;
 
     private static final int LOW = 0;
     private static final int HIGH = 1;

@@ -1,5 +1,8 @@
 package dev.millrace.engine.match;
 
+import java.util.Arrays;
+import dev.millrace.sql.plan.Literals;
+import dev.millrace.sql.plan.Expr;
 import dev.millrace.records.ColumnBatch;
 import java.util.Objects;
 
@@ -43,6 +46,18 @@ final class Dispatcher {
             sink.matched(template, pairs.rows, pairs.ids, pairs.count);
         }
         pairs.count = 0;
+    }
+
+    /** Tests the rows for one term of a route that is not indexed, and hands on those that pass. */
+    void filter(int term, int[] rows, int count) {
+        Residual.Use residual = terms.all.get(term).residual;
+        Expr condition = residual == null ? Literals.TRUE : Objects.requireNonNull(residual.condition());
+        Pairs passed = work.delivered;
+        int passedCount = work.evaluator.filter(condition, batch, rows, count, passed.rows, (row, faults) -> faulted(term, faults));
+        if (passedCount > 0) {
+            Arrays.fill(passed.ids, 0, passedCount, terms.slots[term]);
+            sink.matched(terms.templates[term], passed.rows, passed.ids, passedCount);
+        }
     }
 
     /** Makes a changed bucket a ladder if it can be one, and tells the sink. */

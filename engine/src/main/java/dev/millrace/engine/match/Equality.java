@@ -1,5 +1,9 @@
 package dev.millrace.engine.match;
 
+import java.util.HashMap;
+import java.util.Map;
+import dev.millrace.engine.sharing.Exprs;
+import dev.millrace.sql.plan.Literals;
 import dev.millrace.engine.aggregate.OrderedLongs;
 import dev.millrace.records.ColumnType;
 import dev.millrace.sql.plan.Expr;
@@ -10,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +59,38 @@ record Equality(Probe probe, List<Object> constants, boolean exact) {
         return new Equality(probe, List.of(Substrings.hashOf(fixed.substring(0, length))), false);
     }
 
+    /** The few cells of a grid that cover a range. There is a grid for each power of four, so ranges of any width fit one. */
+    static Equality ofCells(Expr value, Range range) {
+        int shift = Math.max(0, Long.SIZE - 1 - Long.numberOfLeadingZeros(range.high() - range.low())) & ~1;
+        List<Object> cells = LongStream.rangeClosed(range.low() >> shift, range.high() >> shift).<Object>mapToObj(Long::valueOf).toList();
+        return new Equality(new Probe(value, Probe.Part.CELL, shift), cells, false);
+    }
+
+    /** Null unless the conditions keep a column between two texts that begin alike, as it then must too. */
+    static @Nullable Equality ofTextRange(List<Expr> conjuncts) {
+        Map<Expr, String> lows = new HashMap<>();
+        Map<Expr, String> highs = new HashMap<>();
+        for (Expr conjunct : conjuncts) {
+            if (conjunct instanceof Expr.Call call
+                    && call.operator().isComparison()
+                    && call.operator().holdsFor(1) != call.operator().holdsFor(-1)
+                    && call.operands().get(0) instanceof Expr.Input column
+                    && call.operands().get(1) instanceof Expr.TextLiteral bound) {
+                (call.operator().holdsFor(1) ? lows : highs).put(column, bound.value());
+                String prefix = commonPrefix(lows.getOrDefault(column, ""), highs.getOrDefault(column, ""));
+                if (!prefix.isEmpty()) {
+                    return new Equality(new Probe(column, Probe.Part.PREFIX, prefix.length()), List.of(prefix), false);
+                }
+            }
+        }
+        return null;
+    }
+
+    /** Null unless the condition has no literal, which makes it likely that other queries have it too. */
+    static @Nullable Equality ofGate(Expr condition) {
+        return Exprs.hasLeaf(condition, Literals::isLiteral) ? null : new Equality(new Probe(condition, Probe.Part.GATE, 0), List.of(1L), true);
+    }
+
     /** The literal as an ordered long or a string, or null if it is no literal that is held as the value is. */
     static @Nullable Object constant(Expr value, Expr literal) {
         if (literal instanceof Expr.LongLiteral number && value.type().heldAsLong()) {
@@ -62,6 +99,15 @@ record Equality(Probe probe, List<Object> constants, boolean exact) {
             return OrderedLongs.of(number.value() + 0.0);
         }
         return literal instanceof Expr.TextLiteral text ? text.value() : null;
+    }
+
+    private static String commonPrefix(String one, String other) {
+        int most = Math.min(LONGEST_PART, Math.min(one.length(), other.length()));
+        int length = 0;
+        while (length < most && one.charAt(length) == other.charAt(length)) {
+            length++;
+        }
+        return one.substring(0, length);
     }
 
     /** Null unless it is LIKE with a literal pattern and no escape. */

@@ -91,7 +91,7 @@ final class EqualityIndex {
         if (values.type == ColumnType.VARCHAR) {
             constants[level].lookUp(probes[level], values.texts, rows, count, ids);
         } else {
-            constants[level].lookUp(OrderedLongs.of(values, rows, count, work.longs), rows, count, ids);
+            constants[level].lookUp(probes[level].partOf(values, rows, count, work.longs), rows, count, ids);
         }
         if (level > 0) {
             for (int i = 0; i < count; i++) {

@@ -1,5 +1,7 @@
 package dev.millrace.engine.match;
 
+import java.util.function.Function;
+import java.util.Objects;
 import dev.millrace.records.ColumnType;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Literals;
@@ -89,25 +91,50 @@ enum FilterSplitter {
                 ranges.merge(subjectOf(conjunct), range, Range::intersect);
             }
         }
+        Equality rough = probes.isEmpty() ? takeRoughEquality(conjuncts, ranges) : null;
+        if (rough != null) {
+            probes.add(rough.probe());
+            constants.add(rough.constants());
+        }
         Expr ranged = narrowest(ranges);
         residual.removeIf(
                 conjunct -> rangeOf(conjunct) != null && subjectOf(conjunct).equals(ranged));
         Clause clause =
                 new Clause(new Route(probes, ranged), constants, ranges.getOrDefault(ranged, Range.ALL), residual);
-        return clause.route().isIndexed() ? clause : bySubstring(clause);
+        return clause.route().isIndexed() ? clause : asLastResort(clause);
     }
 
-    /** Searching text costs more than a lookup, so it is the last resort. */
-    private Clause bySubstring(Clause unindexed) {
-        List<Expr> residual = unindexed.residual();
-        for (int i = 0; i < residual.size(); i++) {
-            Equality search = Equality.ofSubstring(residual.get(i));
-            if (search != null && mayIndex(search.probe().value(), i)) {
-                Route route = new Route(List.of(search.probe()), null);
-                return new Clause(route, List.of(search.constants()), Range.ALL, residual);
+    /** A route has only one range, and none of text. So another becomes a lookup, and is also tested afterwards. */
+    private static @Nullable Equality takeRoughEquality(List<Expr> conjuncts, Map<Expr, Range> ranges) {
+        if (ranges.size() > 1 && narrowest(ranges) instanceof Expr.Input column) {
+            Range range = Objects.requireNonNull(ranges.get(column));
+            if (range.hasBothEnds() && !range.isEmpty()) {
+                ranges.remove(column);
+                return Equality.ofCells(column, range);
             }
         }
-        return unindexed;
+        return Equality.ofTextRange(conjuncts);
+    }
+
+    /** Searching text costs more than a lookup, and a gate only spares each term the rows that fail it. */
+    private Clause asLastResort(Clause unindexed) {
+        Clause searched = byOneProbe(unindexed.residual(), Equality::ofSubstring);
+        Clause gated = unindexed.residual().size() > 1 ? byOneProbe(unindexed.residual(), Equality::ofGate) : null;
+        return searched != null ? searched : gated != null ? gated : unindexed;
+    }
+
+    private @Nullable Clause byOneProbe(List<Expr> conditions, Function<Expr, @Nullable Equality> equalityOf) {
+        for (int i = 0; i < conditions.size(); i++) {
+            Equality equality = equalityOf.apply(conditions.get(i));
+            if (equality != null && mayIndex(equality.probe().value(), i)) {
+                List<Expr> residual = new ArrayList<>(conditions);
+                if (equality.exact()) {
+                    residual.remove(i);
+                }
+                return new Clause(new Route(List.of(equality.probe()), null), List.of(equality.constants()), Range.ALL, residual);
+            }
+        }
+        return null;
     }
 
     /** An earlier condition may be a guard, as in {@code b <> 0 AND a / b > 1}. Going round it would count faults. */

@@ -21,6 +21,9 @@ final class Matcher {
 
     private static final int RETRY_BLOCKS = 64;
 
+    /** From so many rows on, a pass for each term costs less than making pairs of every row and term. */
+    private static final int ROWS_FOR_A_PASS = 8;
+
     record Key(Route route, int template) {}
 
     private final Key key;
@@ -144,7 +147,9 @@ final class Matcher {
         if (ranged != null) {
             keepWithinHulls(ranged, batch, work);
         }
-        if (ranged == null && placementCount == bucketCount) {
+        if (!key.route.isIndexed() && hasResiduals() && candidates.count >= ROWS_FOR_A_PASS) {
+            termsOf(candidates.ids[0]).forEach(term -> out.filter(term, candidates.rows, candidates.count));
+        } else if (ranged == null && placementCount == bucketCount) {
             for (int i = 0; i < candidates.count; i++) {
                 candidates.ids[i] = firstTerms[candidates.ids[i]];
             }

@@ -26,6 +26,7 @@ public final class PredicateIndex {
     private final Object2IntOpenHashMap<Route> matchersOfRoute = new Object2IntOpenHashMap<>();
     private final Map<Residual.Shape, Residual> residualsByShape = new HashMap<>();
     private final Slots<Residual> residuals = new Slots<>();
+    private final ConstantFolder constantFolder = new ConstantFolder();
     private final Terms terms = new Terms();
 
     private final boolean usesLadders;
@@ -35,7 +36,8 @@ public final class PredicateIndex {
     }
 
     /** Returns what to {@link #remove} later, which is null for a filter that plainly nothing can pass. */
-    public @Nullable Term add(Expr filter, int template, int slot) {
+    public @Nullable Term add(Expr written, int template, int slot) {
+        Expr filter = constantFolder.fold(written);
         List<Clause> clauses = FilterSplitter.ANY_EXPRESSION.split(filter);
         if (matchersOfRoute.size() >= EXPRESSION_ROUTES
                 && !clauses.stream().allMatch(clause -> matchersOfRoute.containsKey(clause.route()))) {
@@ -46,7 +48,7 @@ public final class PredicateIndex {
             if (!clause.range().isEmpty()) {
                 int id = terms.all.next();
                 Matcher matcher = matcherFor(clause.route(), template);
-                chain = new Term(id, matcher, matcher.add(id, clause), useResidual(clause.residual()), chain);
+                chain = new Term(id, matcher, matcher.add(id, clause), useResidual(clause), chain);
                 boolean alone = clauses.size() == 1 && chain.buckets.length == 1 && chain.residual == null;
                 terms.add(chain, template, slot, usesLadders && alone);
             }
@@ -91,12 +93,13 @@ public final class PredicateIndex {
         });
     }
 
-    private Residual.@Nullable Use useResidual(List<Expr> conditions) {
-        if (conditions.isEmpty()) {
+    private Residual.@Nullable Use useResidual(Clause clause) {
+        if (clause.residual().isEmpty()) {
             return null;
         }
         List<Expr> constants = new ArrayList<>();
-        Residual.Shape shape = Residual.shapeOf(FilterSplitter.connect(Operator.AND, conditions), constants);
+        Expr condition = FilterSplitter.connect(Operator.AND, clause.residual());
+        Residual.Shape shape = Residual.shapeOf(condition, constants);
         Residual residual = residualsByShape.get(shape);
         if (residual == null) {
             residual = new Residual(residuals.next(), shape);
@@ -104,6 +107,6 @@ public final class PredicateIndex {
             residualsByShape.put(shape, residual);
         }
         residual.uses++;
-        return new Residual.Use(residual, constants.toArray(Expr[]::new));
+        return new Residual.Use(residual, constants.toArray(Expr[]::new), clause.route().isIndexed() ? null : condition);
     }
 }

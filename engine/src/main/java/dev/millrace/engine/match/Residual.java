@@ -1,5 +1,6 @@
 package dev.millrace.engine.match;
 
+import org.jspecify.annotations.Nullable;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
@@ -23,8 +24,12 @@ final class Residual {
      */
     record Shape(Expr condition, List<Integer> sources, List<ColumnType> types) {}
 
-    /** One term's use of a residual. */
-    record Use(Residual residual, Expr[] constants) {}
+    /**
+     * One term's use of a residual.
+     *
+     * @param condition over the record row, and kept only on a route that is not indexed
+     */
+    record Use(Residual residual, Expr[] constants, @Nullable Expr condition) {}
 
     final int id;
     final Shape shape;

@@ -10,7 +10,8 @@ record Route(List<Probe> probes, @Nullable Expr ranged) {
         return probes.size() == 1 && probes.get(0).part() == Probe.Part.INSIDE;
     }
 
+    /** If not, the route has one bucket, and each of its terms is tested on each row that gets there. */
     boolean isIndexed() {
-        return !probes.isEmpty() || ranged != null;
+        return ranged != null || (!probes.isEmpty() && probes.get(0).part() != Probe.Part.GATE);
     }
 }

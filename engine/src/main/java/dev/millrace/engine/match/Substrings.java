@@ -1,5 +1,8 @@
 package dev.millrace.engine.match;
 
+import java.util.function.Function;
+import java.util.HashMap;
+import java.util.Map;
 import dev.millrace.records.ColumnVector;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -7,7 +10,7 @@ import java.util.Arrays;
 /**
  * Finds the buckets of patterns such as {@code %error%} by a rolling hash of every stretch of the text that is as long as
  * they are (Rabin-Karp). Unlike an equality, a row may be in several. The residual tests the pattern itself, so a
- * collision of hashes only costs time.
+ * collision of hashes only costs time. Texts repeat, so each is searched once in a block.
  */
 final class Substrings {
     /** Hears of each bucket that a row is in, once. */
@@ -29,27 +32,32 @@ final class Substrings {
 
     static void search(
             Probe probe, ConstantTable hashes, ColumnVector values, int[] rows, int count, Listener listener) {
-        int length = probe.length();
+        // The listener may evaluate other expressions, which reuses the vector.
+        String[] texts = new String[count];
+        Arrays.setAll(texts, i -> values.isNull(rows[i]) ? "" : values.texts[rows[i]]);
+        Map<String, int[]> searched = new HashMap<>();
+        Function<String, int[]> search = text -> bucketsOf(text, probe.length(), hashes);
+        for (int i = 0; i < count; i++) {
+            for (int bucket : searched.computeIfAbsent(texts[i], search)) {
+                listener.found(rows[i], bucket);
+            }
+        }
+    }
+
+    private static int[] bucketsOf(String text, int length, ConstantTable hashes) {
         long leavingWeight = 1;
         for (int i = 0; i < length; i++) {
             leavingWeight *= BASE;
         }
-        // The listener may evaluate other expressions, which reuses the vector.
-        String[] texts = new String[count];
-        Arrays.setAll(texts, i -> values.isNull(rows[i]) ? "" : values.texts[rows[i]]);
-        IntArrayList seen = new IntArrayList();
-        for (int i = 0; i < count; i++) {
-            String text = texts[i];
-            long hash = 0;
-            seen.clear();
-            for (int at = 0; at < text.length(); at++) {
-                hash = hash * BASE + text.charAt(at) - (at < length ? 0 : leavingWeight * text.charAt(at - length));
-                int bucket = at + 1 < length ? ConstantTable.ABSENT : hashes.idOf(hash);
-                if (bucket != ConstantTable.ABSENT && !seen.contains(bucket)) {
-                    seen.add(bucket);
-                    listener.found(rows[i], bucket);
-                }
+        IntArrayList found = new IntArrayList(0);
+        long hash = 0;
+        for (int at = 0; at < text.length(); at++) {
+            hash = hash * BASE + text.charAt(at) - (at < length ? 0 : leavingWeight * text.charAt(at - length));
+            int bucket = at + 1 < length ? ConstantTable.ABSENT : hashes.idOf(hash);
+            if (bucket != ConstantTable.ABSENT && !found.contains(bucket)) {
+                found.add(bucket);
             }
         }
+        return found.toIntArray();
     }
 }

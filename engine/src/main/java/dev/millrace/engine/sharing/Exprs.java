@@ -3,6 +3,7 @@ package dev.millrace.engine.sharing;
 import dev.millrace.sql.plan.Expr;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 
 /** Walks over expressions. */
 public final class Exprs {
@@ -16,6 +17,19 @@ public final class Exprs {
                 forEachInput(operand, action);
             }
         }
+    }
+
+    /** Whether any of its inputs and literals passes the test. */
+    public static boolean hasLeaf(Expr expr, Predicate<Expr> test) {
+        if (!(expr instanceof Expr.Call call)) {
+            return test.test(expr);
+        }
+        for (Expr operand : call.operands()) {
+            if (hasLeaf(operand, test)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** A hash that is the same in every JVM, which a record's own is not. Partitions, and so stored state, rest on it. */

@@ -61,6 +61,17 @@ public enum Operator {
         return compareTo(EQUAL) >= 0 && compareTo(GREATER_OR_EQUAL) <= 0;
     }
 
+    /** The comparison that means the same with its operands swapped. */
+    public Operator mirrored() {
+        return switch (this) {
+            case LESS -> GREATER;
+            case LESS_OR_EQUAL -> GREATER_OR_EQUAL;
+            case GREATER -> LESS;
+            case GREATER_OR_EQUAL -> LESS_OR_EQUAL;
+            default -> this;
+        };
+    }
+
     /** Whether this comparison is TRUE of operands whose order is given as by a comparator. */
     public boolean holdsFor(int order) {
         return switch (this) {

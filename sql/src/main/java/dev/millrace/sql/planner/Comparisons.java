@@ -28,7 +28,7 @@ final class Comparisons {
 
     static Expr compare(Operator comparison, Expr left, Expr right, Token place) {
         if (Literals.isLiteral(left) && !Literals.isLiteral(right)) {
-            return compare(mirrored(comparison), right, left, place);
+            return compare(comparison.mirrored(), right, left, place);
         }
         return new Expr.Call(comparison, comparable(left, right, place), ColumnType.BOOLEAN);
     }
@@ -105,15 +105,5 @@ final class Comparisons {
             return Double.compare(real.value(), ((Expr.DoubleLiteral) right).value());
         }
         return ((Expr.TextLiteral) left).value().compareTo(((Expr.TextLiteral) right).value());
-    }
-
-    private static Operator mirrored(Operator comparison) {
-        return switch (comparison) {
-            case LESS -> Operator.GREATER;
-            case LESS_OR_EQUAL -> Operator.GREATER_OR_EQUAL;
-            case GREATER -> Operator.LESS;
-            case GREATER_OR_EQUAL -> Operator.LESS_OR_EQUAL;
-            default -> comparison;
-        };
     }
 }
