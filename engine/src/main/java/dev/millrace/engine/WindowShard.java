@@ -27,6 +27,12 @@ public interface WindowShard {
     void merge(long epochEnd, Bytes partial);
 
     /**
+     * Does what needs no new records of the work that is due at this epoch's end, when results will be waiting for it.
+     * Calling it changes no result, and does nothing once the epoch has had a partial.
+     */
+    void prepare(long epochEnd);
+
+    /**
      * Gives every window that ends after the previous call's time and at or before this one. All records accepted
      * before {@code time} have been merged, and no others. Stretches with no rows are skipped, not stepped through.
      */

@@ -1,9 +1,9 @@
 package dev.millrace.engine;
 
 import dev.millrace.engine.expression.Evaluator;
-import dev.millrace.records.encoding.RowsReader;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
+import dev.millrace.records.encoding.RowsReader;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -154,6 +154,9 @@ public final class EngineBenchmark {
             }
             now += TICK_MS;
             foldTick();
+            if (now % 1000 == 500) {
+                prepareWindows();
+            }
             for (Lane lane : Lane.ORDINARY) {
                 if (lane.epochEnd(now - 1) == now) {
                     long[] before = costs.closing();
@@ -167,6 +170,12 @@ public final class EngineBenchmark {
             }
             graphs.forEach(graph -> graph.forgetEndedBy(now));
         }
+    }
+
+    private void prepareWindows() {
+        long started = System.nanoTime();
+        shards.get(Lane.WHOLE_SECONDS).forEach(shard -> shard.prepare(Lane.WHOLE_SECONDS.epochEnd(now)));
+        costs.windows += System.nanoTime() - started;
     }
 
     private void replaceOneQuery() {

@@ -1,16 +1,16 @@
 package dev.millrace.engine;
 
-import java.util.stream.Stream;
-import java.util.TreeMap;
-import java.util.Random;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Arrays;
-import dev.millrace.engine.window.WindowLimits;
-import dev.millrace.records.ColumnBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.engine.window.WindowLimits;
+import dev.millrace.records.ColumnBatch;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class FieldWorkloadsTest {
     private static final long START = 1_800_000_000_000L;
     private static final long END = START + 60_000;
-    private static final int BATCHES = 16;
+    private static final int BATCHES = 12;
     private static final int BATCH_ROWS = 400;
 
     static Stream<Named<Workload>> workloads() {
@@ -43,16 +43,20 @@ class FieldWorkloadsTest {
         }
         Map<Long, List<Window>> windows = new TreeMap<>();
         for (int batch = 0; batch < BATCHES; batch++) {
-            long time = START + 400L * batch;
-            List<Object[]> rows = Stream.generate(() -> workload.record().apply(random)).limit(BATCH_ROWS).toList();
+            long time = START + 1000L * batch;
+            List<Object[]> rows = Stream.generate(() -> workload.record().apply(random))
+                    .limit(BATCH_ROWS)
+                    .toList();
             for (Object[] row : rows) {
                 ColumnBatch record = NaiveQuery.rowOf(stream.schema().types(), Arrays.asList(row));
                 queries.forEach(query -> query.accept(time, record));
             }
-            LoggedRows logged = new LoggedRows(0, stream.schema(), time, (long) batch * BATCH_ROWS, stream.encode(rows), new int[0]);
+            LoggedRows logged = new LoggedRows(
+                    0, stream.schema(), time, (long) batch * BATCH_ROWS, stream.encode(rows), new int[0]);
             shards.forEach((lane, shard) -> {
                 MegaGraph.Fold fold = graph.open(lane, lane.epochEnd(time));
                 graph.fold(logged, List.of(fold));
+                shard.prepare(lane.epochEnd(time));
                 shard.merge(lane.epochEnd(time), fold.finish().get(0));
                 Window.collect(shard.advanceTo(lane.epochEnd(time)), windows);
             });
@@ -61,7 +65,9 @@ class FieldWorkloadsTest {
 
         assertThat(windows).isNotEmpty();
         for (NaiveQuery query : queries) {
-            assertThat(windows.getOrDefault(query.registered.id(), List.of())).as(query.text).isEqualTo(query.windowsThrough(END));
+            assertThat(windows.getOrDefault(query.registered.id(), List.of()))
+                    .as(query.text)
+                    .isEqualTo(query.windowsThrough(END));
         }
     }
 }

@@ -89,7 +89,9 @@ final class RandomQueries {
 
     private String filter() {
         return switch (random.nextInt(12)) {
-            case 11 -> pick("x", "b") + " BETWEEN " + (small() - 2) + " AND " + small() + " AND " + pick("a", "y") + " < " + small();
+            case 11 ->
+                pick("x", "b") + " BETWEEN " + (small() - 2) + " AND " + small() + " AND " + pick("a", "y") + " < "
+                        + small();
             case 8 -> "a = 1 AND x > " + random.nextInt(50) / 10.0;
             case 9 -> "t = 'a' AND b <= " + random.nextInt(30);
             case 10 -> "x - 1 < " + random.nextInt(50) / 10.0;

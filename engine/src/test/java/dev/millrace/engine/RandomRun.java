@@ -202,7 +202,12 @@ final class RandomRun {
                 advanceTo(Math.max(advancedTo, epochStart - random.nextInt(300)));
             }
             listener.catchUp(epochEnd, this::tell);
-            partials.forEach(partial -> shard.merge(epochEnd, partial));
+            for (Bytes partial : partials) {
+                if (random.nextBoolean()) {
+                    shard.prepare(epochEnd);
+                }
+                shard.merge(epochEnd, partial);
+            }
             advanceTo(epochEnd);
         }
 

@@ -1,11 +1,11 @@
 package dev.millrace.engine;
 
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Queries and records for {@link EngineBenchmark}.
@@ -28,7 +28,9 @@ record Workload(
     private static final int RATE = 2_000_000;
 
     static List<Workload> all() {
-        return Stream.of(stormsAndProbes(), new FieldWorkloads(1).all(), new FieldWorkloads(10).all()).flatMap(List::stream).toList();
+        return Stream.of(stormsAndProbes(), new FieldWorkloads(1).all(), new FieldWorkloads(10).all())
+                .flatMap(List::stream)
+                .toList();
     }
 
     /** Each probe stresses one thing. */

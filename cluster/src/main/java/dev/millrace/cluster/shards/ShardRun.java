@@ -49,6 +49,9 @@ final class ShardRun {
     /** How much later each turn closes an epoch. It is about as long as the first takes to close and deliver it. */
     private static final long TURN_MS = 60;
 
+    /** So far into a long epoch, the last one's results are out. Partitions then prepare their windows in turn. */
+    private static final long LULL_MS = 300;
+
     private static final long PROGRESS_STEP_MS = 200;
 
     private final ShardId shard;
@@ -136,6 +139,10 @@ final class ShardRun {
         // No window ends inside an epoch, so subscribers can be told of progress through a long one.
         long quietThrough = Math.min(sealedThrough, shard.lane().epochEnd(advancedTo) - 1);
         windows.passTime(quietThrough - Math.floorMod(quietThrough, PROGRESS_STEP_MS));
+        long epochEnd = shard.lane().epochEnd(advancedTo);
+        if (sealedThrough >= advancedTo + LULL_MS + shard.partition() * TURN_MS && sealedThrough < epochEnd) {
+            windows.prepare(epochEnd);
+        }
     }
 
     /** Asks for the batches that are overdue, oldest first. Returns whether one of them seems lost for good. */

@@ -41,6 +41,7 @@ final class Windows {
     private List<Runnable> steps = new ArrayList<>();
     private boolean changedSinceAdvance = true;
     private long reportedThrough;
+    private long preparedFor;
     private Advanced latest = new Advanced(ResultBlock.EMPTY, 0, List.of(), Map.of(), Map.of());
 
     Windows(WorkQueue queue, Lane lane, CostMeter meter, long startTime, Output output, Runnable onRoom) {
@@ -116,6 +117,14 @@ final class Windows {
                 output.checkpoint(new Checkpoint(to, checkpointTickIndex, state));
                 onRoom.run();
             });
+        }
+    }
+
+    /** Uses a lull inside an epoch to shorten its close. It acts once for each. */
+    void prepare(long epochEnd) {
+        if (preparedFor != epochEnd && latest.nextWindowEnd() == epochEnd && queue.size() == 0) {
+            preparedFor = epochEnd;
+            queue.post(() -> shard.prepare(epochEnd));
         }
     }
 

@@ -45,6 +45,9 @@ public final class Groups extends GroupRecords {
     /** No pane of this epoch is later. */
     private long latestTime = NEVER;
 
+    /** A newest pane from before this keeps its time, but its rows are in the history, and it takes no more. */
+    private long retiredBefore = NEVER;
+
     /** The first so many groups are in order of key. */
     private int sortedCount;
 
@@ -59,6 +62,16 @@ public final class Groups extends GroupRecords {
 
     /** Merges a run of written cells into distinct groups, whose numbers it overwrites. Returns how many panes began. */
     int add(int[] groups, int count, ByteReader cells, Placement placement) {
+        return addAt(
+                groups,
+                count,
+                cells,
+                placement.paneStart < retiredBefore
+                        ? new Placement(placement.time, retiredBefore, placement.neededFrom)
+                        : placement);
+    }
+
+    private int addAt(int[] groups, int count, ByteReader cells, Placement placement) {
         if (!isLatest(placement.time)) {
             return addOutOfOrder(groups, count, cells, placement);
         }
@@ -95,13 +108,36 @@ public final class Groups extends GroupRecords {
         if (newest != NEVER && newest >= placement.paneStart) {
             return false;
         }
-        int at = group * stride + CELL;
-        if (newest != NEVER && newest >= placement.neededFrom) {
-            history.append(group, newest, this, at);
-        }
-        clear(at, at + layout.wordCount());
+        retire(group, placement.neededFrom);
         words[group * stride + TIME] = placement.time ^ NEVER;
         return true;
+    }
+
+    /** Empties the newest pane, into the history if a window needs it. */
+    private void retire(int group, long neededFrom) {
+        long newest = newestTime(group);
+        if (newest != NEVER && newest >= retiredBefore) {
+            int at = group * stride + CELL;
+            if (newest >= neededFrom) {
+                history.append(group, newest, this, at);
+            }
+            clear(at, at + layout.wordCount());
+        }
+    }
+
+    /**
+     * Moves the newest panes that are older than {@code paneStart} to the history now, and not when their successors
+     * begin. Call it only between epochs.
+     */
+    public void retirePanesBefore(long paneStart, long neededFrom) {
+        if (paneStart > retiredBefore) {
+            for (int group = 0; group < size(); group++) {
+                if (newestTime(group) < paneStart) {
+                    retire(group, neededFrom);
+                }
+            }
+            retiredBefore = paneStart;
+        }
     }
 
     /** Merges one cell, whose place is the only element of {@code cell}. */

@@ -1,14 +1,15 @@
 package dev.millrace.engine.match;
 
+import dev.millrace.engine.expression.Evaluator;
+import dev.millrace.engine.sharing.Exprs;
+import dev.millrace.records.ColumnBatch;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.ColumnVector;
+import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Operator;
 import java.util.ArrayList;
 import java.util.List;
-import dev.millrace.engine.sharing.Exprs;
-import dev.millrace.engine.expression.Evaluator;
-import dev.millrace.records.ColumnBatch;
-import dev.millrace.records.ColumnVector;
-import dev.millrace.records.ColumnType;
-import dev.millrace.sql.plan.Operator;
-import dev.millrace.sql.plan.Expr;
+
 /** Works out the constant side of a comparison, so that {@code kw > 2 * 3} is indexed as {@code kw > 6} is. */
 final class ConstantFolder {
     private static final int[] ONE_ROW = {0};

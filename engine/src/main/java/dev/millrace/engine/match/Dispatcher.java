@@ -1,9 +1,9 @@
 package dev.millrace.engine.match;
 
-import java.util.Arrays;
-import dev.millrace.sql.plan.Literals;
-import dev.millrace.sql.plan.Expr;
 import dev.millrace.records.ColumnBatch;
+import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Literals;
+import java.util.Arrays;
 import java.util.Objects;
 
 /** Takes one matcher's pairs of a row and a term for one block, tests their residuals, and hands them to the sink. */
@@ -53,7 +53,8 @@ final class Dispatcher {
         Residual.Use residual = terms.all.get(term).residual;
         Expr condition = residual == null ? Literals.TRUE : Objects.requireNonNull(residual.condition());
         Pairs passed = work.delivered;
-        int passedCount = work.evaluator.filter(condition, batch, rows, count, passed.rows, (row, faults) -> faulted(term, faults));
+        int passedCount = work.evaluator.filter(
+                condition, batch, rows, count, passed.rows, (row, faults) -> faulted(term, faults));
         if (passedCount > 0) {
             Arrays.fill(passed.ids, 0, passedCount, terms.slots[term]);
             sink.matched(terms.templates[term], passed.rows, passed.ids, passedCount);

@@ -1,17 +1,17 @@
 package dev.millrace.engine.match;
 
-import java.util.HashMap;
-import java.util.Map;
-import dev.millrace.engine.sharing.Exprs;
-import dev.millrace.sql.plan.Literals;
 import dev.millrace.engine.aggregate.OrderedLongs;
+import dev.millrace.engine.sharing.Exprs;
 import dev.millrace.records.ColumnType;
 import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.Operator;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
@@ -62,7 +62,9 @@ record Equality(Probe probe, List<Object> constants, boolean exact) {
     /** The few cells of a grid that cover a range. There is a grid for each power of four, so ranges of any width fit one. */
     static Equality ofCells(Expr value, Range range) {
         int shift = Math.max(0, Long.SIZE - 1 - Long.numberOfLeadingZeros(range.high() - range.low())) & ~1;
-        List<Object> cells = LongStream.rangeClosed(range.low() >> shift, range.high() >> shift).<Object>mapToObj(Long::valueOf).toList();
+        List<Object> cells = LongStream.rangeClosed(range.low() >> shift, range.high() >> shift)
+                .<Object>mapToObj(Long::valueOf)
+                .toList();
         return new Equality(new Probe(value, Probe.Part.CELL, shift), cells, false);
     }
 
@@ -88,7 +90,9 @@ record Equality(Probe probe, List<Object> constants, boolean exact) {
 
     /** Null unless the condition has no literal, which makes it likely that other queries have it too. */
     static @Nullable Equality ofGate(Expr condition) {
-        return Exprs.hasLeaf(condition, Literals::isLiteral) ? null : new Equality(new Probe(condition, Probe.Part.GATE, 0), List.of(1L), true);
+        return Exprs.hasLeaf(condition, Literals::isLiteral)
+                ? null
+                : new Equality(new Probe(condition, Probe.Part.GATE, 0), List.of(1L), true);
     }
 
     /** The literal as an ordered long or a string, or null if it is no literal that is held as the value is. */

@@ -1,6 +1,5 @@
 package dev.millrace.engine.match;
 
-import dev.millrace.engine.aggregate.OrderedLongs;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;

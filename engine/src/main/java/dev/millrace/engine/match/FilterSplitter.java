@@ -1,7 +1,5 @@
 package dev.millrace.engine.match;
 
-import java.util.function.Function;
-import java.util.Objects;
 import dev.millrace.records.ColumnType;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Literals;
@@ -10,6 +8,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Splits a filter into clauses, such that a row passes the filter exactly when it passes one clause, and only one. */
@@ -131,7 +131,8 @@ enum FilterSplitter {
                 if (equality.exact()) {
                     residual.remove(i);
                 }
-                return new Clause(new Route(List.of(equality.probe()), null), List.of(equality.constants()), Range.ALL, residual);
+                return new Clause(
+                        new Route(List.of(equality.probe()), null), List.of(equality.constants()), Range.ALL, residual);
             }
         }
         return null;

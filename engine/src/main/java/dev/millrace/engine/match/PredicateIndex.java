@@ -107,6 +107,7 @@ public final class PredicateIndex {
             residualsByShape.put(shape, residual);
         }
         residual.uses++;
-        return new Residual.Use(residual, constants.toArray(Expr[]::new), clause.route().isIndexed() ? null : condition);
+        return new Residual.Use(
+                residual, constants.toArray(Expr[]::new), clause.route().isIndexed() ? null : condition);
     }
 }

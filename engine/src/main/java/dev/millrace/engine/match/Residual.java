@@ -1,6 +1,5 @@
 package dev.millrace.engine.match;
 
-import org.jspecify.annotations.Nullable;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
@@ -9,6 +8,7 @@ import dev.millrace.sql.plan.Operator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Conditions that differ only in their constants, as one expression. The constants become columns, so the pairs of
@@ -29,7 +29,8 @@ final class Residual {
      *
      * @param condition over the record row, and kept only on a route that is not indexed
      */
-    record Use(Residual residual, Expr[] constants, @Nullable Expr condition) {}
+    record Use(
+            Residual residual, Expr[] constants, @Nullable Expr condition) {}
 
     final int id;
     final Shape shape;

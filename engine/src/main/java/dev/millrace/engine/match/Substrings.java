@@ -1,11 +1,11 @@
 package dev.millrace.engine.match;
 
-import java.util.function.Function;
-import java.util.HashMap;
-import java.util.Map;
 import dev.millrace.records.ColumnVector;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
 
 /**
  * Finds the buckets of patterns such as {@code %error%} by a rolling hash of every stretch of the text that is as long as

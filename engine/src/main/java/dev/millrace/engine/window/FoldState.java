@@ -35,8 +35,8 @@ abstract class FoldState {
     /** Stops each query whose oldest open window is already past a limit, rather than hold it until its end. */
     abstract void enforceLimits(Results results);
 
-    /** Does now what it can of closing the query's oldest open window, which ends later. */
-    void prepareWindow(StandingQuery query) {}
+    /** Does now what it can of closing the query's oldest open window. No row before {@code now} is still to come. */
+    void prepareWindow(StandingQuery query, long now) {}
 
     /**
      * Gives the query's oldest open window, which ends now.

@@ -63,8 +63,10 @@ final class PaneState extends FoldState {
     }
 
     @Override
-    void prepareWindow(StandingQuery query) {
+    void prepareWindow(StandingQuery query, long now) {
+        settleTally();
         tidyFor(query);
+        groups().retirePanesBefore(paneStart(now), neededFrom());
         groups().prepareSince(query.seesFrom(), writer.scratch);
     }
 
@@ -92,7 +94,7 @@ final class PaneState extends FoldState {
         if (groups == null || step == 0) {
             return wokenFor + headroom;
         }
-        // Where one window ends, another usually starts, and so does a pane.
+        // Where one window ends, another usually starts, and so does a pane. Preparing has moved the old one already.
         boolean beginsPanes = time != mergedTime && time == tidiedAt;
         return (time != mergedTime ? warmQueries(step) : 0)
                 + groups.warm(step - 1, beginsPanes ? Long.MIN_VALUE : Groups.NO_PANES);

@@ -31,8 +31,9 @@ final class Schedule {
         query.nextEnd = StandingQuery.IDLE;
     }
 
-    List<StandingQuery> dueAt(long end) {
-        return byEnd.getOrDefault(end, List.of());
+    /** The queries that are due first. There are some. */
+    List<StandingQuery> first() {
+        return byEnd.firstEntry().getValue();
     }
 
     long firstEnd() {

@@ -14,7 +14,6 @@ import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.QueryPlan;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -28,8 +27,6 @@ import java.util.function.Consumer;
 
 /** The {@link WindowShard}. */
 public final class Shard implements WindowShard {
-    private static final int PREPARING_EPOCHS = 3;
-
     private final Lane lane;
     private final Results results;
     private final WindowWriter writer = new WindowWriter();
@@ -44,6 +41,9 @@ public final class Shard implements WindowShard {
 
     /** Every window that ends at or before this has been closed. */
     private long closedThrough = Long.MIN_VALUE;
+
+    /** Whether a partial has come since the last advance. */
+    private boolean merging;
 
     private int lastCheckpointBytes;
 
@@ -83,12 +83,24 @@ public final class Shard implements WindowShard {
         long epochStart = lane.epochStart(epochEnd - 1);
         // Windows that ended in the empty epochs since the last advance must not see these rows.
         closeThrough(epochStart);
+        merging = true;
         QueryRun run = new QueryRun();
         for (ByteReader in = new ByteReader(partial); in.remaining() > 0; ) {
             int count = run.read(in, queries, writer.tallies, epochStart);
             for (int i = 0; i < count; i++) {
                 merge(run.entries[i], run.queries[i].fold, Math.max(epochStart, run.queries[i].startsAt));
             }
+        }
+    }
+
+    @Override
+    public void prepare(long epochEnd) {
+        if (!merging && schedule.firstEnd() == epochEnd) {
+            long epochStart = lane.epochStart(epochEnd - 1);
+            List<StandingQuery> sliding = schedule.first().stream()
+                    .filter(query -> query.sizeMs > query.slideMs)
+                    .toList();
+            QueryRun.forEachWarmed(sliding, query -> query.fold.prepareWindow(query, epochStart));
         }
     }
 
@@ -100,7 +112,7 @@ public final class Shard implements WindowShard {
         }
         crowded.clear();
         closeThrough(time);
-        prepareLaterWindows(time);
+        merging = false;
         return results.takeWindows();
     }
 
@@ -228,25 +240,6 @@ public final class Shard implements WindowShard {
             free(ending.remove());
         }
         closedThrough = Math.max(closedThrough, time);
-    }
-
-    /**
-     * Most windows end together, at round times, and their results wait for all of them. So the epochs before each take
-     * a share of merging their older panes.
-     */
-    private void prepareLaterWindows(long time) {
-        long epochMs = lane.epochEnd(time) - lane.epochStart(time);
-        List<StandingQuery> share = new ArrayList<>();
-        for (int ahead = 1; ahead <= PREPARING_EPOCHS; ahead++) {
-            for (StandingQuery query : schedule.dueAt(time + ahead * epochMs)) {
-                if (query.sizeMs > query.slideMs
-                        && query.slideMs > PREPARING_EPOCHS * epochMs
-                        && query.id % PREPARING_EPOCHS == ahead - 1) {
-                    share.add(query);
-                }
-            }
-        }
-        QueryRun.forEachWarmed(share, query -> query.fold.prepareWindow(query));
     }
 
     private void closeWindow(StandingQuery query) {
