@@ -98,7 +98,7 @@ public final class Node implements NodeApi {
                 environment.loop(), messenger, ticks, log.batches(), folds, heavyFolds, dispatcher::isRouting, memory);
         delivery = new Delivery(environment, messenger, ticks, memory / 4);
         shards = new ShardHost(environment, messenger, ticks, log, delivery, memory, options.shardBudget());
-        strain = new StrainMeter(shards::progress);
+        strain = new StrainMeter(shards::forEachLag);
         sql = new SqlRequests(environment, ticks);
         status = new StatusService(messenger, ticks, sequencer);
         ticks.addListener(heavyFolds);

@@ -64,7 +64,8 @@ public final class NodeProcess {
                 new SplittableRandom(new SecureRandom().nextLong()),
                 new PeerNetwork(config.address(), loop, memoryBytes),
                 disk,
-                Pools.newComputePool("cpu", cores, NodeProcess::halt),
+                // Spare threads keep a short fold from queueing behind the shards that close at a whole second.
+                Pools.newComputePool("cpu", 2 * cores - 1, NodeProcess::halt),
                 cores,
                 Pools.newLowPriorityPool("background", cores, NodeProcess::halt),
                 Pools.newPool("disk", cores == 1 ? 2 : 8, NodeProcess::halt));

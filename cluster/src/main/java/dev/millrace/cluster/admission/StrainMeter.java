@@ -3,24 +3,25 @@ package dev.millrace.cluster.admission;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.engine.Lane;
 import java.util.Arrays;
-import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 
 /** Watches how late this node's replicas are. A report alone would miss the moments when most windows close. */
 public final class StrainMeter implements Ticks.Listener {
     /** A report carries the peak of this span and the last, so between them reports miss nothing. */
     private static final long SPAN_MS = 250;
 
-    private final Supplier<List<NodeReport.ShardProgress>> progress;
+    private final Consumer<ObjLongConsumer<ShardId>> forEachLag;
     private long[] overdueMs = new long[ClusterView.PARTITIONS];
     private long[] overdueBeforeMs = new long[ClusterView.PARTITIONS];
     private long span;
 
-    public StrainMeter(Supplier<List<NodeReport.ShardProgress>> progress) {
-        this.progress = progress;
+    public StrainMeter(Consumer<ObjLongConsumer<ShardId>> forEachLag) {
+        this.forEachLag = forEachLag;
     }
 
     @Override
@@ -30,15 +31,14 @@ public final class StrainMeter implements Ticks.Listener {
             overdueBeforeMs = overdueMs;
             overdueMs = new long[ClusterView.PARTITIONS];
         }
-        for (NodeReport.ShardProgress replica : progress.get()) {
-            Lane lane = replica.shard().lane();
-            if (lane.isHeavy()) {
-                continue; // It may be as late as it likes.
+        forEachLag.accept((shard, lagMs) -> {
+            Lane lane = shard.lane();
+            // A heavy lane may be as late as it likes.
+            if (!lane.isHeavy()) {
+                long oldestOpenEnd = lane.epochEnd(lane.epochStart(tick.time()) - lagMs);
+                overdueMs[shard.partition()] = Math.max(overdueMs[shard.partition()], tick.time() - oldestOpenEnd);
             }
-            long oldestOpenEnd = lane.epochEnd(lane.epochStart(tick.time()) - replica.lagMs());
-            int partition = replica.shard().partition();
-            overdueMs[partition] = Math.max(overdueMs[partition], tick.time() - oldestOpenEnd);
-        }
+        });
     }
 
     @Override

@@ -29,7 +29,7 @@ public final class Sequencer implements Root {
     private static final int MOST_UNAPPLIED_PROPOSALS = 10;
     private static final int MOST_WAITING_ENVELOPES = 20_000;
     private static final long REVIEW_GAP_MS = 200;
-    private static final long FOLLOWER_CHECK_GAP_MS = 10;
+    private static final long FOLLOWER_CHECK_GAP_MS = 25;
     private static final long DORMANT_CHECK_GAP_MS = 1000;
 
     private record EnvelopeName(int incarnation, long number) {}

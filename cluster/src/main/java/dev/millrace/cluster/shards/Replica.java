@@ -121,16 +121,20 @@ final class Replica {
         });
     }
 
+    long lagMs() {
+        return Math.max(0, shard.lane().epochStart(view.time()) - resultsThrough);
+    }
+
     NodeReport.ShardProgress progress() {
         List<NodeReport.QueryCount> faults = run == null
                 ? List.of()
                 : run.arithmeticFaults().entrySet().stream()
                         .map(entry -> new NodeReport.QueryCount(entry.getKey(), entry.getValue()))
                         .toList();
-        long lagMs = Math.max(0, shard.lane().epochStart(view.time()) - resultsThrough);
+
         return new NodeReport.ShardProgress(
                 shard,
-                lagMs,
+                lagMs(),
                 savedThrough(),
                 faults,
                 run == null ? List.of() : run.costs(),

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a {@link Replica} of each shard that the view gives this node, and feeds them ticks and partials. */
@@ -71,6 +72,11 @@ public final class ShardHost implements Ticks.Listener {
 
     public List<NodeReport.ShardProgress> progress() {
         return replicas.values().stream().map(Replica::progress).toList();
+    }
+
+    /** Cheap enough for every tick, which {@link #progress} is not. */
+    public void forEachLag(ObjLongConsumer<ShardId> action) {
+        replicas.forEach((shard, replica) -> action.accept(shard, replica.lagMs()));
     }
 
     public boolean isCaughtUp() {
