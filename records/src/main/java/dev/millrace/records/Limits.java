@@ -1,6 +1,6 @@
 package dev.millrace.records;
 
-/** Every limit that a user can meet. Past one, a request is refused with {@link ErrorCode#LIMIT_EXCEEDED}. */
+/** The fixed limits. Past most, a request gets {@link ErrorCode#LIMIT_EXCEEDED}. Keep docs/limits.md in step. */
 public final class Limits {
     public static final int INGEST_BODY_BYTES = 16 << 20;
 
