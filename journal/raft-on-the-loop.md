@@ -12,7 +12,7 @@ Reading its source showed where that is not enough:
 | Any ack counts, and a match index never falls | A wiped voter is counted, and cannot catch up | `Leadership` edits the follower's record. A match index of -1 feeds a follower without counting it |
 | A majority of any votes wins | The [vote gate](vote-gate.md) needs two kinds of vote | `Elections` counts them |
 | A mismatch steps back one entry a round trip | Up to 1,000 round trips | The follower says where to try next |
-| Unanswered entries are resent after 50 ms | A 10 MB command would be sent again and again | `Outbox` leaves them out while a copy may be on its way |
+| Unanswered entries are resent after 50 ms | A 10 MB command would be sent again and again | `RaftOutbox` leaves them out while a copy may be on its way |
 | A state machine's exception is logged and dropped | A voter would diverge in silence | `Applier` applies on a later turn of the loop |
 | A lone initial voter elects itself at start | A wiped lone founder would start a second history | Every log begins with an empty snapshot, which turns that path off |
 | A node that replays its own removal shuts down | A node could never be added again | Each addition is a new `Seat` |

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param seat the last that this node was given, if any
  * @param seated whether it still holds that seat, as far as it knows
  */
-record Charter(Standing cluster, @Nullable Seat seat, boolean seated) {
+record Charter(ClusterKnowledge cluster, @Nullable Seat seat, boolean seated) {
     static final String FOLDER = "raft";
 
     static SealedFile file(Disk disk) {

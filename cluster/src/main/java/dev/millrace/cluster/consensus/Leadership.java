@@ -37,7 +37,7 @@ final class Leadership {
     private final LeaderState leader;
     private final PatientClock clock;
     private final RaftStorage storage;
-    private final Outbox outbox;
+    private final RaftOutbox outbox;
     private final Steering steering;
     private final long firstIndex;
     private final Map<Seat, Long> starts = new HashMap<>();
@@ -46,7 +46,7 @@ final class Leadership {
     private long handoverEndsAtMs;
 
     /** The node has just become leader, and appended its first entry. */
-    Leadership(RaftNodeImpl node, PatientClock clock, RaftStorage storage, Outbox outbox) {
+    Leadership(RaftNodeImpl node, PatientClock clock, RaftStorage storage, RaftOutbox outbox) {
         this.node = node;
         this.clock = clock;
         this.storage = storage;

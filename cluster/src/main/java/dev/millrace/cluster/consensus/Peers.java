@@ -61,7 +61,7 @@ final class Peers {
         return stepsListened == LISTEN_STEPS;
     }
 
-    void greet(String address, boolean wantsReply, List<String> founders, @Nullable Standing standing) {
+    void greet(String address, boolean wantsReply, List<String> founders, @Nullable ClusterKnowledge standing) {
         if (!address.equals(messenger.address())) {
             messenger.send(
                     address,

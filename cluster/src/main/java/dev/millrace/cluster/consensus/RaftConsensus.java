@@ -128,7 +128,8 @@ public final class RaftConsensus implements Consensus {
             return;
         }
         if (founding.isDue()) {
-            Standing cluster = Standing.founding(environment.random().nextLong(), founding.founders());
+            ClusterKnowledge cluster =
+                    ClusterKnowledge.founding(environment.random().nextLong(), founding.founders());
             LOG.info("Founding a cluster with the voters {}", cluster.founders());
             changeCharter(new Charter(
                     cluster, cluster.latest().seatOf(environment.address()).orElseThrow(), true));
@@ -162,11 +163,11 @@ public final class RaftConsensus implements Consensus {
         if (greeting.wantsReply()) {
             greet(from, false);
         }
-        Standing theirs = greeting.standing();
+        ClusterKnowledge theirs = greeting.standing();
         if (theirs == null) {
             return;
         }
-        Standing mine = standing();
+        ClusterKnowledge mine = standing();
         if (charter == null || mine == null || shouldYield(mine, theirs)) {
             adopt(theirs);
         } else if (mine.clusterId() == theirs.clusterId()) {
@@ -178,20 +179,20 @@ public final class RaftConsensus implements Consensus {
     }
 
     /** A first founder that is wiped while it founds may draw a second id. An id under which nothing happened yields. */
-    private static boolean shouldYield(Standing mine, Standing theirs) {
+    private static boolean shouldYield(ClusterKnowledge mine, ClusterKnowledge theirs) {
         return mine.clusterId() != theirs.clusterId()
                 && !mine.hasEntries()
                 && (theirs.hasEntries() || theirs.clusterId() < mine.clusterId());
     }
 
-    private void adopt(Standing cluster) {
+    private void adopt(ClusterKnowledge cluster) {
         Seat seat = cluster.latest().seatOf(environment.address()).orElse(null);
         if (seat != null || cluster.commitIndex() > Roster.FOUNDING_INDEX) {
             changeCharter(new Charter(cluster.asHearsay(), seat, seat != null));
         }
     }
 
-    private void learn(Charter current, String from, Standing theirs, boolean isFresh) {
+    private void learn(Charter current, String from, ClusterKnowledge theirs, boolean isFresh) {
         Seat offered = theirs.latest().seatOf(environment.address()).orElse(null);
         if (offered != null && current.isNews(offered)) {
             changeCharter(new Charter(theirs.asHearsay(), offered, true));
@@ -245,7 +246,7 @@ public final class RaftConsensus implements Consensus {
         }
     }
 
-    private @Nullable Standing standing() {
+    private @Nullable ClusterKnowledge standing() {
         if (voter != null) {
             return voter.standing();
         }

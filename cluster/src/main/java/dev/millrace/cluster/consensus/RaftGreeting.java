@@ -15,4 +15,4 @@ record RaftGreeting(
         boolean wantsReply,
         boolean hasListened,
         List<String> founders,
-        @Nullable Standing standing) {}
+        @Nullable ClusterKnowledge standing) {}

@@ -21,7 +21,7 @@ final class VoteGate {
     private final Seat seat;
     private final long start;
     private final LostVoters lost;
-    private final Map<String, Standing> heard = new TreeMap<>();
+    private final Map<String, ClusterKnowledge> heard = new TreeMap<>();
 
     /** Those who have spoken since they learned of this start. */
     private final Set<String> witnesses = new HashSet<>();
@@ -30,7 +30,7 @@ final class VoteGate {
     private boolean open;
 
     /** {@code whenSeated} is what this node was told along with its seat. */
-    VoteGate(Seat seat, Standing whenSeated, long start, LostVoters lost) {
+    VoteGate(Seat seat, ClusterKnowledge whenSeated, long start, LostVoters lost) {
         this.seat = seat;
         this.start = start;
         this.lost = lost;
@@ -55,7 +55,7 @@ final class VoteGate {
         heard.clear();
     }
 
-    void hear(String from, Standing theirs, boolean isFresh) {
+    void hear(String from, ClusterKnowledge theirs, boolean isFresh) {
         if (open || (!isFresh && witnesses.contains(from))) {
             return;
         }
@@ -79,14 +79,14 @@ final class VoteGate {
     }
 
     /** The newest roster that anybody has spoken of, since this voter's own may be out of date. */
-    Roster newestRoster(Standing mine) {
-        Standing furthest = mine;
+    Roster newestRoster(ClusterKnowledge mine) {
+        ClusterKnowledge furthest = mine;
         Roster committed = mine.committed();
-        for (Map.Entry<String, Standing> other : heard.entrySet()) {
-            Standing theirs = other.getValue();
+        for (Map.Entry<String, ClusterKnowledge> other : heard.entrySet()) {
+            ClusterKnowledge theirs = other.getValue();
             boolean couldLead =
                     theirs.latest().voterAddresses().contains(other.getKey()) && !lost.contains(other.getKey());
-            if (couldLead && Standing.BY_LOG.compare(theirs, furthest) > 0) {
+            if (couldLead && ClusterKnowledge.BY_LOG.compare(theirs, furthest) > 0) {
                 furthest = theirs;
             }
             if (theirs.committed().index() > committed.index()) {
@@ -104,17 +104,17 @@ final class VoteGate {
     }
 
     /** For a lone voter, which writes every entry itself: whether another node has seen more than it remembers. */
-    boolean knowsOfLostEntries(Standing mine) {
+    boolean knowsOfLostEntries(ClusterKnowledge mine) {
         return heard.values().stream()
                 .anyMatch(theirs -> theirs.lastLogTerm() > mine.term() || theirs.commitIndex() > mine.lastLogIndex());
     }
 
-    boolean knowsOfAnyEntry(Standing mine) {
-        return mine.hasEntries() || heard.values().stream().anyMatch(Standing::hasEntries);
+    boolean knowsOfAnyEntry(ClusterKnowledge mine) {
+        return mine.hasEntries() || heard.values().stream().anyMatch(ClusterKnowledge::hasEntries);
     }
 
     int highestTermHeard() {
-        return heard.values().stream().mapToInt(Standing::term).max().orElse(0);
+        return heard.values().stream().mapToInt(ClusterKnowledge::term).max().orElse(0);
     }
 
     /** How many votes elect a leader even if they are gated: one more than a majority, where there are that many. */

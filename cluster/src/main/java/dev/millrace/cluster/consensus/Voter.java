@@ -42,7 +42,7 @@ final class Voter {
             Tuning tuning) {}
 
     private final Host host;
-    private final Standing cluster;
+    private final ClusterKnowledge cluster;
     private final Seat seat;
     private final Supplier<Collection<String>> contacts;
     private final boolean damaged;
@@ -51,7 +51,7 @@ final class Voter {
     private final LoopExecutor executor;
     private final RaftStorage storage;
     private final Applier applier;
-    private final Outbox outbox;
+    private final RaftOutbox outbox;
     private final RaftNodeImpl node;
     private final Elections elections;
     private @Nullable Leadership leadership;
@@ -71,7 +71,7 @@ final class Voter {
         executor = new LoopExecutor(environment.loop());
         storage = new RaftStorage(environment, host.diskQueue(), files, gate::onAppended);
         applier = new Applier(host.state(), executor, storage, gate, this::raft);
-        outbox = new Outbox(host, cluster.clusterId(), gate, storage, this::raft);
+        outbox = new RaftOutbox(host, cluster.clusterId(), gate, storage, this::raft);
         node = (RaftNodeImpl) RaftNode.newBuilder()
                 .setGroupId(RaftModels.GROUP)
                 .setRestoredState(RaftModels.restoredState(seat, stored))
@@ -130,10 +130,10 @@ final class Voter {
         return RaftModels.roster(raft().committedGroupMembers()).voterAddresses();
     }
 
-    Standing standing() {
+    ClusterKnowledge standing() {
         RaftState raft = raft();
         BaseLogEntry last = raft.log().lastLogOrSnapshotEntry();
-        return new Standing(
+        return new ClusterKnowledge(
                 cluster.clusterId(),
                 cluster.founders(),
                 raft.term(),
@@ -145,19 +145,19 @@ final class Voter {
     }
 
     List<String> possibleMembers() {
-        Standing mine = standing();
+        ClusterKnowledge mine = standing();
         return Stream.of(mine.latest(), gate.newestRoster(mine))
                 .flatMap(roster -> roster.members().stream().map(Seat::address))
                 .toList();
     }
 
     /** Nothing commits without a lone voter. So if it has led, and others have a later roster, its disk was old. */
-    boolean hasForkedFrom(Standing theirs) {
+    boolean hasForkedFrom(ClusterKnowledge theirs) {
         Roster mine = standing().latest();
         return isLeader() && mine.isLoneVoter(seat) && theirs.committed().index() > mine.index();
     }
 
-    void hear(String from, Standing theirs, boolean isFresh) {
+    void hear(String from, ClusterKnowledge theirs, boolean isFresh) {
         gate.hear(from, theirs, isFresh);
         introduceIfDue();
     }
@@ -227,7 +227,7 @@ final class Voter {
         if (!adrift && !isLeader()) {
             return;
         }
-        Standing mine = standing();
+        ClusterKnowledge mine = standing();
         Collection<String> audience = adrift
                 ? contacts.get()
                 : cluster.founders().stream()
@@ -240,7 +240,7 @@ final class Voter {
         if (gate.isIntroduced()) {
             return;
         }
-        Standing mine = standing();
+        ClusterKnowledge mine = standing();
         // Founders that all lost their logs would look to each other like a new cluster.
         if (!gate.knowsOfAnyEntry(mine) && (damaged || !host.peers().hasListened())) {
             return;
@@ -253,7 +253,7 @@ final class Voter {
     }
 
     /** Nobody can vouch for a lone voter. It can only listen for a node that contradicts it. */
-    private boolean mayGoOnAlone(Standing mine) {
+    private boolean mayGoOnAlone(ClusterKnowledge mine) {
         if (!host.peers().hasListened()) {
             return false;
         }
@@ -268,7 +268,7 @@ final class Voter {
 
     /** A gated voter does not trust its own roster against a newer one. */
     private boolean mayStand() {
-        Standing mine = standing();
+        ClusterKnowledge mine = standing();
         return mine.latest().voters().contains(seat)
                 && gate.newestRoster(mine).voters().equals(mine.latest().voters());
     }

@@ -21,7 +21,7 @@ final class OpenSubscription implements Subscription {
     private final Subscriptions all;
     private final Loop loop;
     private final ClusterView view;
-    private final Outbox outbox;
+    private final LineOutbox outbox;
     private final List<Track> tracks = new ArrayList<>();
     private final List<Leg> legs = new ArrayList<>();
     /** Those with a Stopped or Ended line to come, or a new life to begin. */
@@ -37,7 +37,7 @@ final class OpenSubscription implements Subscription {
         this.all = all;
         loop = environment.loop();
         this.view = view;
-        outbox = new Outbox(subscriber, environment, () -> legs.forEach(Leg::resume));
+        outbox = new LineOutbox(subscriber, environment, () -> legs.forEach(Leg::resume));
         starts.forEach(start -> tracks.add(new Track(this, start.lives(), start.after())));
         opensWithProgress = starts.stream().anyMatch(Start::fromNow);
         progress = Math.min(

@@ -2,7 +2,7 @@
  * Takes results from the replicas that compute them to subscribers on any node.
  *
  * <pre>
- * HostedShard --spans--> Feed --windows--> Leg --lines--> Outbox --> Subscriber
+ * HostedShard --spans--> Feed --windows--> Leg --lines--> LineOutbox --> Subscriber
  *      `------------------pages-------------^
  * </pre>
  *

@@ -6,7 +6,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * What a record of an {@link Archive} holds, or roughly what a whole segment does.
+ * What a record of an {@link LabelledLog} holds, or roughly what a whole segment does.
  *
  * @param spans at most one for each key
  * @param latestTime no tick that it concerns has a later time

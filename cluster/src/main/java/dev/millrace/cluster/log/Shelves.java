@@ -36,7 +36,7 @@ final class Shelves {
 
     private final Disk disk;
     private final SealedFile markFile;
-    private final ConcurrentNavigableMap<Long, Archive> byRetention = new ConcurrentSkipListMap<>();
+    private final ConcurrentNavigableMap<Long, LabelledLog> byRetention = new ConcurrentSkipListMap<>();
     private final AuditMark markAtStart;
 
     /** Whether copies have been lost since {@link #takeDamage} last said so. */
@@ -59,13 +59,13 @@ final class Shelves {
     }
 
     void writeAndSync(List<Copy> copies) {
-        Set<Archive> written = new LinkedHashSet<>();
+        Set<LabelledLog> written = new LinkedHashSet<>();
         for (Copy copy : copies) {
-            Archive shelf = shelfFor(copy.retentionMs());
+            LabelledLog shelf = shelfFor(copy.retentionMs());
             shelf.append(new Label(List.of(spanOf(copy.id())), copy.latestTime()), copy.rows());
             written.add(shelf);
         }
-        written.forEach(Archive::commit);
+        written.forEach(LabelledLog::commit);
     }
 
     void saveMark(AuditMark mark) {
@@ -90,7 +90,7 @@ final class Shelves {
 
     @Nullable
     Bytes read(BatchId id, long retentionMs) {
-        Archive shelf = shelfFor(retentionMs);
+        LabelledLog shelf = shelfFor(retentionMs);
         Bytes[] rows = {null};
         shelf.search(label -> label.overlaps(id.incarnation(), id.number(), id.number()), entry -> {
             rows[0] = shelf.read(entry);
@@ -114,9 +114,9 @@ final class Shelves {
         return List.copyOf(lacking.values());
     }
 
-    /** As {@link Archive#scrub}, over each shelf in turn. */
+    /** As {@link LabelledLog#scrub}, over each shelf in turn. */
     boolean scrub(int bytes) {
-        Map.Entry<Long, Archive> next = byRetention.higherEntry(scrubbedRetentionMs);
+        Map.Entry<Long, LabelledLog> next = byRetention.higherEntry(scrubbedRetentionMs);
         if (next == null) {
             scrubbedRetentionMs = 0;
         } else if (next.getValue().scrub(bytes)) {
@@ -140,9 +140,9 @@ final class Shelves {
         return AuditMark.NONE;
     }
 
-    private synchronized Archive shelfFor(long retentionMs) {
+    private synchronized LabelledLog shelfFor(long retentionMs) {
         return byRetention.computeIfAbsent(
-                roundUp(retentionMs), rounded -> new Archive(disk, folderOf(rounded), () -> damaged.set(true)));
+                roundUp(retentionMs), rounded -> new LabelledLog(disk, folderOf(rounded), () -> damaged.set(true)));
     }
 
     private static String folderOf(long shelfRetentionMs) {

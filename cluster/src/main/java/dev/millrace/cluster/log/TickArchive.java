@@ -20,11 +20,11 @@ final class TickArchive {
     private static final long SEAL_AFTER_MS = 60_000;
     private static final Codec<TickPage> PAGES = Codec.of(TickPage.class);
 
-    private final Archive archive;
+    private final LabelledLog archive;
     private long contiguousThrough;
 
     TickArchive(Disk disk) {
-        archive = new Archive(disk, "ticks", () -> contiguousThrough = 0);
+        archive = new LabelledLog(disk, "ticks", () -> contiguousThrough = 0);
     }
 
     void writeAndSync(List<Tick> ticks) {

@@ -32,7 +32,7 @@ public final class ResultStore {
 
     private final ClusterView view;
     private final WorkQueue io;
-    private final Archive archive;
+    private final ResultArchive archive;
     private final long limitBytes;
     private final SpanCopy.Context copying;
     private final GapFiller filler;
@@ -67,7 +67,7 @@ public final class ResultStore {
         this.view = view;
         this.io = io;
         this.limitBytes = limitBytes;
-        archive = new Archive(environment.disk(), shard);
+        archive = new ResultArchive(environment.disk(), shard);
         copying = new SpanCopy.Context(shard, this, environment.loop(), messenger, view, limitBytes);
         filler = new GapFiller(copying);
         useDisk(archive::load, () -> {
@@ -78,7 +78,7 @@ public final class ResultStore {
 
     /** Deletes the results of a shard that has no store. */
     public static void delete(ShardId shard, Disk disk, WorkQueue io) {
-        io.post(new Archive(disk, shard)::deleteAll);
+        io.post(new ResultArchive(disk, shard)::deleteAll);
     }
 
     /**

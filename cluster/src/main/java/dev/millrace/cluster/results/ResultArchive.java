@@ -22,8 +22,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One shard's results on disk. Every call blocks, and all come from one queue. Changes last from {@link #commit}. */
-final class Archive {
-    private static final Logger LOG = LoggerFactory.getLogger(Archive.class);
+final class ResultArchive {
+    private static final Logger LOG = LoggerFactory.getLogger(ResultArchive.class);
     private static final int FORMAT = 1;
     private static final String MANIFEST = "manifest";
     /** Bounds a segment's index, which each save writes again. */
@@ -41,7 +41,7 @@ final class Archive {
     private List<QueryStop> stops = List.of();
     private boolean hasStrayFiles;
 
-    Archive(Disk disk, ShardId shard) {
+    ResultArchive(Disk disk, ShardId shard) {
         this.disk = disk;
         folder = "results/" + shard;
         manifestFile = new SealedFile(disk, folder + "/" + MANIFEST, FORMAT);

@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A subscription's lines on their way out. It hands them over once a turn, and knows how many have yet to leave. */
-final class Outbox {
+final class LineOutbox {
     /** A subscriber that has not taken a delivery in this time is slow. */
     private static final long LATE_MS = 500;
 
@@ -25,7 +25,7 @@ final class Outbox {
     private long linesBytes;
     private long unsentBytes;
 
-    Outbox(Subscriber subscriber, Environment environment, Runnable onSent) {
+    LineOutbox(Subscriber subscriber, Environment environment, Runnable onSent) {
         this.subscriber = subscriber;
         loop = environment.loop();
         clock = environment.clock();

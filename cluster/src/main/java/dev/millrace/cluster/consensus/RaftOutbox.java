@@ -30,7 +30,7 @@ import java.util.function.Supplier;
  * <p>The library resends whatever is unanswered after 50 ms, however large. So entries and snapshots are left out of a
  * message while an earlier copy may still be on its way, or while the follower is silent.
  */
-final class Outbox implements Transport {
+final class RaftOutbox implements Transport {
     private static final int MAX_APPEND_BYTES = 4 << 20;
     private static final int SLOWEST_BYTES_PER_MS = 20_000;
     private static final long SILENT_MS = 500;
@@ -47,7 +47,7 @@ final class Outbox implements Transport {
     private final Map<String, Shipment> shipments = new HashMap<>();
     private final Set<String> awaitingSnapshotRead = new HashSet<>();
 
-    Outbox(Voter.Host host, long clusterId, VoteGate gate, RaftStorage storage, Supplier<RaftState> raft) {
+    RaftOutbox(Voter.Host host, long clusterId, VoteGate gate, RaftStorage storage, Supplier<RaftState> raft) {
         this.host = host;
         this.clusterId = clusterId;
         this.gate = gate;

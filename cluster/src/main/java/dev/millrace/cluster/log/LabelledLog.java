@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Calls block. One thread at a time may write, while one other reads.
  */
-final class Archive {
+final class LabelledLog {
     private static final int FORMAT_VERSION = 1;
     private static final int SEGMENT_BYTES = 64 << 20;
 
@@ -67,7 +67,7 @@ final class Archive {
     private long scrubbedThrough;
 
     /** {@code onDamage} runs, on the thread that noticed, when records that were once here turn out to be gone. */
-    Archive(Disk disk, String folder, Runnable onDamage) {
+    LabelledLog(Disk disk, String folder, Runnable onDamage) {
         this.log = new RecordLog(disk, folder, FORMAT_VERSION);
         this.summaryFile = new SealedFile(disk, folder + "/summaries", FORMAT_VERSION);
         this.onDamage = onDamage;

@@ -8,7 +8,7 @@ import java.util.List;
  *
  * @param latest the last roster in its log, committed or not
  */
-record Standing(
+record ClusterKnowledge(
         long clusterId,
         List<String> founders,
         int term,
@@ -18,17 +18,17 @@ record Standing(
         Roster committed,
         Roster latest) {
 
-    static final Comparator<Standing> BY_LOG =
-            Comparator.comparingInt(Standing::lastLogTerm).thenComparingLong(Standing::lastLogIndex);
+    static final Comparator<ClusterKnowledge> BY_LOG =
+            Comparator.comparingInt(ClusterKnowledge::lastLogTerm).thenComparingLong(ClusterKnowledge::lastLogIndex);
 
-    static Standing founding(long clusterId, List<String> founders) {
+    static ClusterKnowledge founding(long clusterId, List<String> founders) {
         Roster roster = Roster.founding(founders);
-        return new Standing(clusterId, founders, 0, 0, roster.index(), roster.index(), roster, roster);
+        return new ClusterKnowledge(clusterId, founders, 0, 0, roster.index(), roster.index(), roster, roster);
     }
 
     /** The part that stays true, for a node without the log to pass on. */
-    Standing asHearsay() {
-        return new Standing(clusterId, founders, term, 0, 0, commitIndex, committed, committed);
+    ClusterKnowledge asHearsay() {
+        return new ClusterKnowledge(clusterId, founders, term, 0, 0, commitIndex, committed, committed);
     }
 
     boolean hasEntries() {

@@ -13,14 +13,14 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class ArchiveTest {
+class LabelledLogTest {
     private static final int RECORDS = 50;
     private static final int RECORDS_IN_SEGMENT = 8;
 
     private final Machine machine = new World(5).machine("a");
     private final Disk disk = machine.start().disk();
     private int damageReports;
-    private Archive archive = open();
+    private LabelledLog archive = open();
 
     @BeforeEach
     void fill() {
@@ -76,8 +76,8 @@ class ArchiveTest {
         assertThat(damageReports).isZero();
     }
 
-    private Archive open() {
-        return new Archive(disk, "archive", () -> damageReports++);
+    private LabelledLog open() {
+        return new LabelledLog(disk, "archive", () -> damageReports++);
     }
 
     private List<Integer> readable() {
