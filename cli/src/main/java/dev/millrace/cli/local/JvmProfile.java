@@ -45,7 +45,7 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
         long plannedBytes = Math.max(64 * MIB, Math.min(shareBytes / 2, 256 * MIB));
         List<String> flags = new ArrayList<>(List.of(
                 "-XX:+UseSerialGC",
-                "-Xms16m",
+                "-Xms48m",
                 "-Xmn4m",
                 "-Xmx768m",
                 "-D" + NodeProcess.PLANNED_MEMORY + "=" + plannedBytes,

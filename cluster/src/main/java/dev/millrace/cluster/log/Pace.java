@@ -8,7 +8,7 @@ final class Pace {
 
     /** The least time between two rounds of batches that are not full. */
     static long batchGapMs(ClusterView view) {
-        return Math.min(25, 6 + view.members().size() / 10);
+        return view.roles().relays().isEmpty() ? 6 : 25;
     }
 
     static long choreGapMs(ClusterView view) {

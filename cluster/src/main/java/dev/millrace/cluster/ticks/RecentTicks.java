@@ -16,6 +16,8 @@ final class RecentTicks {
     /** A decoded tick takes about this many times the room of its bytes. */
     private static final int DECODED_RATIO = 8;
 
+    private static final int MOST_HUGE_KEPT = 4;
+
     private record Entry(Tick tick, Bytes encoded) {}
 
     private final Entry[] ring = new Entry[NEVER_MORE_THAN];
@@ -30,11 +32,11 @@ final class RecentTicks {
 
     void add(Tick tick, Bytes encoded) {
         while (next - first >= NEVER_MORE_THAN || (next - first >= ALWAYS_KEPT && bytes > budgetBytes)) {
-            bytes -= ring[slot(first)].encoded().length();
+            bytes -= weightOf(ring[slot(first)].encoded());
             ring[slot(first++)] = null;
         }
         ring[slot(next++)] = new Entry(tick, encoded);
-        bytes += encoded.length();
+        bytes += weightOf(encoded);
     }
 
     void restartAt(long nextIndex) {
@@ -58,6 +60,14 @@ final class RecentTicks {
             run.add(ring[slot(at)].encoded());
         }
         return run;
+    }
+
+    /**
+     * One tick that registers thousands of queries must not empty the ring. A child that was slow to take it would need
+     * the whole view, and then the same tick again from a voter.
+     */
+    private long weightOf(Bytes encoded) {
+        return Math.min(encoded.length(), budgetBytes / MOST_HUGE_KEPT);
     }
 
     private static int slot(long index) {
