@@ -1,24 +1,19 @@
 package dev.millrace.bench;
 
-import dev.millrace.bench.check.Checker;
-import dev.millrace.bench.check.Findings;
 import dev.millrace.bench.check.Ledger;
 import dev.millrace.bench.driver.Churn;
 import dev.millrace.bench.driver.LateQueries;
 import dev.millrace.bench.driver.Producers;
 import dev.millrace.bench.driver.Session;
+import dev.millrace.bench.driver.Share;
 import dev.millrace.bench.driver.Stall;
 import dev.millrace.bench.driver.StandingQueries;
 import dev.millrace.bench.fault.Disruption;
 import dev.millrace.bench.fault.FaultInjector;
 import dev.millrace.bench.fault.FaultPlan;
-import dev.millrace.bench.fault.Recovery;
-import dev.millrace.bench.measure.Delays;
 import dev.millrace.bench.measure.FleetMeter;
 import dev.millrace.bench.measure.NodeSamples;
-import dev.millrace.bench.measure.Percentiles;
 import dev.millrace.bench.measure.ProcessMeter;
-import dev.millrace.bench.scenario.Measured;
 import dev.millrace.bench.workload.Load;
 import dev.millrace.bench.workload.StormQuery;
 import dev.millrace.bench.workload.Workload;
@@ -28,11 +23,8 @@ import dev.millrace.client.ProducerOptions;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -55,6 +47,7 @@ public final class StormRun {
     }
 
     private final Settings settings;
+    private final Share share;
     private final Cluster cluster;
     private final Observer observer;
     private final Workload workload;
@@ -74,8 +67,9 @@ public final class StormRun {
     private final ExecutorService sideThreads = Executors.newCachedThreadPool();
     private volatile List<Disruption> disruptions = List.of();
 
-    private StormRun(Settings settings, Cluster cluster, Path scratch, Observer observer) {
+    private StormRun(Settings settings, Share share, Cluster cluster, Path scratch, Observer observer) {
         this.settings = settings;
+        this.share = share;
         this.cluster = cluster;
         this.observer = observer;
         int cores = Runtime.getRuntime().availableProcessors();
@@ -83,7 +77,7 @@ public final class StormRun {
         ledger = new Ledger(workload.schedule(), scratch);
         client = MillraceClient.connect(
                 cluster.urls(), ClientOptions.DEFAULTS.withThreads(Math.min(cores, MOST_CLIENT_THREADS)));
-        session = new Session(client, workload, ledger);
+        session = new Session(client, workload, ledger, share);
         standing = new StandingQueries(session);
         producers = new Producers(session, this::producerOptions, settings.format(), cores);
         stall = new Stall(settings.scenario().stalledSubscribers(), cluster.urls());
@@ -95,7 +89,18 @@ public final class StormRun {
     /** Keeps files in the scratch folder, which must exist, and which the caller deletes. */
     public static Report run(Settings settings, Cluster cluster, Path scratch, Observer observer)
             throws InterruptedException {
-        return new StormRun(settings, cluster, scratch, observer).run();
+        StormRun run = new StormRun(settings, Share.alone(), cluster, scratch, observer);
+        Drive drive = run.drive();
+        observer.say("Checking every result against the serial reference");
+        return Verdict.of(settings, run.workload, run.ledger, drive, run.nodeSamples);
+    }
+
+    /** Drives one share of a run, and leaves what it saw in the folder, for {@link Shares#merge}. */
+    public static void runShare(Settings settings, Share share, Cluster cluster, Path folder, Observer observer)
+            throws InterruptedException {
+        StormRun run = new StormRun(settings, share, cluster, folder, observer);
+        Drive drive = run.drive();
+        Shares.save(folder, settings, share, drive, run.ledger);
     }
 
     /** A ramp is meant to pass what the cluster can take, so it does not queue up what is refused. */
@@ -104,7 +109,7 @@ public final class StormRun {
         return settings.load().doublingMs() > 0 ? options.withRetryOnRefusal(false) : options;
     }
 
-    private Report run() throws InterruptedException {
+    private Drive drive() throws InterruptedException {
         long registerMs;
         LoadClock clock;
         long horizon;
@@ -115,13 +120,16 @@ public final class StormRun {
                 late;
                 churn) {
             List<StormQuery> queries = settings.scenario().queries(workload, settings.queries());
-            registerMs = prepare(queries);
-            clock = LoadClock.startingSoon();
+            long clockErrorMs = share.isAlone() ? 0 : Shares.clockErrorMs(client);
+            LoadClock agreed = new LoadClock(share.startsAt() + clockErrorMs);
+            registerMs = prepare(queries, agreed);
+            clock = share.isAlone() ? LoadClock.startingSoon() : agreed;
             CompletableFuture<Void> sideWork = offerLoad(queries.size(), clock);
             horizon = awaitAnswers(clock, sideWork);
             failure = session.failure();
             nodeMeter.sampleMemory();
-            if (failure.isEmpty()) {
+            if (failure.isEmpty() && share.definesQueries()) {
+                Thread.sleep(share.isAlone() ? 0 : Shares.LINGER_MS);
                 standing.drop();
                 late.drop();
             }
@@ -129,24 +137,34 @@ public final class StormRun {
             sideThreads.shutdownNow();
         }
         cluster.release();
-        observer.say("Checking every result against the serial reference");
-        long checkBegan = System.currentTimeMillis();
-        Delays delays = Checker.check(workload, ledger, clock.startedAt(), horizon);
-        Measured measured = new Measured(settings.load(), delays, ledger.admissions(), nodeSamples);
-        Report report = report(measured, failure, registerMs, System.currentTimeMillis() - checkBegan);
-        if (settings.plot() != null) {
-            RunPlot.write(report, measured, settings.plot());
-        }
-        return report;
+        return new Drive(
+                clock.startedAt(),
+                horizon,
+                failure.stream().toList(),
+                cluster.urls().size(),
+                new Report.Registration(registerMs, churn.registration()),
+                nodeMeter.usage(),
+                producers.lag(),
+                driverMeter.usage().cores(),
+                disruptions,
+                fleetMeter.usage());
     }
 
-    private long prepare(List<StormQuery> queries) throws InterruptedException {
-        long registerMs = standing.register(queries);
-        observer.say(String.format(Locale.ROOT, "Registered %,d queries in %,d ms", queries.size(), registerMs));
-        standing.subscribe(settings.subscribers(), stall, observer);
+    private long prepare(List<StormQuery> queries, LoadClock agreed) throws InterruptedException {
+        long registerMs = share.definesQueries() ? standing.register(queries) : 0;
+        if (share.definesQueries()) {
+            observer.say(String.format(Locale.ROOT, "Registered %,d queries in %,d ms", queries.size(), registerMs));
+        }
+        if (!share.isAlone()) {
+            agreed.sleepUntil(-Shares.SUBSCRIBE_BEFORE_MS);
+        }
+        standing.subscribe(queries, settings.subscribers(), stall, observer);
         producers.warmUp();
         long now = System.currentTimeMillis();
         await("the subscriptions to start", () -> now - standing.progress());
+        if (!share.isAlone() && agreed.nowMs() > 0) {
+            session.fail("this share was not ready by its start; give a later --start-at");
+        }
         session.failure().ifPresent(reason -> {
             throw new MillraceException(ErrorCode.UNAVAILABLE, reason);
         });
@@ -158,7 +176,7 @@ public final class StormRun {
         Load load = settings.load();
         producers.start(clock);
         stall.during(load, clock);
-        churn.start(standingCount, settings.churnPerSecond(), clock);
+        churn.start(standingCount, share.definesQueries() ? settings.churnPerSecond() : 0, clock);
         CompletableFuture<Void> sideWork = CompletableFuture.allOf(
                 beside("a fault", () -> injectFaults(clock)),
                 beside("reading the status", () -> meterFleet(clock)),
@@ -213,9 +231,9 @@ public final class StormRun {
 
     /** Returns the time up to which the run can be checked: past its last record, unless some went unanswered. */
     private long awaitAnswers(LoadClock clock, CompletableFuture<Void> sideWork) throws InterruptedException {
-        long offered = workload.schedule().totalRows();
+        long offered = workload.schedule().totalRows(share::has);
         await("acks", () -> offered - ledger.answeredRows());
-        long afterLastRecord = ledger.latestAcceptedAt() / 1000 * 1000 + 1000;
+        long afterLastRecord = ledger.latestAcceptedAt() / 1000 * 1000 + (share.isAlone() ? 1000 : Shares.OVERRUN_MS);
         await("results", () -> afterLastRecord - standing.progress());
         await("the results of late queries", () -> late.msShortOf(afterLastRecord));
         await("the ends of dropped queries", churn::unfinished);
@@ -255,49 +273,5 @@ public final class StormRun {
         CompletableFuture<Void> done = CompletableFuture.runAsync(task, sideThreads);
         session.watch(what, done);
         return done;
-    }
-
-    private Report report(Measured measured, Optional<String> failure, long registerMs, long checkMs) {
-        Delays delays = measured.delays();
-        Findings findings = ledger.findings();
-        long offered = workload.schedule().totalRows();
-        List<String> failures = new ArrayList<>(failure.stream().toList());
-        if (ledger.answeredRows() != offered) {
-            failures.add("not all that was offered was accepted");
-        }
-        if (findings.checked() == 0) {
-            failures.add("there were no results to check");
-        }
-        failures.addAll(findings.examples());
-        if (settings.faults() == null) {
-            failures.addAll(settings.scenario().shortfalls(measured));
-        }
-        Map<String, Percentiles> classes = new LinkedHashMap<>(delays.bounded());
-        classes.putAll(delays.unbounded());
-        classes.putAll(settings.scenario().ownClasses(measured));
-        Map<String, Long> p99 = new LinkedHashMap<>();
-        classes.forEach((name, spread) -> p99.put(name, spread.p99()));
-        return new Report(
-                offered,
-                ledger.acceptedRows(),
-                findings.checked(),
-                findings.wrong(),
-                findings.missing(),
-                nodeMeter.usage().cores(),
-                failures.isEmpty(),
-                p99,
-                failures,
-                Report.Run.of(settings, cluster.urls().size()),
-                classes,
-                delays.p99BySecond(),
-                ledger.resultRows(),
-                new Report.Registration(registerMs, churn.registration()),
-                nodeMeter.usage(),
-                new Report.Driver(producers.lag(), driverMeter.usage().cores(), checkMs),
-                Recovery.of(disruptions, delays),
-                fleetMeter.usage(),
-                ledger.admissions().summary(),
-                nodeSamples.routedShares(),
-                measured.heldRate());
     }
 }

@@ -3,6 +3,7 @@ package dev.millrace.bench.check;
 import dev.millrace.bench.measure.Admissions;
 import dev.millrace.bench.reference.AcceptedRequest;
 import dev.millrace.bench.reference.LiveQuery;
+import dev.millrace.bench.workload.Grid;
 import dev.millrace.bench.workload.Request;
 import dev.millrace.bench.workload.Schedule;
 import dev.millrace.bench.workload.StormQuery;
@@ -103,7 +104,31 @@ public final class Ledger {
         return latestAcceptedAt.get();
     }
 
-    Collection<LiveQuery> queries() {
+    /** Adds the acks and windows that another driver's ledger left in a folder, with its clock's error taken out. */
+    public void addAllFrom(Path dir, long clockErrorMs) {
+        Ledger other = new Ledger(schedule, dir);
+        other.acks.findEpochs();
+        other.windows.findEpochs();
+        for (long epoch : other.epochs()) {
+            for (int region = 0; region < Grid.REGIONS; region++) {
+                for (AckEntry ack : other.acks(region, epoch, Long.MAX_VALUE)) {
+                    AcceptedRequest it = ack.accepted();
+                    addAck(
+                            it.request(),
+                            new Ack(it.request().rows(), it.acceptedAt(), it.firstOffset(), false),
+                            ack.ackedAt() - clockErrorMs);
+                }
+                for (WindowEntry it : other.windows(region, epoch)) {
+                    windows.append(
+                            region, it.end(), it.queryId(), it.digest(), it.rows(), it.decodedAt() - clockErrorMs);
+                    resultRows.add(it.rows());
+                }
+            }
+            flush();
+        }
+    }
+
+    public Collection<LiveQuery> queries() {
         return queries.values();
     }
 

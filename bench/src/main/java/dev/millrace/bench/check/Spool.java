@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -72,6 +73,16 @@ final class Spool {
             while (spare.hasRemaining()) {
                 writeRunOfOneEpoch(region, spare);
             }
+        }
+    }
+
+    /** Takes over the entries that another process left in the folder. */
+    synchronized void findEpochs() {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(dir, name + "-*")) {
+            files.forEach(file ->
+                    epochs.add(Long.parseLong(file.getFileName().toString().replaceFirst(".*-", ""))));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

@@ -58,7 +58,7 @@ public final class Producers implements AutoCloseable {
         IntFunction<ProducerOptions> options =
                 index -> optionsOfRegion.apply(Schedule.regionOf(index)).withMaxBufferedBytes(Long.MAX_VALUE);
         // The client deals out threads and nodes in turn. Going region by region spreads each region over them.
-        IntStream.range(0, producers.length)
+        ownProducers()
                 .boxed()
                 .sorted(Comparator.comparingInt(Schedule::regionOf))
                 .forEach(index -> producers[index] = session.client.producer(session.stream(), options.apply(index)));
@@ -74,12 +74,12 @@ public final class Producers implements AutoCloseable {
     }
 
     public void start(LoadClock clock) {
-        IntStream.range(0, producers.length).forEach(producer -> awaitBeat(producer, 0, clock));
+        ownProducers().forEach(producer -> awaitBeat(producer, 0, clock));
     }
 
     /** The due time of the earliest request that is unanswered or yet to be sent, if there is one. */
     public OptionalLong earliestOutstandingMs() {
-        OptionalLong nextDue = IntStream.range(0, producers.length)
+        OptionalLong nextDue = ownProducers()
                 .filter(producer -> nextBeats.get(producer) < schedule.beats(producer))
                 .mapToLong(producer -> schedule.dueMs(producer, nextBeats.get(producer)))
                 .min();
@@ -95,6 +95,10 @@ public final class Producers implements AutoCloseable {
     @Override
     public void close() {
         threads.shutdownNow();
+    }
+
+    private IntStream ownProducers() {
+        return IntStream.range(0, producers.length).filter(session.share::has);
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // A lost beat stays outstanding, which fails the run.

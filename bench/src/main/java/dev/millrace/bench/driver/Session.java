@@ -16,13 +16,16 @@ public final class Session {
     final MillraceClient client;
     final Workload workload;
     final Ledger ledger;
+    final Share share;
 
     /** Names carry this, so that runs against one cluster do not meet. */
-    private final String tag = Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
+    private final String tag;
 
     private final AtomicReference<@Nullable String> failure = new AtomicReference<>();
 
-    public Session(MillraceClient client, Workload workload, Ledger ledger) {
+    public Session(MillraceClient client, Workload workload, Ledger ledger, Share share) {
+        this.share = share;
+        tag = Long.toString(share.startsAt(), Character.MAX_RADIX);
         this.client = client;
         this.workload = workload;
         this.ledger = ledger;

@@ -31,10 +31,12 @@ public final class StandingQueries {
     }
 
     /** Deals the queries out, so that each subscriber has some of every kind. */
-    public void subscribe(int count, Stall stall, Observer observer) {
-        for (int first = 0; first < Math.min(count, queries.size()); first++) {
-            List<StormQuery> share = IntStream.iterate(first, index -> index < queries.size(), index -> index + count)
-                    .mapToObj(index -> queries.get(index).query())
+    public void subscribe(List<StormQuery> all, int count, Stall stall, Observer observer) {
+        for (int first : IntStream.range(0, Math.min(count, all.size()))
+                .filter(session.share::has)
+                .toArray()) {
+            List<StormQuery> share = IntStream.iterate(first, index -> index < all.size(), index -> index + count)
+                    .mapToObj(all::get)
                     .toList();
             Subscriber subscriber =
                     new Subscriber(session, share, observer, first < stall.subscribers() ? stall : null);

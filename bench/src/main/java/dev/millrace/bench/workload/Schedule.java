@@ -3,6 +3,8 @@ package dev.millrace.bench.workload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** When each producer sends and how much. A producer sends on a fixed beat; a large beat is split into parts. */
 public final class Schedule {
@@ -88,8 +90,13 @@ public final class Schedule {
     }
 
     public long totalRows() {
+        return totalRows(producer -> true);
+    }
+
+    public long totalRows(IntPredicate ofProducers) {
         long rows = 0;
-        for (int producer = 0; producer < load.producers(); producer++) {
+        for (int producer :
+                IntStream.range(0, load.producers()).filter(ofProducers).toArray()) {
             for (long beat = beats(producer) - 1; beat >= 0; beat--) {
                 rows += calmRows(producer, beat) + stormRows(producer, beat);
             }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -119,6 +120,12 @@ final class StormCommand implements Callable<Integer> {
     @Option(names = "--plot", paramLabel = "FILE", description = "Draw delay, backlog and lag over time, as SVG.")
     private @Nullable Path plot;
 
+    @ArgGroup(exclusive = false)
+    private @Nullable ShareFlags share;
+
+    @Option(names = "--merge", paramLabel = "DIR", split = ",", description = "Check these shares' folders as one run.")
+    private List<Path> shareFolders = new ArrayList<>();
+
     @Option(names = "--json", description = "End with the report as one line of JSON.")
     private boolean json;
 
@@ -132,11 +139,29 @@ final class StormCommand implements Callable<Integer> {
         }
         Observer observer = progressOnStandardError();
         observer.say("Seed " + seed);
+        if (share != null) {
+            share.run(settings, urls, observer);
+            return 0;
+        }
+        Report report = shareFolders.isEmpty() ? run(scenario, settings, observer) : merge(settings, observer);
+        System.out.print(ReportText.of(report));
+        if (json) {
+            System.out.println(report.toJson());
+        }
+        return report.passed() ? 0 : 1;
+    }
+
+    private Report merge(Settings settings, Observer observer) {
+        try (Testbed testbed = new Testbed(dir, keep, observer)) {
+            return testbed.merge(settings, shareFolders);
+        }
+    }
+
+    private Report run(Scenario scenario, Settings settings, Observer observer) {
         int nodeCount = requireNonNullElse(nodes, scenario.defaults().nodes());
         boolean pinned = urls.isEmpty() && (coreEach || scenario.needsCoreEach());
         String wanted = pinned && cpus == null && driverCpus == null ? Cores.first(nodeCount) : cpus;
         String nodeCpus = Cores.divide(wanted, driverCpus, observer::say);
-        Report report;
         try (Testbed testbed = new Testbed(dir, keep, observer)) {
             if (urls.isEmpty()) {
                 List<String> nodeOptions = router == null ? List.of() : List.of("--router", router);
@@ -144,13 +169,8 @@ final class StormCommand implements Callable<Integer> {
             } else {
                 testbed.useCluster(urls);
             }
-            report = testbed.run(settings);
+            return testbed.run(settings);
         }
-        System.out.print(ReportText.of(report));
-        if (json) {
-            System.out.println(report.toJson());
-        }
-        return report.passed() ? 0 : 1;
     }
 
     private Settings settings(Scenario scenario) {

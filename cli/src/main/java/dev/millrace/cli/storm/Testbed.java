@@ -4,6 +4,7 @@ import dev.millrace.bench.Cluster;
 import dev.millrace.bench.Observer;
 import dev.millrace.bench.Report;
 import dev.millrace.bench.Settings;
+import dev.millrace.bench.Shares;
 import dev.millrace.bench.StormRun;
 import dev.millrace.cli.CommandFailure;
 import dev.millrace.cli.local.LocalCluster;
@@ -75,6 +76,10 @@ final class Testbed implements AutoCloseable {
         } catch (InterruptedException e) {
             throw new CommandFailure("interrupted");
         }
+    }
+
+    Report merge(Settings settings, List<Path> shareFolders) {
+        return Shares.merge(settings, shareFolders, folder);
     }
 
     @Override

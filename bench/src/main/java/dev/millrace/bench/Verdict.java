@@ -1,0 +1,74 @@
+package dev.millrace.bench;
+
+import dev.millrace.bench.check.Checker;
+import dev.millrace.bench.check.Findings;
+import dev.millrace.bench.check.Ledger;
+import dev.millrace.bench.fault.Recovery;
+import dev.millrace.bench.measure.Delays;
+import dev.millrace.bench.measure.NodeSamples;
+import dev.millrace.bench.measure.Percentiles;
+import dev.millrace.bench.scenario.Measured;
+import dev.millrace.bench.workload.Workload;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Checks a finished run, and makes its report. */
+record Verdict(Settings settings, Workload workload, Ledger ledger, Drive drive) {
+    static Report of(Settings settings, Workload workload, Ledger ledger, Drive drive, NodeSamples nodeSamples) {
+        long checkBegan = System.currentTimeMillis();
+        Delays delays = Checker.check(workload, ledger, drive.startedAt(), drive.horizon());
+        Measured measured = new Measured(settings.load(), delays, ledger.admissions(), nodeSamples);
+        Report report = new Verdict(settings, workload, ledger, drive)
+                .report(measured, System.currentTimeMillis() - checkBegan);
+        if (settings.plot() != null) {
+            RunPlot.write(report, measured, settings.plot());
+        }
+        return report;
+    }
+
+    private Report report(Measured measured, long checkMs) {
+        Delays delays = measured.delays();
+        Findings findings = ledger.findings();
+        long offered = workload.schedule().totalRows();
+        List<String> failures = new ArrayList<>(drive.failures());
+        if (ledger.answeredRows() != offered) {
+            failures.add("not all that was offered was accepted");
+        }
+        if (findings.checked() == 0) {
+            failures.add("there were no results to check");
+        }
+        failures.addAll(findings.examples());
+        if (settings.faults() == null) {
+            failures.addAll(settings.scenario().shortfalls(measured));
+        }
+        Map<String, Percentiles> classes = new LinkedHashMap<>(delays.bounded());
+        classes.putAll(delays.unbounded());
+        classes.putAll(settings.scenario().ownClasses(measured));
+        Map<String, Long> p99 = new LinkedHashMap<>();
+        classes.forEach((name, spread) -> p99.put(name, spread.p99()));
+        return new Report(
+                offered,
+                ledger.acceptedRows(),
+                findings.checked(),
+                findings.wrong(),
+                findings.missing(),
+                drive.nodeUsage().cores(),
+                failures.isEmpty(),
+                p99,
+                failures,
+                Report.Run.of(settings, drive.nodes()),
+                classes,
+                delays.p99BySecond(),
+                ledger.resultRows(),
+                drive.registration(),
+                drive.nodeUsage(),
+                new Report.Driver(drive.lagMs(), drive.cores(), checkMs),
+                Recovery.of(drive.disruptions(), delays),
+                drive.fleet(),
+                ledger.admissions().summary(),
+                measured.nodes().routedShares(),
+                measured.heldRate());
+    }
+}
