@@ -108,16 +108,17 @@ public final class RerunRequests {
     }
 
     private void ask(String holder, Map<Chase, Rerun> reruns) {
+        long patienceMs = REPLY_WITHIN_MS + view.roles().extraPatienceMs();
         messenger.ask(
                 holder,
                 new Rerun.RerunRequest(List.copyOf(reruns.values())),
                 Rerun.RerunReply.class,
-                REPLY_WITHIN_MS,
+                patienceMs,
                 reply -> reruns.keySet()
                         .forEach(chase -> chase.gone = chase.batches.stream()
                                 .anyMatch(batch -> Arrays.stream(reply.gone()).anyMatch(key -> key == batch.key()))),
                 () -> {
-                    if (messenger.silenceMs(holder) >= REPLY_WITHIN_MS) {
+                    if (messenger.silenceMs(holder) >= patienceMs) {
                         suspectedAtMs.put(holder, clock.steadyMs());
                         reruns.keySet().forEach(chase -> chase.askAtMs = Long.MIN_VALUE);
                     }

@@ -51,15 +51,19 @@ public final class PartialRouter {
             return;
         }
         batchesRoutedOn += partial.covered().length;
+        long patienceMs = ACK_WITHIN_MS + ticks.view().roles().extraPatienceMs();
         messenger.ask(
                 combiner,
                 new Combiner.CombineRequest(partial),
                 Combiner.Combined.class,
-                ACK_WITHIN_MS,
+                patienceMs,
                 ack -> heard.put(combiner, new Heard(ack.backlogMs(), clock.steadyMs())),
                 () -> {
-                    heard.put(combiner, new Heard(SHUN_SILENT_MS, clock.steadyMs()));
-                    mail.send(partial.asSpare());
+                    // One that is only slow will deliver, and all its senders' spares would swamp the shards.
+                    if (messenger.silenceMs(combiner) >= ACK_WITHIN_MS) {
+                        heard.put(combiner, new Heard(SHUN_SILENT_MS, clock.steadyMs()));
+                        mail.send(partial.asSpare());
+                    }
                 });
     }
 
@@ -81,7 +85,7 @@ public final class PartialRouter {
         Member self = ticks.self();
         int inUse = combinersInUse(partial, combiners.size());
         String best = null;
-        double bestDelayMs = ACK_WITHIN_MS;
+        double bestDelayMs = ACK_WITHIN_MS + ticks.view().roles().extraPatienceMs();
         for (int step = 0; self != null && step < Math.min(COMBINERS_TRIED, combiners.size()); step++) {
             Member candidate = combiners.get((self.id() % inUse + step) % combiners.size());
             Heard last = heard.get(candidate.address());

@@ -147,7 +147,11 @@ final class ShardRun {
 
     /** Asks for the batches that are overdue, oldest first. Returns whether one of them seems lost for good. */
     boolean chase(RerunRequests reruns) {
-        long overdueThrough = Math.min(sealedThrough, ticks.view().time() - pace.overdueAfterMs());
+        long overdueThrough = Math.min(
+                sealedThrough,
+                ticks.view().time()
+                        - pace.overdueAfterMs()
+                        - ticks.view().roles().extraPatienceMs());
         boolean lost = false;
         long rows = 0;
         int count = 0;

@@ -3,6 +3,7 @@ package dev.millrace.cluster.ticks;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.TreeMessages.Upward;
+import dev.millrace.cluster.view.Roles;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -11,21 +12,22 @@ import org.jspecify.annotations.Nullable;
 /** Gathers what children send up, so that the leader gets a few messages from each relay and not one from each node. */
 final class Forwarder {
     private static final int MAX_HOPS = 3;
-    private static final long ENVELOPE_WAIT_MS = 3;
     private static final long REPORT_WAIT_MS = 100;
 
     private final Loop loop;
     private final Messenger messenger;
     private final Root root;
+    private final Roles roles;
     private final Supplier<@Nullable String> leader;
     private final List<Envelope> envelopes = new ArrayList<>();
     private final List<NodeReport> reports = new ArrayList<>();
     private int hops;
 
-    Forwarder(Loop loop, Messenger messenger, Root root, Supplier<@Nullable String> leader) {
+    Forwarder(Loop loop, Messenger messenger, Root root, Roles roles, Supplier<@Nullable String> leader) {
         this.loop = loop;
         this.messenger = messenger;
         this.root = root;
+        this.roles = roles;
         this.leader = leader;
     }
 
@@ -38,7 +40,7 @@ final class Forwarder {
             return;
         }
         if (envelopes.isEmpty() && !message.envelopes().isEmpty()) {
-            loop.schedule(ENVELOPE_WAIT_MS, this::flush);
+            loop.schedule(roles.relayWaitMs(), this::flush);
         } else if (reports.isEmpty() && !message.reports().isEmpty()) {
             loop.schedule(REPORT_WAIT_MS, this::flush);
         }

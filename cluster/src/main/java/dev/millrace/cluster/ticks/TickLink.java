@@ -75,7 +75,7 @@ public final class TickLink implements Ticks {
         parentChoice = new ParentChoice(environment.address(), seeds, view, environment.clock());
         submissions =
                 new Submissions(environment.clock(), all -> messenger.send(parent, new Upward(0, all, List.of())));
-        Forwarder forwarder = new Forwarder(environment.loop(), messenger, root, this::leader);
+        Forwarder forwarder = new Forwarder(environment.loop(), messenger, root, view.roles(), this::leader);
         messenger.on(Upward.class, (from, message) -> forwarder.take(message));
         messenger.on(FollowTicks.class, (from, follow) -> {
             if (!from.equals(environment.address())) {

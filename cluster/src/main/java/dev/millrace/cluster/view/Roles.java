@@ -21,6 +21,7 @@ public final class Roles {
     private static final int DIRECT_PARTIAL_NODES = 8;
 
     private static final int MOST_OWNERS_TAKING_TURNS = 12;
+    private static final long SHORTEST_TICK_MS = 20;
 
     private final ClusterView view;
     private long version = -1;
@@ -78,7 +79,20 @@ public final class Roles {
     /** Each divides 200, so that the long panes close on a tick. Large clusters trade delay for fewer messages. */
     public long tickPeriodMs() {
         int nodes = active().size();
-        return nodes <= FLAT_TREE_NODES ? 20 : nodes <= 64 ? 25 : nodes <= 400 ? 40 : 50;
+        return nodes <= FLAT_TREE_NODES ? SHORTEST_TICK_MS : nodes <= 64 ? 25 : nodes <= 400 ? 40 : 50;
+    }
+
+    /**
+     * How much longer than in a small cluster to wait before doing work again. Partials take more hops here, and when
+     * hundreds of nodes lose patience together, their repeats cost more than the wait.
+     */
+    public long extraPatienceMs() {
+        return 4 * (tickPeriodMs() - SHORTEST_TICK_MS);
+    }
+
+    /** How long a relay gathers submissions. It holds what the leader gets from all relays to 2,000 messages a second. */
+    public long relayWaitMs() {
+        return Math.max(3, relays().size() / 2);
     }
 
     public long reportPeriodMs() {
