@@ -4,7 +4,9 @@ import dev.millrace.cluster.view.Tick;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Arrays;
+import dev.millrace.records.wire.Codec;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The newest ticks, with their encoded form, which a relay passes on without encoding again. */
 final class RecentTicks {
@@ -18,7 +20,13 @@ final class RecentTicks {
 
     private static final int MOST_HUGE_KEPT = 4;
 
-    private record Entry(Tick tick, Bytes encoded) {}
+    /**
+     * Enough for the history and the audit. A decoded tick has several objects for each batch in the whole cluster, and
+     * keeping them all makes every node's collections grow with the cluster.
+     */
+    private static final int KEPT_DECODED = 128;
+
+    private record Entry(@Nullable Tick tick, Bytes encoded) {}
 
     private final Entry[] ring = new Entry[NEVER_MORE_THAN];
     private final long budgetBytes;
@@ -34,6 +42,10 @@ final class RecentTicks {
         while (next - first >= NEVER_MORE_THAN || (next - first >= ALWAYS_KEPT && bytes > budgetBytes)) {
             bytes -= weightOf(ring[slot(first)].encoded());
             ring[slot(first++)] = null;
+        }
+        if (has(next - KEPT_DECODED)) {
+            int aging = slot(next - KEPT_DECODED);
+            ring[aging] = new Entry(null, ring[aging].encoded());
         }
         ring[slot(next++)] = new Entry(tick, encoded);
         bytes += weightOf(encoded);
@@ -51,7 +63,8 @@ final class RecentTicks {
     }
 
     Tick tick(long index) {
-        return ring[slot(index)].tick();
+        Entry entry = ring[slot(index)];
+        return entry.tick() != null ? entry.tick() : Codec.of(Tick.class).decode(entry.encoded());
     }
 
     List<Bytes> encodedFrom(long index) {
