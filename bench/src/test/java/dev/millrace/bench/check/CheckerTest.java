@@ -7,6 +7,9 @@ import dev.millrace.bench.measure.Percentiles;
 import dev.millrace.bench.workload.QueryKind;
 import dev.millrace.records.Ack;
 import java.nio.file.Path;
+import java.util.function.Predicate;
+import dev.millrace.bench.driver.Share;
+import dev.millrace.bench.workload.Schedule;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -117,6 +120,31 @@ class CheckerTest {
         assertThat(delays.bounded().get("worst_5s").p99()).isGreaterThanOrEqualTo(800);
     }
 
+    @Test
+    void ledgersFromDriversWithWrongClocksMergeIntoTheSameRun(@TempDir Path first, @TempDir Path second, @TempDir Path both) {
+        Delays alone = check();
+        Schedule schedule = RUN.workload.schedule();
+        Ledger merged = new Ledger(schedule, both);
+        RUN.queries.forEach(merged::addQuery);
+        for (int index = 0; index < 2; index++) {
+            Share share = new Share(index, 2, NaiveRun.STARTED_AT);
+            long errorMs = index == 0 ? 700 : -12_000;
+            Path folder = index == 0 ? first : second;
+            Ledger ledger = new Ledger(schedule, folder);
+            sent.stream().filter(one -> share.has(one.request().producer()))
+                    .forEach(one -> ledger.addAck(one.request(), one.ack(), one.ack().acceptedAt() + 5 + errorMs));
+            addWindows(ledger, window -> share.has(window.query().id()), errorMs);
+            ledger.flush();
+            merged.addAllFrom(folder, errorMs);
+        }
+
+        Delays together = Checker.check(RUN.workload, merged, NaiveRun.STARTED_AT, RUN.horizon);
+
+        assertThat(merged.findings().examples()).isEmpty();
+        assertThat(merged.findings().checked()).isEqualTo(findings.checked());
+        assertThat(together.bounded()).isEqualTo(alone.bounded());
+    }
+
     private void assertOneWrong(String how) {
         check();
         assertThat(findings.wrong()).isEqualTo(1);
@@ -130,11 +158,15 @@ class CheckerTest {
         RUN.queries.forEach(ledger::addQuery);
         sent.forEach(one -> ledger.addAck(one.request(), one.ack(), one.ack().acceptedAt() + 5));
         ledger.flush();
-        windows.stream().sorted(Comparator.comparingLong(NaiveRun.Window::end)).forEach(window -> {
+        addWindows(ledger, window -> true, 0);
+        return Checker.check(RUN.workload, ledger, NaiveRun.STARTED_AT, RUN.horizon);
+    }
+
+    private void addWindows(Ledger ledger, Predicate<NaiveRun.Window> chosen, long clockErrorMs) {
+        windows.stream().filter(chosen).sorted(Comparator.comparingLong(NaiveRun.Window::end)).forEach(window -> {
             int rows = window.values().size() / window.query().kind().columns().size();
             ledger.addWindow(
-                    window.query(), window.end(), window.digest(), rows, window.end() + waitMs.applyAsLong(window));
+                    window.query(), window.end(), window.digest(), rows, window.end() + waitMs.applyAsLong(window) + clockErrorMs);
         });
-        return Checker.check(RUN.workload, ledger, NaiveRun.STARTED_AT, RUN.horizon);
     }
 }

@@ -2,9 +2,9 @@ package dev.millrace.cluster.ticks;
 
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.records.wire.Bytes;
+import dev.millrace.records.wire.Codec;
 import java.util.ArrayList;
 import java.util.Arrays;
-import dev.millrace.records.wire.Codec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
