@@ -2,18 +2,18 @@ package dev.millrace.bench.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.bench.driver.Share;
 import dev.millrace.bench.measure.Delays;
 import dev.millrace.bench.measure.Percentiles;
 import dev.millrace.bench.workload.QueryKind;
+import dev.millrace.bench.workload.Schedule;
 import dev.millrace.records.Ack;
 import java.nio.file.Path;
-import java.util.function.Predicate;
-import dev.millrace.bench.driver.Share;
-import dev.millrace.bench.workload.Schedule;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -121,7 +121,8 @@ class CheckerTest {
     }
 
     @Test
-    void ledgersFromDriversWithWrongClocksMergeIntoTheSameRun(@TempDir Path first, @TempDir Path second, @TempDir Path both) {
+    void ledgersFromDriversWithWrongClocksMergeIntoTheSameRun(
+            @TempDir Path first, @TempDir Path second, @TempDir Path both) {
         Delays alone = check();
         Schedule schedule = RUN.workload.schedule();
         Ledger merged = new Ledger(schedule, both);
@@ -131,8 +132,10 @@ class CheckerTest {
             long errorMs = index == 0 ? 700 : -12_000;
             Path folder = index == 0 ? first : second;
             Ledger ledger = new Ledger(schedule, folder);
-            sent.stream().filter(one -> share.has(one.request().producer()))
-                    .forEach(one -> ledger.addAck(one.request(), one.ack(), one.ack().acceptedAt() + 5 + errorMs));
+            sent.stream()
+                    .filter(one -> share.has(one.request().producer()))
+                    .forEach(one ->
+                            ledger.addAck(one.request(), one.ack(), one.ack().acceptedAt() + 5 + errorMs));
             addWindows(ledger, window -> share.has(window.query().id()), errorMs);
             ledger.flush();
             merged.addAllFrom(folder, errorMs);
@@ -163,10 +166,18 @@ class CheckerTest {
     }
 
     private void addWindows(Ledger ledger, Predicate<NaiveRun.Window> chosen, long clockErrorMs) {
-        windows.stream().filter(chosen).sorted(Comparator.comparingLong(NaiveRun.Window::end)).forEach(window -> {
-            int rows = window.values().size() / window.query().kind().columns().size();
-            ledger.addWindow(
-                    window.query(), window.end(), window.digest(), rows, window.end() + waitMs.applyAsLong(window) + clockErrorMs);
-        });
+        windows.stream()
+                .filter(chosen)
+                .sorted(Comparator.comparingLong(NaiveRun.Window::end))
+                .forEach(window -> {
+                    int rows = window.values().size()
+                            / window.query().kind().columns().size();
+                    ledger.addWindow(
+                            window.query(),
+                            window.end(),
+                            window.digest(),
+                            rows,
+                            window.end() + waitMs.applyAsLong(window) + clockErrorMs);
+                });
     }
 }

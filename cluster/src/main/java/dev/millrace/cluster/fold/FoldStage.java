@@ -276,7 +276,11 @@ public final class FoldStage {
 
     private long closedThrough() {
         long sealed = Math.min(view.time(), moreExpectedFrom);
-        return live.isEmpty() ? sealed : Math.min(sealed, live.element().first().acceptedAt());
+        long closed = live.isEmpty()
+                ? sealed
+                : Math.min(sealed, live.element().first().acceptedAt());
+        boolean early = view.roles().sendsPartialsEarly() && Lane.LONG_PANES.epochStart(closed) == closed;
+        return early ? Lane.WHOLE_SECONDS.epochEnd(closed) : closed;
     }
 
     private void markUnsent(LoadedBatch batch) {

@@ -95,6 +95,14 @@ public final class Roles {
         return Math.max(3, relays().size() / 2);
     }
 
+    /**
+     * Whether a one-second epoch's partials leave every 200 ms. Each of many nodes sees too few records for its partial
+     * to shrink with waiting, so the combiners and shards would meet a whole second's work just as its windows are due.
+     */
+    public boolean sendsPartialsEarly() {
+        return active().size() > 64;
+    }
+
     public long reportPeriodMs() {
         return active().size() <= 64 ? 250 : 500;
     }
