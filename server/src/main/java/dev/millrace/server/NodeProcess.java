@@ -67,7 +67,7 @@ public final class NodeProcess {
                 // Spare threads keep a short fold from queueing behind the shards that close at a whole second.
                 Pools.newComputePool("cpu", 2 * cores - 1, NodeProcess::halt),
                 cores,
-                Pools.newLowPriorityPool("background", cores, NodeProcess::halt),
+                Pools.newLowPriorityPool("background", Math.max(1, cores / 2), NodeProcess::halt),
                 Pools.newPool("disk", cores == 1 ? 2 : 8, NodeProcess::halt));
         loop.execute(() -> {
             http.serve(new Node(environment, config.toOptions(memoryBytes)));

@@ -10,7 +10,7 @@ import java.util.random.RandomGenerator;
  * @param address this node's identity, as host:port of its HTTP listener
  * @param random for the loop alone
  * @param cpu runs computation on {@code cpuCount} threads
- * @param background the same, but with a small share of a CPU that others want
+ * @param background computation too, but with a small share of a CPU that others want
  * @param io runs calls to the disk, several at once
  */
 public record Environment(

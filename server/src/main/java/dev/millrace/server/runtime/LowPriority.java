@@ -9,7 +9,7 @@ import org.slf4j.LoggerFactory;
 /** Java's thread priorities do nothing on Linux, and Java 17 cannot make the system call, so {@code renice} makes it. */
 final class LowPriority {
     /**
-     * A tenth of a busy core. It is no lower because the collector stops all threads and then waits for the last: on a
+     * A third of what a computing thread gets. It is no lower because the collector stops all threads and then waits for the last: on a
      * machine that others keep busy, a starved thread would freeze the whole node.
      */
     private static final String NICENESS = "10";
