@@ -2,7 +2,8 @@
 
 ## Problem
 
-The target is 15M storm records/s on one thread, with no other workload over five times as costly. **The storm target is not met.**
+The target is 15M storm records/s on one thread, with no other workload over five times as costly. **Neither is met.** The current
+figures are in [docs/engine-performance.md](../docs/engine-performance.md).
 
 `EngineBenchmark` runs decode, match, fold, merge and windows on one thread, with one partial an epoch and 8 shards a lane. Figures
 are single runs, with JDK 17 and the parallel collector, on a shared 32-core AMD EPYC VM whose load average was 3 to 51. The same code
@@ -31,7 +32,7 @@ The profile is now flat: group lookup 13%, predicate lookup 13%, exact sums 14%,
 With six partials an epoch at 2M records/s, opening each fold's entry was 8% of the profile, all cache misses on the way to its
 newest query. Copying that query's id into a flat array cut folding from 200 to 161 ns a record, side by side, for 0.8 MB more graph.
 
-## Figures
+## The first figures
 
 These were taken before that change and the flat layout in `shared-panes.md`. Runs after them, at a load average of 74, gave 3.3M, 3.7M
 and 9.7M records/s for the three rates, and need repeating on a quiet machine.
@@ -63,8 +64,58 @@ Other workloads, at 2M records/s, in ns a record. Each is the best second of the
 
 A Bloom filter before the hash of sparse constants cut the idle queries from 46 to 15 ns, and the substrings from 366 to 198.
 
-## What still grows with queries
+## Second pass: the burst at each second
 
-- Filters with nothing to index, such as `x <> k`, ranges of text, or a comparison of two columns, cost a test for each query and row.
-- Of two ranges in one filter only one is indexed, chosen without statistics.
-- A constant in an IN list costs about 100 bytes, so the 10,000 lists above take 108 MB.
+On a real node, results waited for finishing, merging and closing. All three were cache misses. A small test gave this VM's prices for
+a line: 200 ns if one load waits for another, 25 to 30 ns if they overlap, and 2 to 8 ns in sequence. So order is worth as much again
+as overlap.
+
+These are `storm-2M` as three partials with 200 ms epochs, in ms at a whole second. Each row is one run, with the first version
+running beside it on the next core. The first row used the parallel collector, and the others G1.
+
+| Change, each on top of the last | Finish + merge + close | First version beside it | Kept |
+|---|---|---|---|
+| Dense keys found by subtraction and kept in order; closes fetched in runs | 4.3 + 24 + 44 | 6.4 + 31 + 41 | yes |
+| Older panes merged during the three epochs before a close | 4.6 + 26 + 38 | 7.0 + 33 + 45 | replaced |
+| States merged, written and finished a column at a time | 4.8 + 30 + 34 | 8.9 + 36 + 57 | yes |
+| A flat table of tallies for folds without keys | 4.3 + 20 + 35 | 8.1 + 38 + 47 | yes |
+
+Fetching closes in runs was expected to be the large gain, and alone it gave none. Holding partials back, to merge them fold by fold,
+was not built: it moves work to after the last partial's arrival.
+
+One-second epochs then made every partial begin a pane, and left no earlier epoch to prepare in. `WindowShard.prepare` now stores the
+old pane and merges the older ones in the middle of the second. Merging went from 27 and 31 ms to 20 and 21, and closing from 30 and 34
+to 19, for about 5 ns more a record in windows. With those epochs, and the cores swapped between runs:
+
+| | First version | Now |
+|---|---|---|
+| The whole burst, ms | 93, 110, 128 | 43, 46, 58 |
+| Folding at 2M/s, ns a record | 103, 121, 162 | 68, 80, 90 |
+| `storm-15M`, records/s | 10.9M, 13.2M, 14.4M | 12.5M, 12.8M, 15.9M |
+
+So folding gained with cold caches, and little if anything with warm ones. Three later runs at a higher load gave 11.1M to 13.5M.
+
+What stops 15M is about five separate matches for each record, each a few short passes. Timing could not tell these changes from
+noise, so they were judged by profile samples in one pair of runs.
+
+| Tried | Samples before, after | Kept |
+|---|---|---|
+| Lookup and selection in one loop | 1,103, 1,227 | no |
+| A ladder's bounds in an array of their own | 473, 581 | no |
+| Two subtractions in place of the second TwoSum | 1,546, 1,356 | yes |
+
+## Second pass: other workloads
+
+`FieldWorkloads` showed filters that cost a test for each query and row. The figures are ns a record at the usual size, in short single
+runs. Those before had 200 ms epochs.
+
+| Workload | Change | Before | After, two runs |
+|---|---|---|---|
+| `fraud` | A range of text is looked up by its prefix. What has no index is tested a column at a time, behind a shared condition | 10,899 | 385, 516 |
+| `fleet` | One of two ranges becomes cells of a grid | 2,045 | 322, 326 |
+| `quiet` | Both of those, and constants are worked out | over 100 s for 2M records | 225, 343 |
+| `web` | Each distinct text is searched once in a block | 1,023 | 832, 702 |
+| `plant` | NULLs spread in two loops when decoding. Not kept | 1,653, 2,028 | 1,539, 1,996 |
+
+The profiles of `web` and `plant` are now flat. For `web` the next step would be to carry a block's dictionary codes into lookups, in
+place of strings.

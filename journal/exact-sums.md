@@ -12,7 +12,7 @@ values for each record, so this is an inner loop.
 | 128-bit fixed point, as first designed | Not built. It needs one scale for all data, so a column of very small or very large values would always spill |
 | A high and a low double, with a spill | Chosen. It holds 106 bits at the data's own scale and needs no conversion. One IEEE addition then rounds the total correctly |
 
-Each addition takes two TwoSum steps. If the second leaves an error, the pair is rebalanced, and only what still does not fit goes
+Each addition takes one TwoSum step, and adds its error to the low double. If that is not exact, the pair is rebalanced, and only what still does not fit goes
 to a `BigInteger`. Overflow takes the same path, so a total that passes through infinity on the way is still right.
 
 ## Measured

@@ -19,11 +19,7 @@ import java.util.stream.Stream;
 /**
  * The whole engine on one thread: decode, match, fold, merge and windows, with ten queries created and ten dropped each
  * second. The arguments name workloads; with none, all run. {@code -Dpartials=6} splits each epoch as six folding threads would.
- *
- * <pre>
- * mvn -q -Dquick -DskipTests package
- * java -XX:+UseParallelGC -Xmx4g -cp cli/target/millrace.jar:engine/target/test-classes dev.millrace.engine.EngineBenchmark
- * </pre>
+ * The command and the figures are in docs/engine-performance.md.
  */
 public final class EngineBenchmark {
     private static final int PARTITIONS = 8;

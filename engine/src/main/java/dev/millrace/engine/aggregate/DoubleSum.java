@@ -115,8 +115,10 @@ final class DoubleSum implements AggregateState {
         double high = get(words, at + HIGH);
         double low = get(words, at + LOW);
         double error = roundingError(high, value);
-        if (roundingError(low, error) == 0) {
-            set(words, at, high + value, low + error);
+        double newLow = low + error;
+        // Taking away the larger operand is always exact, so it gives back the other only if the sum was exact too.
+        if (newLow - low == error && newLow - error == low) {
+            set(words, at, high + value, newLow);
         } else {
             addAndRebalance(cells, at, value);
         }
