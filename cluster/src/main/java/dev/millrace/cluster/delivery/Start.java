@@ -42,6 +42,14 @@ record Start(List<QueryInfo> lives, long after, boolean fromNow) {
         if (after < 0) {
             throw new MillraceException(ErrorCode.BAD_REQUEST, "\"after\" of query " + cursor.name() + " is negative");
         }
+        QueryInfo oldest = lives.get(0);
+        if (after > 0 && after < Math.min(view.catalog().forgottenThrough(oldest.name()), oldest.startsAt())) {
+            throw new MillraceException(
+                    ErrorCode.PAST_RETENTION,
+                    "results after " + after + " of a dropped query named " + cursor.name()
+                            + " are past its retention, and were deleted; the name's next query starts at "
+                            + oldest.startsAt());
+        }
         int first = 0;
         while (first < lives.size() - 1 && lives.get(first).endsAt() < after) {
             first++;

@@ -16,14 +16,20 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
-/** The streams and queries. A dropped query stays until its results expire and the log is cut past its end. */
+/**
+ * The streams and queries. A dropped query stays until its results expire and the log is cut past its end. A name's lives
+ * are forgotten oldest first, so those that remain have no gap between them.
+ */
 public final class Catalog {
+    private record Expiry(long time, QueryInfo query) {}
+
     private final List<StreamInfo> streams = new ArrayList<>();
     private final Map<String, StreamInfo> streamsByKey = new HashMap<>();
     private final Long2ObjectLinkedOpenHashMap<QueryInfo> queries = new Long2ObjectLinkedOpenHashMap<>();
     private final Map<String, List<QueryInfo>> livesByKey = new Object2ObjectOpenHashMap<>();
-    private final PriorityQueue<QueryInfo> droppedByExpiry =
-            new PriorityQueue<>(Comparator.comparingLong(Catalog::expiry).thenComparingLong(QueryInfo::id));
+    private final PriorityQueue<Expiry> droppedByExpiry = new PriorityQueue<>(Comparator.comparingLong(Expiry::time)
+            .thenComparingLong(expiry -> expiry.query().id()));
+    private final ForgottenLives forgotten = new ForgottenLives();
 
     private final Map<String, QueryInfo> understudiesByKey = new LinkedHashMap<>();
     private int liveQueryCount;
@@ -78,6 +84,15 @@ public final class Catalog {
         return Objects.requireNonNullElse(Name.find(livesByKey, text), List.of());
     }
 
+    /** No life of this name that has been forgotten ended after this time. It is 0 if none has been. */
+    public long forgottenThrough(Name name) {
+        return forgotten.through(name);
+    }
+
+    ForgottenLives forgotten() {
+        return forgotten;
+    }
+
     void add(StreamInfo stream) {
         Invariants.check(stream.id() == streams.size(), "streams come in order of id");
         streams.add(stream);
@@ -100,7 +115,7 @@ public final class Catalog {
             understudiesByKey.put(key, query);
         }
         if (query.isDropped() && !query.handedOver()) {
-            droppedByExpiry.add(query);
+            droppedByExpiry.add(new Expiry(expiry(query), query));
         }
     }
 
@@ -111,8 +126,9 @@ public final class Catalog {
 
     /** A registration that was handed over stays as long as its heir, so that a reader can learn what was deleted. */
     void forgetExpiredBy(long time) {
-        while (!droppedByExpiry.isEmpty() && expiry(droppedByExpiry.element()) <= time) {
-            QueryInfo query = droppedByExpiry.remove();
+        while (!droppedByExpiry.isEmpty() && droppedByExpiry.element().time() <= time) {
+            QueryInfo query = droppedByExpiry.remove().query();
+            forgotten.add(query);
             queries.remove(query.id());
             List<QueryInfo> lives = new ArrayList<>();
             for (QueryInfo life : lives(query.name())) {
@@ -134,7 +150,10 @@ public final class Catalog {
         return query == null || query.isDropped() || query.isUnderstudy() ? 0 : 1;
     }
 
-    private static long expiry(QueryInfo dropped) {
-        return dropped.endsAt() + dropped.retentionMs();
+    private long expiry(QueryInfo dropped) {
+        return lives(dropped.name()).stream()
+                .filter(life -> life.id() < dropped.id() && life.isDropped())
+                .mapToLong(life -> life.endsAt() + life.retentionMs())
+                .reduce(dropped.endsAt() + dropped.retentionMs(), Math::max);
     }
 }

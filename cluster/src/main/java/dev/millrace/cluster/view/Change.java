@@ -34,4 +34,7 @@ public sealed interface Change {
 
     /** Opens the lane, or replaces what was known of it. */
     record HeavyLaneChanged(HeavyLane lane) implements Change {}
+
+    /** Only in snapshots: what is left of the queries that the catalog has forgotten. */
+    record LivesForgotten(List<String> nameKeys, long[] ends, long othersThrough) implements Change {}
 }

@@ -143,6 +143,8 @@ public final class ClusterView {
             catalog.put(Objects.requireNonNull(catalog.query(dropped.queryId())).endingAt(dropped.endsAt()));
         } else if (change instanceof Change.QueryHandedOver handover) {
             catalog.handOver(handover);
+        } else if (change instanceof Change.LivesForgotten forgotten) {
+            catalog.forgotten().restore(forgotten);
         } else if (change instanceof Change.HeavyLaneChanged changed) {
             layoutVersion += heavyLanes.put(changed.lane().lane(), changed.lane()) == null ? 1 : 0;
         } else if (change instanceof Change.Cut newCut) {
@@ -188,6 +190,7 @@ public final class ClusterView {
         heavyLanes.values().forEach(lane -> changes.add(new Change.HeavyLaneChanged(lane)));
         catalog.streams().forEach(stream -> changes.add(new Change.StreamCreated(stream)));
         catalog.queries().forEach(query -> changes.add(new Change.QueryCreated(query)));
+        changes.add(catalog.forgotten().snapshot());
         return new Snapshot(tickIndex, time, nextOffsets.clone(), changes);
     }
 

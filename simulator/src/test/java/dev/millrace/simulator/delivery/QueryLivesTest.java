@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.records.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -86,6 +87,50 @@ final class QueryLivesTest {
         Reader later = rig.read(3, NAME, 0L);
         rig.world.runFor(1_000);
         assertThat(story(later)).containsExactly("Window 0", "Stopped 0", "Ended 0");
+    }
+
+    @Test
+    void aCursorInsideAForgottenLifeIsRefused() {
+        QueryInfo brief = rig.script.create("r", Rig.ALERTS, 1_000);
+        rig.world.runFor(2_000);
+        rig.script.drop(brief);
+        long endsAt = rig.script.lives("r").get(0).endsAt();
+        rig.cutEverySecond(500);
+        rig.world.runFor(5_000);
+        assertThat(rig.script.view.catalog().query(brief.id())).isNull();
+        rig.script.create("r", Rig.ALERTS, Rig.DAY_MS);
+        rig.world.runFor(1_000);
+        rig.node(3).machine.execute(rig.node(3)::replaceView);
+
+        Reader inside = rig.read(3, List.of("r"), endsAt - 1_000);
+        Reader atItsEnd = rig.read(3, List.of("r"), endsAt);
+        Reader fromStart = rig.read(3, List.of("r"), 0L);
+        Reader otherName = rig.read(3, NAME, 1L);
+        rig.world.runFor(1_000);
+
+        assertThat(inside.wasRefused()).isTrue();
+        assertThat(inside.error.code()).isEqualTo(ErrorCode.PAST_RETENTION);
+        atItsEnd.assertComplete();
+        otherName.assertComplete();
+        assertThat(story(fromStart)).containsExactly("Window 2");
+    }
+
+    @Test
+    void anExpiredLifeBetweenTwoKeptOnesIsNotSkipped() {
+        rig.world.runFor(1_000);
+        rig.script.drop(first);
+        QueryInfo brief = rig.script.create("q", Rig.ALERTS, 1_000);
+        rig.world.runFor(2_000);
+        rig.script.drop(brief);
+        rig.script.create("q", Rig.WINDOWS, Rig.DAY_MS);
+        rig.cutEverySecond(500);
+        rig.world.runFor(25_000);
+
+        Reader reader = rig.read(3, NAME, first.startsAt() + 500);
+        rig.world.runFor(1_000);
+
+        assertThat(reader.wasRefused()).isTrue();
+        assertThat(reader.error.code()).isEqualTo(ErrorCode.PAST_RETENTION);
     }
 
     /** Each line's kind and query id, with each run of windows told once. */

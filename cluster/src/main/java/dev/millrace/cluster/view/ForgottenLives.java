@@ -1,0 +1,44 @@
+package dev.millrace.cluster.view;
+
+import dev.millrace.records.Name;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** For each name, when the last life that the catalog has forgotten ended. Past a limit, the oldest share one time. */
+final class ForgottenLives {
+    private static final int MOST_NAMES = 10_000;
+
+    private final Map<String, Long> endsByKey = new LinkedHashMap<>();
+    private long othersThrough;
+
+    /** No forgotten life of the name ended after this. */
+    long through(Name name) {
+        return endsByKey.getOrDefault(name.key(), othersThrough);
+    }
+
+    /** A name's lives must come in order. */
+    void add(QueryInfo life) {
+        endsByKey.remove(life.name().key());
+        endsByKey.put(life.name().key(), life.endsAt());
+        if (endsByKey.size() > MOST_NAMES) {
+            Iterator<Long> oldestFirst = endsByKey.values().iterator();
+            othersThrough = Math.max(othersThrough, oldestFirst.next());
+            oldestFirst.remove();
+        }
+    }
+
+    Change.LivesForgotten snapshot() {
+        long[] ends = endsByKey.values().stream().mapToLong(Long::longValue).toArray();
+        return new Change.LivesForgotten(List.copyOf(endsByKey.keySet()), ends, othersThrough);
+    }
+
+    void restore(Change.LivesForgotten saved) {
+        endsByKey.clear();
+        for (int i = 0; i < saved.ends().length; i++) {
+            endsByKey.put(saved.nameKeys().get(i), saved.ends()[i]);
+        }
+        othersThrough = saved.othersThrough();
+    }
+}
