@@ -30,13 +30,13 @@ public final class RaftConsensus implements Consensus {
     private final List<String> joinContacts;
     private final Peers peers;
     private final Founding founding;
+    private final Allegiance allegiance;
     private final LostVoters lost;
     private final WorkQueue diskQueue;
     private final Voter.Host host;
     private @Nullable Charter charter;
     private @Nullable Voter voter;
     private boolean changingSeat;
-    private boolean warnedOfOtherCluster;
 
     /** The first few of {@code join} found the cluster if it is new. With an empty list, this node does so alone. */
     public RaftConsensus(Environment environment, Messenger messenger, List<String> join, ReplicatedState state) {
@@ -56,17 +56,26 @@ public final class RaftConsensus implements Consensus {
         host = new Voter.Host(environment, messenger, peers, lost, diskQueue, state, tuning);
         messenger.on(RaftGreeting.class, this::onGreeting);
         messenger.on(RaftEnvelope.class, this::onEnvelope);
+        messenger.meetStrangers(RaftGreeting.class, this::askForStanding);
 
         SealedFile.Content stored = Charter.file(environment.disk()).read();
-        boolean blank = stored instanceof SealedFile.Content.Missing && !RaftFiles.exist(environment.disk());
+        allegiance = new Allegiance(environment.disk());
+        boolean blank = stored instanceof SealedFile.Content.Missing
+                && !RaftFiles.exist(environment.disk())
+                && allegiance.stampedAtStart().isEmpty();
         founding = new Founding(environment.address(), peers, join, blank);
         if (stored instanceof SealedFile.Content.Intact intact) {
-            resume(CHARTERS.decode(intact.bytes()));
+            Charter found = CHARTERS.decode(intact.bytes());
+            resume(found);
+            if (!allegiance.stampedAtStart().equals(clusterId())) {
+                diskQueue.post(() -> allegiance.stamp(found.cluster()));
+            }
             return;
         }
         if (!blank) {
             LOG.error(
-                    "raft/charter is damaged or missing. This node waits for its cluster, and will not found a new one");
+                    "raft/charter is damaged or missing. This node waits for its cluster, and will not found a new one."
+                            + " If that cluster is gone, restore a backup or start with an empty data folder");
         }
         seekCluster();
     }
@@ -147,8 +156,14 @@ public final class RaftConsensus implements Consensus {
         peers.noteStart(from, envelope.fromStart());
         if (voter != null && envelope.toStart() == peers.ownStart() && voter.isAddressee(envelope)) {
             voter.receive(envelope);
-        } else if (!changingSeat) {
-            greet(from, true);
+        } else {
+            askForStanding(from);
+        }
+    }
+
+    private void askForStanding(String address) {
+        if (!changingSeat) {
+            greet(address, true);
         }
     }
 
@@ -168,13 +183,18 @@ public final class RaftConsensus implements Consensus {
             return;
         }
         ClusterKnowledge mine = standing();
-        if (charter == null || mine == null || shouldYield(mine, theirs)) {
+        if (charter == null || mine == null) {
+            if (allegiance.mayAdopt(from, theirs)) {
+                adopt(theirs);
+            }
+        } else if (shouldYield(mine, theirs)) {
             adopt(theirs);
         } else if (mine.clusterId() == theirs.clusterId()) {
+            allegiance.noteFellow(from);
             learn(charter, from, theirs, greeting.yourStart() == peers.ownStart());
-        } else if (!warnedOfOtherCluster) {
-            warnedOfOtherCluster = true;
+        } else if (theirs.hasEntries() && allegiance.noteStranger(from, mine, theirs)) {
             LOG.error("{} belongs to another cluster, and is ignored", from);
+            contacts().forEach(this::askForStanding);
         }
     }
 
@@ -229,12 +249,14 @@ public final class RaftConsensus implements Consensus {
                 () -> {
                     RaftFiles.erase(environment.disk());
                     Charter.file(environment.disk()).write(CHARTERS.encode(next));
+                    allegiance.stamp(next.cluster());
                 },
                 then);
     }
 
     private void resume(Charter stored) {
         charter = stored;
+        host.messenger().joinCluster(stored.cluster().clusterId());
         changingSeat = stored.seated();
         if (stored.seated()) {
             diskQueue.submit(

@@ -22,7 +22,12 @@ import org.slf4j.LoggerFactory;
  * covers, and its simple class name is its name on the wire. One sent to this node's own address is handed over on a
  * later turn of the loop, unencoded.
  *
- * <pre>frame = kind (4 bytes: hash of the name, or REPLY) | call id (8 bytes, 0 if no reply is wanted) | the record</pre>
+ * <p>Only nodes of one cluster hear each other, so that two histories can never mix.
+ *
+ * <pre>
+ * frame = kind (4 bytes: hash of the name, or REPLY) | call id (8 bytes, 0 if no reply is wanted)
+ *       | the sender's cluster id (8 bytes, 0 until it has one) | the record
+ * </pre>
  */
 public final class Messenger {
     private static final Logger LOG = LoggerFactory.getLogger(Messenger.class);
@@ -54,6 +59,9 @@ public final class Messenger {
     private final Map<String, Long> heardAtMs = new HashMap<>();
     private long lastCallId;
     private long framesSent;
+    private long clusterId;
+    private int greetingKind = REPLY;
+    private Consumer<String> onStranger = from -> {};
 
     public Messenger(Environment environment) {
         this.environment = environment;
@@ -64,6 +72,16 @@ public final class Messenger {
 
     public String address() {
         return environment.address();
+    }
+
+    public void joinCluster(long id) {
+        clusterId = id;
+    }
+
+    /** Of what comes from outside this node's cluster, only a greeting is delivered. For the rest, the sender is named. */
+    public void meetStrangers(Class<? extends Record> greeting, Consumer<String> onDropped) {
+        greetingKind = KINDS.get(greeting);
+        onStranger = onDropped;
     }
 
     public <M extends Record> void on(Class<M> type, BiConsumer<String, M> handler) {
@@ -141,14 +159,13 @@ public final class Messenger {
         environment.network().send(to, frame);
     }
 
-    private static <T> Bytes encode(int kind, long callId, Class<T> type, Object message) {
-        ByteWriter out = new ByteWriter(128).putInt(kind).putLong(callId);
+    private <T> Bytes encode(int kind, long callId, Class<T> type, Object message) {
+        ByteWriter out = new ByteWriter(128).putInt(kind).putLong(callId).putLong(clusterId);
         Codec.of(type).write(type.cast(message), out);
         return out.view();
     }
 
     private void onFrame(String from, Bytes frame) {
-        heardAtMs.put(from, environment.clock().steadyMs());
         Runnable delivery;
         try {
             delivery = decode(from, new ByteReader(frame));
@@ -162,6 +179,11 @@ public final class Messenger {
     private Runnable decode(String from, ByteReader in) {
         int kind = in.getInt();
         long callId = in.getLong();
+        if (in.getLong() == clusterId) {
+            heardAtMs.put(from, environment.clock().steadyMs());
+        } else if (kind == REPLY || kind != greetingKind) {
+            return () -> onStranger.accept(from);
+        }
         if (kind == REPLY) {
             Call<?> call = calls.get(callId);
             if (call == null) {

@@ -1,0 +1,77 @@
+package dev.millrace.cluster.consensus;
+
+import dev.millrace.cluster.runtime.Disk;
+import dev.millrace.cluster.storage.SealedFile;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+
+/** Which cluster this node's data folder belongs to, and when meeting another one means that the node must stop. */
+final class Allegiance {
+    private static final String ADVICE = " Restore the other nodes' folders to keep this folder's data, or start this"
+            + " node with an empty folder and --join to give it up.";
+
+    private final SealedFile file;
+    private final OptionalLong stampedAtStart;
+    private final Set<String> strangers = new HashSet<>();
+
+    /** The stamp lies outside the charter's folder, so that it is as lasting as the batches and results. */
+    Allegiance(Disk disk) {
+        file = new SealedFile(disk, "cluster-id", 1);
+        Bytes stored = file.readIfIntact();
+        stampedAtStart = stored == null ? OptionalLong.empty() : OptionalLong.of(new ByteReader(stored).getLong());
+    }
+
+    OptionalLong stampedAtStart() {
+        return stampedAtStart;
+    }
+
+    /** Blocks on the disk. */
+    void stamp(ClusterKnowledge cluster) {
+        file.write(new ByteWriter(Long.BYTES).putLong(cluster.clusterId()).view());
+    }
+
+    /** For a node without a charter. Throws if the rest of its folder is from another cluster, which has begun work. */
+    boolean mayAdopt(String from, ClusterKnowledge theirs) {
+        boolean fits = stampedAtStart.orElse(theirs.clusterId()) == theirs.clusterId();
+        if (!fits && theirs.hasEntries()) {
+            throw refusal("this data folder belongs to another cluster than " + from + " does." + ADVICE);
+        }
+        return fits;
+    }
+
+    void noteFellow(String address) {
+        strangers.remove(address);
+    }
+
+    /** Returns whether this is news. Throws if it is this node that is in the wrong cluster. */
+    boolean noteStranger(String address, ClusterKnowledge mine, ClusterKnowledge theirs) {
+        boolean isNews = strangers.add(address);
+        List<String> ourVoters = mine.committed().voterAddresses();
+        List<String> theirVoters = theirs.committed().voterAddresses();
+        if (mostAreIn(ourVoters, strangers)) {
+            throw refusal("this data folder belongs to a cluster whose voters " + ourVoters
+                    + " have since founded or joined another." + ADVICE);
+        }
+        if (theirVoters.contains(address) && mostAreIn(ourVoters, theirVoters) && !mostAreIn(theirVoters, ourVoters)) {
+            throw refusal("this data folder belongs to a second cluster, founded while the one with the voters "
+                    + theirVoters + " was out of reach. Start this node with an empty folder and --join " + address);
+        }
+        return isNews;
+    }
+
+    private static boolean mostAreIn(List<String> voters, Collection<String> others) {
+        return 2 * voters.stream().filter(others::contains).count() > voters.size();
+    }
+
+    private static MillraceException refusal(String message) {
+        return new MillraceException(ErrorCode.UNAVAILABLE, message);
+    }
+}

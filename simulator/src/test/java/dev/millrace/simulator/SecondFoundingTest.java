@@ -1,0 +1,102 @@
+package dev.millrace.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.cluster.Node;
+import dev.millrace.cluster.NodeOptions;
+import dev.millrace.cluster.routing.Routers;
+import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.cluster.view.Member;
+import dev.millrace.simulator.fleet.Host;
+import dev.millrace.simulator.world.Machine;
+import dev.millrace.simulator.world.World;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+
+class SecondFoundingTest {
+    private static final NodeOptions ALONE = joining();
+
+    private final World world = new World(1);
+    private final Machine founder = world.machine("n0:1");
+    private final Machine second = world.machine("n1:1");
+    private final Machine third = world.machine("n2:1");
+
+    @Test
+    void aNodeWhoseVotersHaveFoundedAgainStops() {
+        Scene scene = new Scene(6, "SELECT id FROM s");
+        scene.await(scene.ingest(5, 1, 1));
+        List<String> voters = scene.await(scene.node(0).status()).nodes().stream()
+                .filter(node -> node.roles().contains("voter"))
+                .map(ClusterStatus.NodeStatus::address)
+                .toList();
+        Host survivor = scene.fleet.hosts().get(5);
+        assertThat(voters).doesNotContain(survivor.address());
+        survivor.hold();
+        scene.fleet.hosts().forEach(host -> host.machine().kill());
+        scene.fleet.hosts().subList(0, 5).forEach(host -> host.machine().disk().wipe());
+        scene.world.runFor(10_000);
+
+        survivor.release();
+
+        assertThatThrownBy(() -> scene.world.runFor(5_000))
+                .hasStackTraceContaining("have since founded or joined another");
+    }
+
+    @Test
+    void aWipedFounderThatWentOnAloneStopsAndItsClusterLivesOn() {
+        start(founder, ALONE);
+        start(second, joining("n0:1"));
+        start(third, joining("n0:1"));
+        world.runFor(10_000);
+        List.of(founder, second, third).forEach(Machine::kill);
+        founder.disk().wipe();
+        start(founder, ALONE);
+        world.runFor(3_000);
+
+        start(second, joining("n0:1"));
+        AtomicReference<Node> node = start(third, joining("n0:1"));
+        assertThatThrownBy(() -> world.runFor(5_000)).hasStackTraceContaining("belongs to a second cluster");
+
+        founder.kill();
+        founder.disk().wipe();
+        start(founder, joining("n1:1", "n2:1", "n0:1"));
+        world.runFor(1_000);
+        var unused = node.get().setStanding("n0:1", Member.Standing.LOST);
+        world.runFor(20_000);
+        CompletableFuture<ClusterStatus> status = node.get().status();
+        world.runFor(1_000);
+        assertThat(status.getNow(null).nodes()).hasSize(3);
+    }
+
+    @Test
+    void aFolderThatLostOnlyItsRaftFilesNeitherFoundsNorJoinsAnotherCluster() {
+        start(founder, ALONE);
+        start(second, ALONE);
+        world.runFor(3_000);
+        founder.kill();
+        founder.disk().deleteAll("raft/");
+        start(founder, ALONE);
+        world.runFor(3_000);
+        assertThat(founder.disk().paths()).noneMatch(path -> path.startsWith("raft/"));
+
+        founder.kill();
+        start(founder, joining("n1:1"));
+
+        assertThatThrownBy(() -> world.runFor(3_000)).hasStackTraceContaining("another cluster than n1:1");
+    }
+
+    private static AtomicReference<Node> start(Machine machine, NodeOptions options) {
+        AtomicReference<Node> node = new AtomicReference<>();
+        Environment environment = machine.start();
+        machine.execute(() -> node.set(new Node(environment, options)));
+        return node;
+    }
+
+    private static NodeOptions joining(String... seeds) {
+        return new NodeOptions(List.of(seeds), null, Routers.DEFAULT, 64 << 20, NodeOptions.DEFAULT_SHARD_BUDGET);
+    }
+}
