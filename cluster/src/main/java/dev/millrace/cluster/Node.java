@@ -190,7 +190,8 @@ public final class Node implements NodeApi {
                 strain.strain(admission.heaviestProducerRate()),
                 steps,
                 shards.progress(),
-                Stream.concat(log.problems().stream(), shards.problems().stream())
+                Stream.of(log.problems(), shards.problems(), delivery.problems())
+                        .flatMap(List::stream)
                         .toList());
         return new NodeReport(
                 environment.address(),

@@ -12,6 +12,22 @@ class DataLossTest {
     private final Scene scene = new Scene(3, "SELECT id FROM s");
 
     @Test
+    void statusNamesResultsThatEveryReplicaHasLost() {
+        scene.await(scene.ingest(0, 1, 1));
+        scene.world.runFor(25_000);
+        assertThat(scene.await(scene.node(0).status()).problems()).isEmpty();
+        for (Host host : scene.fleet.hosts()) {
+            host.machine().kill();
+            host.machine().disk().deleteAll("results/");
+        }
+        scene.world.runFor(15_000);
+
+        assertThat(scene.await(scene.node(0).status()).problems())
+                .isNotEmpty()
+                .allMatch(problem -> problem.contains("Every replica of shard"));
+    }
+
+    @Test
     void resultsStopAtABatchWhoseEveryCopyIsGone() {
         scene.await(scene.ingest(0, 1, 1));
         // Past the next checkpoint, so that only the second record has to be computed again.

@@ -64,6 +64,11 @@ public final class Delivery {
         ticks.afterFreshTick(() -> subscriptions.subscribe(cursors, subscriber, reply), reply::completeExceptionally);
     }
 
+    /** What an operator should know, in plain sentences. */
+    public List<String> problems() {
+        return publisher.problems();
+    }
+
     private WorkQueue diskQueue(ShardId shard) {
         return diskQueues.computeIfAbsent(shard, id -> environment.newIoQueue());
     }

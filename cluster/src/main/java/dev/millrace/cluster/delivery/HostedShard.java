@@ -29,6 +29,11 @@ final class HostedShard implements ShardResults {
         this.publisher = publisher;
     }
 
+    @Nullable
+    String problem() {
+        return store.problem();
+    }
+
     @Override
     public void append(long from, long to, ResultBlock computed, List<QueryStop> stops) {
         dataLost = null;

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -56,6 +57,13 @@ final class Publisher {
 
     boolean hosts(ShardId shard) {
         return shards.containsKey(shard);
+    }
+
+    List<String> problems() {
+        return shards.values().stream()
+                .map(HostedShard::problem)
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     void add(ShardId shard, HostedShard hosted) {

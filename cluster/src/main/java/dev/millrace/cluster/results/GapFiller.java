@@ -1,5 +1,7 @@
 package dev.millrace.cluster.results;
 
+import dev.millrace.cluster.view.QueryInfo;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -10,6 +12,8 @@ final class GapFiller implements SpanCopy.Owner {
 
     private final SpanCopy.Context context;
     private boolean awake;
+    private Spans reported = Spans.NONE;
+    private long reportUntil;
 
     GapFiller(SpanCopy.Context context) {
         this.context = context;
@@ -23,6 +27,16 @@ final class GapFiller implements SpanCopy.Owner {
         }
     }
 
+    /** Says what no replica has, for as long as some query's retention would have kept it. */
+    @Nullable
+    String problem() {
+        if (reported.spans().isEmpty() || context.view().time() > reportUntil) {
+            return null;
+        }
+        return "Every replica of shard " + context.shard() + " has lost results that end between "
+                + reported.spans().get(0).from() + " and " + reported.end() + ". Subscribers must resume after that.";
+    }
+
     @Override
     public void onCopied() {
         fillNextGap();
@@ -32,12 +46,27 @@ final class GapFiller implements SpanCopy.Owner {
     public void onMissing(Spans.Span part) {
         LOG.error("No replica of {} has the results from {} to {}", context.shard(), part.from(), part.to());
         context.store().giveUpOn(part);
+        report(part);
         fillNextGap();
     }
 
     @Override
     public void onDelay(Runnable tryAgain) {
         context.loop().schedule(RETRY_MS, tryAgain);
+    }
+
+    private void report(Spans.Span part) {
+        if (context.view().time() > reportUntil) {
+            reported = Spans.NONE;
+        }
+        for (QueryInfo query : context.view().catalog().queries()) {
+            long from = Math.max(part.from(), query.givesAfter());
+            long to = Math.min(part.to(), query.endsAt());
+            if (from < to && query.shard().equals(context.shard())) {
+                reported = reported.plus(from, to);
+                reportUntil = Math.max(reportUntil, to + query.retentionMs());
+            }
+        }
     }
 
     private void fillNextGap() {

@@ -178,6 +178,11 @@ public final class ResultStore {
         }
     }
 
+    /** A sentence for the operator, if results that should be kept are lost on every replica. */
+    public @Nullable String problem() {
+        return filler.problem();
+    }
+
     /** Deletes everything. Later saves do nothing. */
     public void discard() {
         discarded = true;
