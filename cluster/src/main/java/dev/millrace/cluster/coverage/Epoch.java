@@ -53,11 +53,14 @@ public final class Epoch {
     public List<BatchRef> settle() {
         LongSet withSpares = spares.isEmpty() ? covered : new LongOpenHashSet(covered);
         List<Piece> needed = new ArrayList<>();
+        long unneededBytes = 0;
         spares.sort(Comparator.comparingInt(spare -> -spare.covered().length));
         for (Piece spare : spares) {
             if (!overlaps(spare, withSpares)) {
                 Arrays.stream(spare.covered()).forEach(withSpares::add);
                 needed.add(spare);
+            } else {
+                unneededBytes += spare.bytes().length();
             }
         }
         List<BatchRef> missing = new ArrayList<>();
@@ -69,6 +72,7 @@ public final class Epoch {
         if (missing.isEmpty()) {
             needed.forEach(this::accept);
             spares.clear();
+            heldBytes -= unneededBytes;
             Invariants.check(covered.size() == expected.size(), "partials cover only their own epoch's batches");
         }
         return missing;
