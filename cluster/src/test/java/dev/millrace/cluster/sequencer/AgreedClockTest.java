@@ -1,0 +1,62 @@
+package dev.millrace.cluster.sequencer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.cluster.runtime.Clock;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class AgreedClockTest {
+    private static final List<String> VOTERS = List.of("self", "b", "c");
+    private static final long START_MS = 1_000_000;
+
+    private long elapsedMs;
+    private final AgreedClock agreed = new AgreedClock(
+            new Clock() {
+                @Override
+                public long wallMs() {
+                    return START_MS + elapsedMs;
+                }
+
+                @Override
+                public long steadyNanos() {
+                    return elapsedMs * 1_000_000;
+                }
+            },
+            "self");
+
+    @Test
+    void itNeedsFreshReadingsFromAMajorityOfVoters() {
+        assertThat(agreed.nowMs(List.of("self"))).hasValue(START_MS);
+        agreed.observe("no voter", START_MS);
+        assertThat(agreed.nowMs(VOTERS)).isEmpty();
+        agreed.observe("b", START_MS);
+        assertThat(agreed.nowMs(VOTERS)).hasValue(START_MS);
+        elapsedMs = 3_000;
+        assertThat(agreed.nowMs(VOTERS)).isEmpty();
+    }
+
+    @Test
+    void oneWrongClockCannotMoveTheTimeEvenIfItIsTheLeaders() {
+        agreed.observe("b", START_MS - 9_000);
+        agreed.observe("c", START_MS - 9_010);
+        elapsedMs = 100;
+        assertThat(agreed.nowMs(VOTERS)).hasValue(START_MS - 8_900);
+    }
+
+    @Test
+    void ofTwoClocksItTakesTheEarlier() {
+        agreed.observe("b", START_MS + 9_000);
+        agreed.observe("c", START_MS - 9_000);
+        assertThat(agreed.nowMs(List.of("self", "b"))).hasValue(START_MS);
+        assertThat(agreed.nowMs(List.of("self", "c"))).hasValue(START_MS - 9_000);
+    }
+
+    @Test
+    void delayedReadingsDoNotHoldTheTimeBack() {
+        agreed.observe("b", START_MS - 30);
+        elapsedMs = 1_000;
+        agreed.observe("b", START_MS + 100);
+        assertThat(agreed.nowMs(VOTERS)).hasValue(START_MS + 1_000);
+    }
+}

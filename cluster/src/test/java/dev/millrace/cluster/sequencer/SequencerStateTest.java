@@ -1,0 +1,192 @@
+package dev.millrace.cluster.sequencer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.cluster.ticks.Envelope;
+import dev.millrace.cluster.view.BatchId;
+import dev.millrace.cluster.view.Definition;
+import dev.millrace.cluster.view.Outcome;
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.Submission;
+import dev.millrace.cluster.view.Tick;
+import dev.millrace.cluster.view.TickBatch;
+import dev.millrace.engine.Lane;
+import dev.millrace.records.Column;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.Name;
+import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.Schema;
+import dev.millrace.records.wire.Codec;
+import dev.millrace.sql.Statement;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class SequencerStateTest {
+    private static final Schema SCHEMA = new Schema(List.of(new Column(Name.unquoted("id"), ColumnType.BIGINT)), false);
+    private static final Definition STREAM =
+            new Definition.OfStream(new Statement.CreateStream(Name.unquoted("s"), 1, "stream", SCHEMA, 1_000));
+    private static final long RETENTION_MS = 100;
+
+    private final SequencerState state = new SequencerState();
+    private long envelopesMade;
+
+    SequencerStateTest() {
+        decide(new Decision.Admit("a:1", "a", 1));
+        define(STREAM);
+    }
+
+    @Test
+    void aRequestIsAppliedWholeOrNotAtAll() {
+        assertRefused(define(query("q", "one"), drop("absent")), ErrorCode.UNKNOWN_QUERY);
+        assertThat(state.view().catalog().queries()).isEmpty();
+
+        define(query("q", "one"), query("r", "two"));
+        assertThat(state.view().catalog().queries()).extracting(QueryInfo::id).containsExactly(0L, 1L);
+    }
+
+    @Test
+    void aRepeatedStatementGetsTheFirstReplyAndAnotherTextIsRefused() {
+        Outcome created = define(STREAM, query("q", "one"));
+        assertThat(define(STREAM, query("q", "one"))).isEqualTo(created).isInstanceOf(Outcome.Defined.class);
+        assertRefused(define(query("q", "two")), ErrorCode.NAME_IN_USE);
+        assertRefused(define(query("r", "one"), query("r", "two")), ErrorCode.NAME_IN_USE);
+
+        Outcome dropped = define(drop("q"));
+        assertThat(define(drop("q"))).isEqualTo(dropped).isInstanceOf(Outcome.Defined.class);
+    }
+
+    @Test
+    void aCreateAfterADropBeginsANewLife() {
+        define(query("q", "one"));
+        define(drop("q"), query("q", "two"));
+
+        List<QueryInfo> lives = state.view().catalog().lives(Name.unquoted("q"));
+        assertThat(lives).extracting(QueryInfo::isDropped).containsExactly(true, false);
+        assertThat(lives.get(1).startsAt()).isEqualTo(lives.get(0).endsAt());
+        assertRefused(define(query("r", "one"), drop("r"), query("r", "one")), ErrorCode.BAD_SQL);
+    }
+
+    @Test
+    void aRefusalIsRememberedUnderItsNumber() {
+        define(query("q", "one"));
+        Submission late = new Submission.Definitions(List.of(query("q", "two")), new ProducerNumber("p", 0), 9);
+        assertRefused(submit(late), ErrorCode.NAME_IN_USE);
+        define(drop("q"));
+
+        assertRefused(submit(late), ErrorCode.NAME_IN_USE);
+    }
+
+    @Test
+    void aRepeatedEnvelopeIsAppliedOnceAndOneFromAFormerStartNever() {
+        Envelope envelope = envelope(batch(Long.MAX_VALUE, 0));
+        assertThat(state.apply(proposal(envelope, envelope)).receipts()).hasSize(1);
+        assertThat(state.apply(proposal(envelope)).receipts()).isEmpty();
+
+        decide(new Decision.Admit("a:1", "a", 2));
+        assertThat(state.apply(proposal(envelope(batch(Long.MAX_VALUE, 1)))).receipts())
+                .isEmpty();
+        assertThat(state.view().nextOffset(0)).isEqualTo(10);
+    }
+
+    @Test
+    void repeatedRequestsAndLateBatchesTakeNoOffsets() {
+        TickBatch logged = state.apply(proposal(envelope(batch(Long.MAX_VALUE, 0, 0, 1))))
+                .batches()
+                .get(0);
+        assertThat(logged.skipped()).containsExactly(10, 20);
+
+        assertRefused(submit(batch(state.view().time(), 2)), ErrorCode.UNAVAILABLE);
+        assertThat(state.view().nextOffset(0)).isEqualTo(20);
+    }
+
+    @Test
+    void aRestoredCopyMakesTheSameTicksAndSnapshots() {
+        Codec<SequencerState.Saved> snapshots = Codec.of(SequencerState.Saved.class);
+        Codec<Tick> ticks = Codec.of(Tick.class);
+        Random random = new Random(1);
+        SequencerState copy = new SequencerState();
+        for (int step = 0; step < 1_000; step++) {
+            if (step % 50 == 0) {
+                copy.restore(snapshots.decode(snapshots.encode(state.snapshot())));
+            }
+            Proposal proposal = randomProposal(random, step);
+            assertThat(ticks.encode(copy.apply(proposal))).isEqualTo(ticks.encode(state.apply(proposal)));
+            assertThat(snapshots.encode(copy.snapshot())).isEqualTo(snapshots.encode(state.snapshot()));
+        }
+        assertThat(copy.view().catalog().forgottenThrough(Name.unquoted("q0"))).isPositive();
+    }
+
+    private Proposal randomProposal(Random random, int step) {
+        String name = "q" + random.nextInt(4);
+        Submission submission = random.nextBoolean()
+                ? batch(Long.MAX_VALUE, step / 2 + random.nextInt(20))
+                : definitions(random.nextInt(3) == 0 ? drop(name) : query(name, "text" + random.nextInt(2)));
+        long time = state.view().time();
+        Decision decision = random.nextBoolean()
+                ? new Decision.ShardsSaved(time - 60)
+                : new Decision.MoveQuery(random.nextInt(1 + step / 5));
+        return new Proposal(time + 20, List.of(envelope(submission)), List.of(decision));
+    }
+
+    private void decide(Decision decision) {
+        state.apply(new Proposal(state.view().time() + 20, List.of(), List.of(decision)));
+    }
+
+    private Outcome define(Definition... statements) {
+        return submit(definitions(statements));
+    }
+
+    private Outcome submit(Submission submission) {
+        return state.apply(proposal(envelope(submission))).receipts().get(0).outcome();
+    }
+
+    private Proposal proposal(Envelope... envelopes) {
+        return new Proposal(state.view().time() + 20, List.of(envelopes), List.of());
+    }
+
+    private Envelope envelope(Submission submission) {
+        return new Envelope(1, envelopesMade++, 0, submission);
+    }
+
+    private static Submission definitions(Definition... statements) {
+        return new Submission.Definitions(List.of(statements), null, 0);
+    }
+
+    /** A request of ten rows for each number. */
+    private Submission batch(long deadline, long... sequences) {
+        List<Submission.Request> requests = LongStream.of(sequences)
+                .mapToObj(sequence -> new Submission.Request(10, new ProducerNumber("p", sequence), sequence))
+                .toList();
+        return new Submission.DurableBatch(new BatchId(1, envelopesMade), 0, new int[] {0}, requests, deadline);
+    }
+
+    private static Definition query(String name, String text) {
+        return new Definition.OfQuery(
+                Name.unquoted(name),
+                1,
+                text,
+                Name.unquoted("s"),
+                Definition.checksumOf(SCHEMA),
+                Lane.ALERTS,
+                0,
+                name.getBytes(StandardCharsets.UTF_8),
+                List.of("id"),
+                1,
+                RETENTION_MS);
+    }
+
+    private static Definition drop(String name) {
+        return new Definition.OfDrop(new Statement.DropQuery(Name.unquoted(name), 1));
+    }
+
+    private static void assertRefused(Outcome outcome, ErrorCode code) {
+        assertThat(outcome)
+                .isInstanceOfSatisfying(
+                        Outcome.Refused.class,
+                        refused -> assertThat(refused.code()).isEqualTo(code));
+    }
+}

@@ -1,0 +1,63 @@
+package dev.millrace.server;
+
+import dev.millrace.cluster.routing.Routers;
+import dev.millrace.server.runtime.Address;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+
+class NodeProcessTest {
+    private record Exit(int code, String output) {}
+
+    @TempDir
+    Path scratch;
+
+    @Test
+    void withoutInsecureAnAddressBeyondLoopbackIsRefusedBeforeAnythingIsOpened() throws Exception {
+        // Reserved for documentation, so no machine has it: an attempt to bind would fail with another message.
+        Exit exit = runNode(new Address("192.0.2.1", 7400));
+
+        assertThat(exit.code()).isEqualTo(1);
+        assertThat(exit.output()).contains("Pass --insecure").doesNotContain("Listening");
+        assertThat(dataDir()).doesNotExist();
+    }
+
+    @Test
+    void aRunningNodeHaltsWhenAWriteFails() throws Exception {
+        // A folder stands where the node must write once it has founded its cluster.
+        Files.createDirectories(dataDir().resolve("raft/charter.draft"));
+
+        Exit exit = runNode(FreePorts.address());
+
+        assertThat(exit.code()).as(exit.output()).isEqualTo(74);
+    }
+
+    private Path dataDir() {
+        return scratch.resolve("data");
+    }
+
+    private Exit runNode(Address address) throws IOException, InterruptedException {
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx128m",
+                "-cp",
+                System.getProperty("java.class.path"),
+                NodeProcess.class.getName()));
+        command.addAll(new NodeConfig(dataDir(), address, List.of(), null, Routers.DEFAULT, false).toArguments());
+        Path log = scratch.resolve("log");
+        Process process = new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile()).start();
+        try {
+            assertThat(process.waitFor(60, TimeUnit.SECONDS)).as("the node exits by itself").isTrue();
+            return new Exit(process.exitValue(), Files.readString(log));
+        } finally {
+            process.destroyForcibly();
+        }
+    }
+}
