@@ -1,16 +1,16 @@
 package dev.millrace.server;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.millrace.cluster.routing.Routers;
 import dev.millrace.server.runtime.Address;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.nio.file.Files;
-import java.nio.file.Path;
 import org.junit.jupiter.api.io.TempDir;
 
 class NodeProcessTest {
@@ -52,9 +52,14 @@ class NodeProcessTest {
                 NodeProcess.class.getName()));
         command.addAll(new NodeConfig(dataDir(), address, List.of(), null, Routers.DEFAULT, false).toArguments());
         Path log = scratch.resolve("log");
-        Process process = new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile()).start();
+        Process process = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(log.toFile())
+                .start();
         try {
-            assertThat(process.waitFor(60, TimeUnit.SECONDS)).as("the node exits by itself").isTrue();
+            assertThat(process.waitFor(60, TimeUnit.SECONDS))
+                    .as("the node exits by itself")
+                    .isTrue();
             return new Exit(process.exitValue(), Files.readString(log));
         } finally {
             process.destroyForcibly();

@@ -123,6 +123,7 @@ final class ProducerTable {
             producer.lastRequestAt = saved.lastRequestAt();
             producer.forgottenThrough = saved.forgottenThrough();
             producer.entries = saved.entries();
+            producer.shared = true;
             producer.sqlReplies = saved.sqlReplies();
             producers.put(saved.id(), producer);
         }

@@ -18,8 +18,9 @@ import dev.millrace.records.Name;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.Schema;
 import dev.millrace.records.wire.Codec;
+import dev.millrace.sql.SqlCompiler;
 import dev.millrace.sql.Statement;
-import java.nio.charset.StandardCharsets;
+import dev.millrace.sql.plan.QueryPlan;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
@@ -165,6 +166,9 @@ class SequencerStateTest {
     }
 
     private static Definition query(String name, String text) {
+        String sql = "CREATE QUERY q AS SELECT id FROM s WHERE id > " + name.hashCode();
+        Statement.CreateQuery compiled = (Statement.CreateQuery)
+                SqlCompiler.compile(sql, stream -> SCHEMA).get(0);
         return new Definition.OfQuery(
                 Name.unquoted(name),
                 1,
@@ -173,7 +177,7 @@ class SequencerStateTest {
                 Definition.checksumOf(SCHEMA),
                 Lane.ALERTS,
                 0,
-                name.getBytes(StandardCharsets.UTF_8),
+                Codec.of(QueryPlan.class).encode(compiled.plan()).toArray(),
                 List.of("id"),
                 1,
                 RETENTION_MS);
