@@ -1,5 +1,6 @@
 package dev.millrace.cluster.log;
 
+import dev.millrace.cluster.runtime.FadingSum;
 import dev.millrace.cluster.runtime.Environment;
 import java.util.function.Supplier;
 
@@ -8,16 +9,16 @@ final class ParseQueue {
     /** About a tenth of a second of parsing. */
     private static final long BYTES_PER_CPU = 8 << 20;
 
-    private static final double WEIGHT_OF_NEWEST = 1.0 / 16;
+    /** Long enough that neither one pause nor a run of tiny bodies sets the pace expected of large ones. */
+private static final double PACE_MEMORY_MS = 500;
 
     private final Environment environment;
     private long waitingBytes;
     private long clearedAtNanos;
 
-    // Moving averages of the gap between two finishes, and of what finished. The gap takes in all else that the pool
-    // does.
-    private double gapNanos;
-    private double gapBytes = 1;
+    // The time for which anything was waiting, which takes in all else that the pool does, and what was cleared in it.
+    private final FadingSum busyMs = new FadingSum(PACE_MEMORY_MS);
+    private final FadingSum clearedBytes = new FadingSum(PACE_MEMORY_MS);
 
     ParseQueue(Environment environment) {
         this.environment = environment;
@@ -44,13 +45,15 @@ final class ParseQueue {
 
     /** The age of the oldest body would tell of a flood only once it had grown to several times the limit. */
     double waitMs() {
-        return waitingBytes * gapNanos / gapBytes / 1e6;
+        long nowMs = environment.clock().steadyMs();
+        return waitingBytes * busyMs.at(nowMs) / Math.max(1, clearedBytes.at(nowMs));
     }
 
     private void onCleared(int bytes) {
         long nowNanos = environment.clock().steadyNanos();
-        gapNanos += (nowNanos - clearedAtNanos - gapNanos) * WEIGHT_OF_NEWEST;
-        gapBytes += (bytes - gapBytes) * WEIGHT_OF_NEWEST;
+        long nowMs = environment.clock().steadyMs();
+        busyMs.add((nowNanos - clearedAtNanos) / 1e6, nowMs);
+        clearedBytes.add(bytes, nowMs);
         clearedAtNanos = nowNanos;
         waitingBytes -= bytes;
     }
