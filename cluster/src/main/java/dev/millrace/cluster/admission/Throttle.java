@@ -22,6 +22,9 @@ public final class Throttle {
     /** If this many cuts in a row miss the target, it is not the input that makes the shards late. */
     private static final int MOST_CUTS_FOR_TARGET = 4;
 
+    /** A limit takes seconds to lift, so the first moments of a storm, when code and caches are cold, must not set one. */
+    private static final int MISSES_BEFORE_FIRST_LIMIT = 10;
+
     private static final int STEPS_WITHOUT_TARGET = 30;
     private static final double DEEPEST_CUT = 0.6;
     private static final double SLIGHTEST_CUT = 0.94;
@@ -40,6 +43,7 @@ public final class Throttle {
     private final Deque<Reading> readings = new ArrayDeque<>();
     private double growth = FIRST_GROWTH;
     private int cutsInARow;
+private int missesInARow;
     private int readingsWithoutTarget;
 
     /** Call every 200 ms with the limit that is in force. Gives the one that should be. */
@@ -63,7 +67,9 @@ public final class Throttle {
                 readings.stream().mapToLong(Reading::overdueMs).summaryStatistics();
         long heaviest = readings.stream().mapToLong(Reading::heaviestRate).max().orElseThrow();
         boolean standing = overdueMs.getMin() > STANDING_MS;
-        boolean missesTarget = overdueMs.getMax() > TARGET_MS && readingsWithoutTarget == 0 && keepsRefusing();
+        boolean misses = overdueMs.getMax() > TARGET_MS && readingsWithoutTarget == 0 && keepsRefusing();
+        missesInARow = misses ? missesInARow + 1 : 0;
+        boolean missesTarget = misses && (limit != NO_LIMIT || missesInARow > MISSES_BEFORE_FIRST_LIMIT);
         if (standing && readings.getLast().overdueMs() < readings.getFirst().overdueMs() * DEEPEST_CUT) {
             return limit; // The shards are catching up.
         }

@@ -7,9 +7,9 @@ import dev.millrace.cluster.runtime.FadingSum;
  * loose until the queue has stood for a while. After a gap in the ticks, as in a failover, it is looser still.
  */
 final class WaitLimit {
-    private static final long LOOSE_MS = 120;
+    private static final long LOOSE_MS = 200;
     private static final long TIGHT_MS = 30;
-    private static final long STANDING_AFTER_MS = 200;
+    private static final long STANDING_AFTER_MS = 800;
     private static final long STAYS_TIGHT_MS = 300;
     private static final long USUAL_TICK_GAP_MS = 150;
     private static final long MOST_LEEWAY_MS = 1000;
