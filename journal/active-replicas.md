@@ -19,10 +19,13 @@ Only option 2 was built. The choice was made on paper, from this estimate: the w
 and the storm closes about 50,000 windows and merges 1 to 2M partial entries a second, so doing it three times should cost well under
 a core in all.
 
+That estimate was wrong twice over. It assumed 20 ns an entry, and the first profile showed 600, all cache misses: 2.4 cores in
+all. And it counted CPU, when what matters is that all of it falls at the same instant of each second.
+[storm-on-a-cluster.md](storm-on-a-cluster.md) has the remedies.
+
 ## What follows from it
 
 - Replicas never coordinate, so a move, a repair and a restart are one code path: find the best checkpoint, then run.
-- In a cluster of three, every node has every result, and delivery crosses no network.
 - The log is cut behind the second-newest saved state of each shard. So one dead replica does not hold the log, and the state is on
   as many disks as a durable batch is.
 - A workload whose cost is mostly in windows (millions of groups, large results) pays three times over. That is the case for

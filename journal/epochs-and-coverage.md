@@ -17,6 +17,8 @@ a second of about 70,000 groups, where the windows themselves need five.
    shards then agree on the cuts without knowing anything about the queries.
 
 A 100 ms grid would also take 100 and 500 ms slides, but would double the partials of every query in the lane. It was not tried.
+The grid turned out to be too fine for most queries, so windows on whole seconds have since been given 1 s epochs
+([storm-on-a-cluster.md](storm-on-a-cluster.md)).
 
 ## Reruns
 
@@ -34,4 +36,6 @@ exercised by every fault.
 ## Not flooding a slow node
 
 A shard cannot tell a lost partial from a late one. If it asked any holder, an overloaded cluster would do all its work twice. So it
-asks the entry node first, which ignores batches that it still has in hand, and goes elsewhere only when that node is silent.
+asks the entry node first, which ignores batches that it still has in hand, and goes elsewhere only when that node is silent. That was not enough:
+the entry node forgot a batch once a neighbour had folded it or was late, and under overload two thirds of all records were rerun.
+It now remembers where each batch went.

@@ -18,8 +18,22 @@ ZGC was the first choice, and spent the least time stopped here. But the evidenc
 collector kept every safepoint under 10 ms. ZGC also took almost four times G1's memory, and with half of a 125 GB machine as its
 heap, it warned that Linux allows too few memory mappings.
 
-The baseline changed to G1 with huge pages and a 20 ms goal, because at the full storm's rate ZGC's small pages cost more than its
-short pauses saved. So the aim of pauses under 10 ms is not met.
+The baseline changed to G1 with huge pages and a 20 ms goal. On the full storm with 3 nodes on 8 cores, ZGC used 7.2 cores with a p99
+of 920 ms, and G1 4.5 cores with 260 ms, though the two runs differed in warm-up too. The aim of pauses under 10 ms is not met.
+
+At 10M records/s G1's pauses were 40 to 130 ms. It answered slow collections by growing the heap, each new page cost a fault in the
+host, and that made collections slower. These flags brought them to 8 to 15 ms:
+
+| Flags | Why |
+|---|---|
+| A pre-touched starting heap, with a quarter of it young | Pages are paid for at start, which adds about 2 s |
+| `GCTimeRatio=1` | The heap grows for live data, and not to make collections rarer |
+| `MaxTenuringThreshold=3` | What outlives a few collections is window state, and is not worth copying again |
+| `ActiveProcessorCount` near the node's share | Three nodes that each counted on 8 cores spent 9 s of CPU in 30 s in collector threads |
+
+Two more groups were added together with other changes, so their own effect is not known. Smaller inlining limits are meant to
+shorten the warm-up: the compiler had taken 0.9 core a node for over 20 s, and afterwards about 10 s of CPU in all. A niceness of 5 for
+computing threads is meant to let sockets and disks go first.
 
 ## Small nodes
 

@@ -43,7 +43,7 @@ public final class Throttle {
     private final Deque<Reading> readings = new ArrayDeque<>();
     private double growth = FIRST_GROWTH;
     private int cutsInARow;
-private int missesInARow;
+    private int missesInARow;
     private int readingsWithoutTarget;
 
     /** Call every 200 ms with the limit that is in force. Gives the one that should be. */

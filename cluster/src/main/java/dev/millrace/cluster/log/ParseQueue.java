@@ -1,7 +1,7 @@
 package dev.millrace.cluster.log;
 
-import dev.millrace.cluster.runtime.FadingSum;
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.FadingSum;
 import java.util.function.Supplier;
 
 /** The bodies that are with the CPU pool, and how fast it has been clearing them. */
@@ -10,7 +10,7 @@ final class ParseQueue {
     private static final long BYTES_PER_CPU = 8 << 20;
 
     /** Long enough that neither one pause nor a run of tiny bodies sets the pace expected of large ones. */
-private static final double PACE_MEMORY_MS = 500;
+    private static final double PACE_MEMORY_MS = 500;
 
     private final Environment environment;
     private long waitingBytes;

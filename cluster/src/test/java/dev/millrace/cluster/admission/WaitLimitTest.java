@@ -11,7 +11,7 @@ class WaitLimitTest {
     @Test
     void aBurstIsQueuedAndAStandingQueueIsNot() {
         tickFor(500, 5);
-        tickFor(160, 100);
+        tickFor(760, 100);
         assertThat(limit.excessMs(100, nowMs)).isNegative();
         tickFor(100, 100);
         assertThat(limit.excessMs(50, nowMs)).isPositive();
