@@ -15,7 +15,7 @@ final class Overload extends OneCoreNodes {
     private static final long STOPS_REFUSING_WITHIN_MS = 2000;
 
     Overload() {
-        super("overload", 100_000_000, 60);
+        super("overload", 12_000_000, 60);
     }
 
     @Override

@@ -14,7 +14,7 @@ final class PausingNodes extends OneCoreNodes {
     private record Switch(long atMs, String node, boolean stop) {}
 
     PausingNodes() {
-        super("pausing-nodes", 10_000_000, 40);
+        super("pausing-nodes", 3_000_000, 40);
     }
 
     @Override

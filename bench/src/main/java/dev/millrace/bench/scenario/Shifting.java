@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 /** Each of the storm's regions sends to its own tenth of the nodes, so the hot nodes change when the storm moves. */
 final class Shifting extends OneCoreNodes {
     Shifting() {
-        super("shifting", 10_000_000, 40);
+        super("shifting", 3_000_000, 40);
     }
 
     @Override

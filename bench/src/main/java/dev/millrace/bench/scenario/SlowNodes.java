@@ -18,7 +18,7 @@ final class SlowNodes extends OneCoreNodes {
     private static final long STOP_NANOS = 18_000_000;
 
     SlowNodes() {
-        super("slow-nodes", 10_000_000, 40);
+        super("slow-nodes", 3_000_000, 40);
     }
 
     /** No producer sends to a slow node: its own delay in reading a socket is beyond any router. */
