@@ -19,6 +19,9 @@ public interface Consensus {
     /** The committed voters. Empty on a dormant node. */
     List<String> voters();
 
+    /** The voters that this node has on its disk, even if it is dormant. They may be long out of date. */
+    List<String> rememberedVoters();
+
     /** Does nothing unless this node leads. The command is applied once or never, in the order of proposal. */
     void propose(Bytes command);
 

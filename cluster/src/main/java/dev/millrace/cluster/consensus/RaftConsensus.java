@@ -101,9 +101,12 @@ public final class RaftConsensus implements Consensus {
             return voter.voters();
         }
         // A seated node is not dormant, though it may still be reading its log.
-        return charter != null && charter.seated()
-                ? charter.cluster().committed().voterAddresses()
-                : List.of();
+        return charter != null && charter.seated() ? rememberedVoters() : List.of();
+    }
+
+    @Override
+    public List<String> rememberedVoters() {
+        return charter == null ? List.of() : charter.cluster().committed().voterAddresses();
     }
 
     @Override

@@ -78,14 +78,21 @@ public final class Sequencer implements Root {
         return reports;
     }
 
-    /** Of use on the leader only. */
-    public Staffing staffing() {
-        return staffing;
+    /** Whether no shard or vote is about to move. The view hears late of a change of voters, so Raft is asked too. */
+    public boolean isSettled() {
+        return staffing.isSettled()
+                && consensus != null
+                && consensus.voters().equals(state.view().voters());
     }
 
     @Override
     public @Nullable String leader() {
         return consensus == null ? null : consensus.leader();
+    }
+
+    @Override
+    public List<String> rememberedVoters() {
+        return consensus == null ? List.of() : consensus.rememberedVoters();
     }
 
     @Override

@@ -70,7 +70,7 @@ public final class Staffing {
     }
 
     /** Whether every partition and the vote have their full number of nodes, and none is about to move. */
-    public boolean isSettled() {
+    boolean isSettled() {
         return nextSteps().isEmpty()
                 && IntStream.range(0, ClusterView.PARTITIONS)
                         .allMatch(partition -> view.replicas(partition).size() == copies())

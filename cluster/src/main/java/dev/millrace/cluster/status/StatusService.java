@@ -69,7 +69,7 @@ public final class StatusService {
         boolean ready = !view.roles().active().isEmpty()
                 && view.roles().active().stream()
                         .allMatch(member -> stateOf(member).equals("up"))
-                && sequencer.staffing().isSettled();
+                && sequencer.isSettled();
         return new ClusterStatus(
                 askedOf,
                 messenger.address(),

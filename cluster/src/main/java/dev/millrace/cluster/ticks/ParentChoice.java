@@ -20,6 +20,7 @@ final class ParentChoice {
 
     private final String self;
     private final List<String> seeds;
+    private final Root root;
     private final ClusterView view;
     private final Clock clock;
     private List<String> candidates = List.of();
@@ -28,9 +29,10 @@ final class ParentChoice {
     private int detours;
     private long detourEndsAtMs;
 
-    ParentChoice(String self, List<String> seeds, ClusterView view, Clock clock) {
+    ParentChoice(String self, List<String> seeds, Root root, ClusterView view, Clock clock) {
         this.self = self;
         this.seeds = seeds;
+        this.root = root;
         this.view = view;
         this.clock = clock;
     }
@@ -84,6 +86,10 @@ final class ParentChoice {
         }
         ordered.addAll(rotated(view.voters()));
         ordered.addAll(rotated(seeds));
+        if (view.voters().isEmpty()) {
+            // After a restart the view is empty, and every seed may be a former voter that is as lost as this node.
+            ordered.addAll(rotated(root.rememberedVoters()));
+        }
         ordered.remove(self);
         return ordered.isEmpty() ? List.of(self) : List.copyOf(ordered);
     }

@@ -10,6 +10,9 @@ public interface Root {
     @Nullable
     String leader();
 
+    /** The voters that this node has on its disk, which may be long out of date. */
+    List<String> rememberedVoters();
+
     /** Called only while {@link #leader} is this node. */
     void take(List<Envelope> envelopes, List<NodeReport> reports);
 

@@ -72,7 +72,7 @@ public final class TickLink implements Ticks {
         advancedAtMs = parentServedAtMs = followedSinceMs = heartbeatAtMs = rewoundAtMs = eagerUntilMs = nowMs();
         recent = new RecentTicks(memoryBytes / 16);
         children = new Children(environment, messenger, view, recent, this::leader);
-        parentChoice = new ParentChoice(environment.address(), seeds, view, environment.clock());
+        parentChoice = new ParentChoice(environment.address(), seeds, root, view, environment.clock());
         submissions =
                 new Submissions(environment.clock(), all -> messenger.send(parent, new Upward(0, all, List.of())));
         Forwarder forwarder = new Forwarder(environment.loop(), messenger, root, view.roles(), this::leader);
