@@ -158,7 +158,17 @@ final class Replica {
         return results.savedThrough() >= checkpointedThrough ? checkpointedThrough : 0;
     }
 
+    /** A lane that has only just opened has no state worth fetching, and a silent replica is slow to ask. */
+    private boolean hasJustOpened() {
+        long openedAt = Checkpoint.beginning(shard.lane(), view).time();
+        return openedAt >= view.cut().time() && view.time() - openedAt < WORTH_A_JUMP_MS;
+    }
+
     private void search() {
+        if (run == null && own == null && hasJustOpened()) {
+            startOnOwn(false);
+            return;
+        }
         searching = true;
         long have = run != null ? run.advancedTo() : own != null ? own.time() : 0;
         long worthMs = shard.lane().isHeavy() ? WORTH_A_HEAVY_JUMP_MS : WORTH_A_JUMP_MS;
