@@ -39,6 +39,32 @@ allows that. The check now counts a 429 as a sign of ticks, its time limits are 
 `number_of_queries` once waited for ever for a result. It had ignored the reply to its own record, which the log showed was never
 accepted: the leader had changed on a starved machine. Such records are now numbered and retried, and their replies are checked.
 
+A later review found that both replacements are looser than the originals:
+
+- **The cut-off check** has the same time limits, and still catches a node that others leave behind. But a 429 does not prove that ticks
+  flow: a node refuses from its last view, even when it is cut off. So a stall of the whole cluster that began in overload would pass with
+  no error line. The simulator's `NeverSilentlyStale` checks cut-off nodes separately. The first version was never committed, so this
+  comparison rests on the account above.
+- **The limit checks** have the same limits and expected values, and now check more replies. But every call now repeats any retryable
+  error for up to 120 s, where it once repeated only 429. A request at a limit that costs the cluster its leader for a while would pass.
+
+## Runs on other machines
+
+None of these found a violation. `check.py` is the outside conformance checker. Each run had a virtual machine of 4 or 8 cores to itself.
+
+| Run | 9886fca | 58d7872 |
+|---|---|---|
+| `check.py` with all five faults for 90 s, seeds 1 to 10, on 3 nodes and on 5 | 20 of 20 | 20 of 20 |
+| `check.py --faults kill kill-all --seconds 40` | Passed | Passed |
+| `check.py --max-p99-ms 300` on 1, 3 and 8 nodes: p99 of windows | 42, 39 and 46 ms | 28, 41 and 90 ms |
+| `check.py --nodes 100`: p99 of windows | 160 ms | 145 ms |
+| `promises local`, seeds 1 and 2: checks kept | 33 and 33 | 31 and 33. Two had no cases, one of them the cut-off check |
+| `promises limits`: checks kept | 19 | 19 |
+| `promises remote` for 210 s, on five machines of 2 cores: checks kept | 33 | Not run |
+
+The remote run had a power cut on one node and later on all, a partition of two from three, a disk capped at 20 operations a second, a
+clock an hour fast, and a machine destroyed and replaced.
+
 ## Left as it is
 
 - Once, on 6 cores shared with a build and other clusters, a node that rejoined with an empty disk answered nothing for about 45 s. The

@@ -63,5 +63,26 @@ resumes at the new life with no 410, since nothing records that the old one exis
 | 03f31b0, with milder faults and no lone faults | 6,000 | none |
 | 785fe9a | about 4,500, then stopped | 2: the former parent, and the power cut that landed late |
 | 832ca7f | 4,000, then stopped | 1: the full inbox |
+| 9886fca | 10,000 | 10: `Prompt` 4, `Converges` 2, `BarelyFlinches` 2, `NeverSilentlyStale` 1, an invariant 1 |
+| 250aa6b | 10,000 | 8: the same, without `Converges` |
+| 08da592 | 10,000 | 10: `Prompt` 4, `BarelyFlinches` 3, `Saved` 1, `Final` 1, an invariant 1 |
+| 58d7872 | 10,000 | 6: `Saved` 2, `Prompt` 2, `Final` 1, an invariant 1 |
 
-No run of 10,000 has yet been completed on one commit.
+Those four ran seeds 1 to 10,000, with the same checks and faults. No run of 10,000 has been clean. They led to these fixes:
+
+| Seen as | Cause | Fix |
+|---|---|---|
+| Two nodes never came back after a power cut | Both were former voters, and their `--join` lists named only each other | A node with no view also asks the voters that its disk names |
+| No leader after one node of three was lost | The status said ready just after a cancelled drain, when Raft had already removed that voter | Ready needs Raft and the view to agree on the voters |
+| A heavy query's window was over 1 s late after a lone fault | Its lane opened just then, and the new replicas waited 2 s for a checkpoint from the silent one | A lane that has just opened starts from nothing at once |
+
+### Still failing at 58d7872
+
+| Seeds | Seen as | Cause |
+|---|---|---|
+| 833, 9585, 5763 | An acknowledged record is lost and its offset is given out again. In 5763 an invariant stops a node | `raft/charter` is corrupted on a running voter, and the cluster stays ready because it is read only at a start. A second voter's disk is then emptied or made old. When the first restarts, it erases its Raft log. Two damaged disks are more than the contract covers, but the operator had no way to know of the first |
+| 4685, 9414 | A window is 301 or 402 ms late | Both come within 2 s of a power cut on every node, just after the status says ready. 08da592 made ready stricter, though not for heavy lanes, and did not end these. Not traced further |
+| 2557 | A 410 for a cursor that has no results after it | The query had been dropped and had expired. Probably a node's view jumped over both, and it then assumes that results were deleted |
+
+Seed 9583 failed until 250aa6b and has passed since only because its course changed. A lone voter's clock jumped 2.2 s ahead while two
+nodes were joining, and time followed it. The simulator counts machines, not voters, when it decides how wrong a clock may be.
