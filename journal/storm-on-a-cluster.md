@@ -63,3 +63,5 @@ up to 6 ms for its batch, a sync, and any collection.
 
 At higher rates the steady state holds well past the rate that passes. What fails is the first seconds of the storm and of each
 move to a new region, when tables grow and compiled code meets branches that it has not seen.
+
+NDJSON at 3M/s misses for the same reason. Its first second had a p99 of 469 ms, and most others were under 200 ms, on 5 of the 8 cores.
