@@ -10,7 +10,6 @@ public final class Grid {
     public static final int FEEDERS_PER_REGION = SUBSTATIONS_PER_REGION * FEEDERS_PER_SUBSTATION;
     public static final int METERS_PER_SUBSTATION = FEEDERS_PER_SUBSTATION * METERS_PER_FEEDER;
     public static final int METERS_PER_REGION = FEEDERS_PER_REGION * METERS_PER_FEEDER;
-    public static final int SUBSTATIONS = REGIONS * SUBSTATIONS_PER_REGION;
     public static final int FEEDERS = REGIONS * FEEDERS_PER_REGION;
 
     private Grid() {}
