@@ -41,6 +41,7 @@ final class ResultReader implements LineFeed.Reader {
         long progress = ABSENT;
         long endsAt = ABSENT;
         boolean partial;
+        boolean gap;
         boolean hasRows;
     }
 
@@ -108,6 +109,7 @@ final class ResultReader implements LineFeed.Reader {
                 case "window_start" -> line.windowStart = parser.getLongValue();
                 case "window_end" -> line.windowEnd = parser.getLongValue();
                 case "partial" -> line.partial = value == JsonToken.VALUE_TRUE;
+                case "gap" -> line.gap = value == JsonToken.VALUE_TRUE;
                 case "progress" -> line.progress = parser.getLongValue();
                 case "ends_at" -> line.endsAt = parser.getLongValue();
                 case "error" ->
@@ -133,7 +135,7 @@ final class ResultReader implements LineFeed.Reader {
                 return false;
             }
             markLive();
-            window.describe(query, index, line.windowStart, line.windowEnd, line.partial);
+            window.describe(query, index, line.windowStart, line.windowEnd, line.partial, line.gap);
             listener.onWindow(window);
             positions.onWindowHandled(index, line.windowEnd);
             return true;

@@ -44,6 +44,7 @@ public final class Window {
     private long start;
     private long end;
     private boolean partial;
+    private boolean gap;
 
     Window() {}
 
@@ -68,6 +69,11 @@ public final class Window {
     /** Whether the window began before its query did, so that it lacks the records from before then. */
     public boolean partial() {
         return partial;
+    }
+
+    /** Whether the cluster stood still for over a second in the window, so that it has too few records or too many. */
+    public boolean gap() {
+        return gap;
     }
 
     public List<String> columns() {
@@ -143,12 +149,13 @@ public final class Window {
         return Objects.checkIndex(row, rowCount) * columns.size() + Objects.checkIndex(column, columns.size());
     }
 
-    void describe(String queryName, int index, long windowStart, long windowEnd, boolean isPartial) {
+    void describe(String queryName, int index, long windowStart, long windowEnd, boolean isPartial, boolean hasGap) {
         query = queryName;
         queryIndex = index;
         start = windowStart;
         end = windowEnd;
         partial = isPartial;
+        gap = hasGap;
     }
 
     /** Replaces the rows with the array at which the parser stands. */

@@ -1,13 +1,15 @@
 package dev.millrace.engine;
 
 import dev.millrace.records.ResultValues;
+import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Whole windows that have rows, in parallel arrays. One query's windows are in order of their ends.
  *
  * @param rowsEnds where each window's rows end in {@code rows}; they start where the previous window's end
- * @param rows in the encoding of {@link ResultValues}
+ * @param rows in the encoding of {@link ResultValues}, perhaps behind a {@link WindowNote}
  */
 public record ResultBlock(long[] queryIds, long[] windowEnds, int[] rowCounts, int[] rowsEnds, Bytes rows) {
     public static final ResultBlock EMPTY =
@@ -18,6 +20,32 @@ public record ResultBlock(long[] queryIds, long[] windowEnds, int[] rowCounts, i
     }
 
     public Bytes rowsOf(int window) {
+        Bytes stored = storedOf(window);
+        if (!hasNote(window)) {
+            return stored;
+        }
+        ByteReader in = new ByteReader(stored);
+        WindowNote.read(in);
+        return in.getRaw(in.remaining());
+    }
+
+    public @Nullable WindowNote noteOf(int window) {
+        return hasNote(window) ? WindowNote.read(new ByteReader(storedOf(window))) : null;
+    }
+
+    /** The window's bounds and gap mark, given the size that its query's windows have unless they say otherwise. */
+    public WindowNote describe(int window, long usualSizeMs) {
+        WindowNote note = noteOf(window);
+        return note != null ? note : new WindowNote(windowEnds[window] - usualSizeMs, windowEnds[window], false);
+    }
+
+    private boolean hasNote(int window) {
+        int start = window == 0 ? 0 : rowsEnds[window - 1];
+        return start < rowsEnds[window] && WindowNote.startsAt(rows, start);
+    }
+
+    /** The note, if any, and the rows: what a copy of the window must keep. */
+    public Bytes storedOf(int window) {
         int start = window == 0 ? 0 : rowsEnds[window - 1];
         return rows.slice(start, rowsEnds[window] - start);
     }

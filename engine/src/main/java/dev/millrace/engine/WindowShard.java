@@ -1,5 +1,6 @@
 package dev.millrace.engine;
 
+import dev.millrace.engine.time.Gap;
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,9 @@ public interface WindowShard {
 
     /** The query gives the windows that end at or before {@code endsAt}, and then its state is freed. */
     void end(long queryId, long endsAt);
+
+    /** Comes before any advance past the gap's start. After a restore, one that the checkpoint was in may come again. */
+    void gap(Gap gap);
 
     /** Takes in a partial. Every earlier epoch with records has been advanced past. */
     void merge(long epochEnd, Bytes partial);

@@ -16,7 +16,8 @@ final class WindowText {
 
     /** One line for each row. Values are spelt as in JSON, so that the text "null" is not taken for NULL. */
     static String forPeople(Window window) {
-        String head = Terminal.time(window.end()) + "  " + window.query() + (window.partial() ? "  [partial]" : "");
+        String head = Terminal.time(window.end()) + "  " + window.query() + (window.partial() ? "  [partial]" : "")
+                + (window.gap() ? "  [gap]" : "");
         StringBuilder text = new StringBuilder();
         for (Map<String, @Nullable Object> row : window.rows()) {
             StringBuilder line = new StringBuilder(head);
@@ -36,6 +37,9 @@ final class WindowText {
             out.writeNumberField("window_end", window.end());
             if (window.partial()) {
                 out.writeBooleanField("partial", true);
+            }
+            if (window.gap()) {
+                out.writeBooleanField("gap", true);
             }
             out.writeArrayFieldStart("rows");
             for (Map<String, @Nullable Object> row : window.rows()) {

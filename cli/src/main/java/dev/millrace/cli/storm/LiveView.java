@@ -49,7 +49,10 @@ final class LiveView implements Observer {
         int interest = (query.kind() == kinds.get((int) (second % kinds.size())) ? 2 : 0)
                 + (query.region() == stormRegion ? 1 : 0);
         if (sample == null || interest > sampleInterest) {
-            sample = title(query) + (window.partial() ? " (partial window): " : ": ") + firstRow(window);
+            sample = title(query)
+                    + (window.partial() ? " (partial window)" : "")
+                    + (window.gap() ? " (gap): " : ": ")
+                    + firstRow(window);
             sampleInterest = interest;
         }
     }

@@ -8,13 +8,14 @@ import dev.millrace.records.wire.Bytes;
 /** One line of a subscription. The HTTP reference gives the meaning of each. */
 public sealed interface ResultLine {
     /** The rows are in the encoding of {@link ResultValues}. */
-    record Window(QueryInfo query, long end, int rowCount, Bytes rows) implements ResultLine {
-        public long start() {
-            return end - query.sizeMs();
+    record Window(QueryInfo query, long start, long end, boolean gap, int rowCount, Bytes rows) implements ResultLine {
+        /** A window of its query's usual size, with no gap. */
+        public Window(QueryInfo query, long end, int rowCount, Bytes rows) {
+            this(query, end - query.sizeMs(), end, false, rowCount, rows);
         }
 
         public boolean isPartial() {
-            return start() < query.startsAt();
+            return start < query.startsAt();
         }
     }
 

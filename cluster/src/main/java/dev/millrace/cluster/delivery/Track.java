@@ -4,6 +4,7 @@ import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.ResultBlock;
+import dev.millrace.engine.WindowNote;
 import java.util.List;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -72,8 +73,9 @@ final class Track {
     }
 
     void send(ResultBlock block, int window) {
+        WindowNote note = block.describe(window, life.sizeMs());
         subscription.send(new ResultLine.Window(
-                life, block.windowEnds()[window], block.rowCounts()[window], block.rowsOf(window)));
+                life, note.start(), note.end(), note.gap(), block.rowCounts()[window], block.rowsOf(window)));
     }
 
     void onStop(QueryStop newStop) {

@@ -22,7 +22,11 @@ public final class BlockBuilder {
     }
 
     public void add(ResultBlock source, int window) {
-        add(source.queryIds()[window], source.windowEnds()[window], source.rowCounts()[window], source.rowsOf(window));
+        add(
+                source.queryIds()[window],
+                source.windowEnds()[window],
+                source.rowCounts()[window],
+                source.storedOf(window));
     }
 
     void add(long queryId, long windowEnd, int rowCount, Bytes windowRows) {

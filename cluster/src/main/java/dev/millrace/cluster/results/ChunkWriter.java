@@ -33,7 +33,7 @@ final class ChunkWriter {
         run.windows
                 .putUnsigned(run.lastEnd - span.from())
                 .putUnsigned(block.rowCounts()[window])
-                .putBytes(block.rowsOf(window));
+                .putBytes(block.storedOf(window));
         expiresAt = Math.max(expiresAt, run.lastEnd + Math.min(retentionMs, Long.MAX_VALUE - run.lastEnd));
     }
 

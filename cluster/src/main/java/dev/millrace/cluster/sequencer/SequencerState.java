@@ -8,6 +8,7 @@ import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.TickBatch;
+import dev.millrace.engine.time.Gap;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.ProducerNumber;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -73,8 +74,12 @@ final class SequencerState {
                 others.add(envelope);
             }
         }
+        Gap gap = Gap.between(view.time(), time);
         view.apply(new Tick(view.tickIndex() + 1, time, batches, List.of(), List.of()));
         changes = new ArrayList<>();
+        if (gap != null) {
+            make(new Change.TimeSkipped(gap));
+        }
         others.forEach(envelope -> receipts.add(receipt(envelope, carryOut(envelope.submission()))));
         proposal.decisions().forEach(this::carryOut);
         registry.finishMoves(this::make);

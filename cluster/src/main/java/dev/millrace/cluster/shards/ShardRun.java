@@ -216,6 +216,8 @@ final class ShardRun {
             } else if (change instanceof Change.QueryDropped dropped
                     && dropped.shard().equals(shard)) {
                 windows.end(dropped.queryId(), dropped.endsAt());
+            } else if (change instanceof Change.TimeSkipped skipped) {
+                windows.gap(skipped.gap());
             }
         }
         nextTickIndex++;

@@ -8,6 +8,7 @@ import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.ResultBlock;
 import dev.millrace.engine.WindowShard;
+import dev.millrace.engine.time.Gap;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,6 +61,10 @@ final class Windows {
 
     void end(long queryId, long endsAt) {
         step(() -> shard.end(queryId, endsAt));
+    }
+
+    void gap(Gap gap) {
+        step(() -> shard.gap(gap));
     }
 
     void restore(Bytes state) {

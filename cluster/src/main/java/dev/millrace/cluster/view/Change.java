@@ -1,5 +1,6 @@
 package dev.millrace.cluster.view;
 
+import dev.millrace.engine.time.Gap;
 import java.util.List;
 
 /** A change to the {@link ClusterView}. Stored by position, so new kinds go last. */
@@ -37,4 +38,7 @@ public sealed interface Change {
 
     /** Only in snapshots: what is left of the queries that the catalog has forgotten. */
     record LivesForgotten(List<String> nameKeys, long[] ends, long othersThrough) implements Change {}
+
+    /** This tick came over a second after the one before. It is the first of the tick's changes. */
+    record TimeSkipped(Gap gap) implements Change {}
 }

@@ -154,7 +154,7 @@ public final class ClusterView {
             overloaded = changed.overloaded();
         } else if (change instanceof Change.ProducerLimitChanged changed) {
             producerLimit = changed.rate();
-        } else {
+        } else if (!(change instanceof Change.TimeSkipped)) {
             applyToLayout(change);
         }
     }

@@ -2,7 +2,10 @@ package dev.millrace.engine.window;
 
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.ResultBlock;
+import dev.millrace.engine.WindowNote;
+import dev.millrace.engine.time.Gaps;
 import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -15,6 +18,7 @@ import java.util.TreeMap;
 final class Results {
     final WindowLimits limits;
     final WorkMeter work = new WorkMeter();
+    final Gaps gaps = new Gaps();
     private final Long2LongOpenHashMap faults = new Long2LongOpenHashMap();
     private final NavigableMap<Long, QueryStop> stops = new TreeMap<>();
     private final LongArrayList queryIds = new LongArrayList();
@@ -36,14 +40,35 @@ final class Results {
     void endWindow(StandingQuery query, int rowCount) {
         work.charge(query, rowCount);
         if (rowCount > limits.rows()) {
-            rows.truncate(rowsEnds.isEmpty() ? 0 : rowsEnds.topInt());
+            rows.truncate(windowStart());
             stop(query, query.nextEnd, limits.tooManyRows());
         } else if (rowCount > 0) {
+            if (hasGap(query)) {
+                putNote(new WindowNote(query.nextEnd - query.sizeMs, query.nextEnd, true));
+            }
             queryIds.add(query.id);
             windowEnds.add(query.nextEnd);
             rowCounts.add(rowCount);
             rowsEnds.add(rows.size());
         }
+    }
+
+    /** Whether a gap distorts the query's oldest open window. An alert's rows are what they are. */
+    boolean hasGap(StandingQuery query) {
+        return query.projection != null && gaps.overlap(query.seesFrom(), query.nextEnd);
+    }
+
+    private void putNote(WindowNote note) {
+        byte[] written =
+                rows.view().slice(windowStart(), rows.size() - windowStart()).toArray();
+        rows.truncate(windowStart());
+        note.write(rows);
+        rows.putRaw(Bytes.of(written));
+    }
+
+    /** Where the rows of the window in hand begin. */
+    private int windowStart() {
+        return rowsEnds.isEmpty() ? 0 : rowsEnds.topInt();
     }
 
     boolean hasWindows() {

@@ -8,6 +8,7 @@ import dev.millrace.engine.WindowShard;
 import dev.millrace.engine.sharing.FoldIdentity;
 import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.engine.sharing.PartialEntry;
+import dev.millrace.engine.time.Gap;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
@@ -78,6 +79,11 @@ public final class Shard implements WindowShard {
     }
 
     @Override
+    public void gap(Gap gap) {
+        results.gaps.add(gap);
+    }
+
+    @Override
     public void merge(long epochEnd, Bytes partial) {
         Invariants.check(epochEnd > closedThrough, "a partial comes before its windows close");
         long epochStart = lane.epochStart(epochEnd - 1);
@@ -113,6 +119,7 @@ public final class Shard implements WindowShard {
         crowded.clear();
         closeThrough(time);
         merging = false;
+        results.gaps.passTime(time);
         return results.takeWindows();
     }
 
@@ -162,12 +169,18 @@ public final class Shard implements WindowShard {
         lastCheckpointBytes = out.size();
         Map<Long, Long> faults = results.faults();
         return ShardCheckpoint.CODEC.encode(new ShardCheckpoint(
-                closedThrough, results.stops(), unbox(faults.keySet()), unbox(faults.values()), out.view()));
+                closedThrough,
+                results.gaps.before(closedThrough),
+                results.stops(),
+                unbox(faults.keySet()),
+                unbox(faults.values()),
+                out.view()));
     }
 
     @Override
     public void restore(Bytes bytes) {
         ShardCheckpoint checkpoint = ShardCheckpoint.CODEC.decode(bytes);
+        checkpoint.gaps().forEach(results.gaps::add);
         for (QueryStop stop : checkpoint.stops()) {
             ifKnown(stop.queryId(), query -> results.stop(query, stop.at(), stop.message()));
         }

@@ -1,6 +1,7 @@
 package dev.millrace.engine.window;
 
 import dev.millrace.engine.QueryStop;
+import dev.millrace.engine.time.Gap;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.List;
  *
  * @param faults the count for each of {@code faultedQueryIds}
  */
-record ShardCheckpoint(long time, List<QueryStop> stops, long[] faultedQueryIds, long[] faults, Bytes folds) {
+record ShardCheckpoint(
+        long time, List<Gap> gaps, List<QueryStop> stops, long[] faultedQueryIds, long[] faults, Bytes folds) {
     static final Codec<ShardCheckpoint> CODEC = Codec.of(ShardCheckpoint.class);
 }

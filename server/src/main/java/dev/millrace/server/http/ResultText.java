@@ -71,6 +71,9 @@ final class ResultText implements LineStream.Source {
         if (window.isPartial()) {
             out.writeBooleanField("partial", true);
         }
+        if (window.gap()) {
+            out.writeBooleanField("gap", true);
+        }
         out.writeFieldName(ROWS);
         out.writeStartArray();
         columns = escapedNames.computeIfAbsent(window.query().columnNames(), JsonValues::fieldNames);

@@ -1,0 +1,35 @@
+package dev.millrace.engine.time;
+
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** The gaps that can still touch a window. Windows close in order, so of those that have begun only the last matters. */
+public final class Gaps {
+    private final NavigableMap<Long, Gap> byStart = new TreeMap<>();
+
+    /** A gap may be added again. */
+    public void add(Gap gap) {
+        byStart.put(gap.from(), gap);
+    }
+
+    /** Whether a gap shares an instant with {@code [start, end)}. */
+    public boolean overlap(long start, long end) {
+        Map.Entry<Long, Gap> latest = byStart.lowerEntry(end);
+        return latest != null && latest.getValue().to() > start;
+    }
+
+    /** No later question has an end at or before this time. */
+    public void passTime(long time) {
+        Long latest = byStart.lowerKey(time);
+        if (latest != null) {
+            byStart.headMap(latest, false).clear();
+        }
+    }
+
+    /** Those that began before this time, for a checkpoint. The log tells the later ones again. */
+    public List<Gap> before(long time) {
+        return List.copyOf(byStart.headMap(time, false).values());
+    }
+}

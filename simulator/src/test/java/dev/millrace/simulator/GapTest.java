@@ -1,0 +1,51 @@
+package dev.millrace.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.simulator.world.Machine;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class GapTest {
+    private final Scene scene = new Scene(
+            3, "SELECT COUNT(*) FROM HOP(s, accepted_at, INTERVAL '1 s', INTERVAL '3 s') GROUP BY window_end");
+
+    @Test
+    void marksTheWindowsThatAnOutageTouchesAndNoOthers() {
+        sendFor(5_000);
+        long stoppedAt = scene.world.wallMs();
+        scene.world.machines().forEach(Machine::pause);
+        scene.world.runFor(4_000);
+        scene.world.machines().forEach(Machine::resume);
+        long resumedAt = scene.world.wallMs();
+        scene.world.runFor(1_500);
+        sendFor(8_000);
+        scene.subscribe(1);
+        scene.world.runFor(1_000);
+
+        assertThat(windows())
+                .filteredOn(window -> window.end() > stoppedAt && window.start() < resumedAt)
+                .hasSizeGreaterThan(2)
+                .allMatch(ResultLine.Window::gap);
+        assertThat(windows())
+                .filteredOn(window -> window.end() < stoppedAt - 100 || window.start() > resumedAt + 1_500)
+                .hasSizeGreaterThan(6)
+                .noneMatch(ResultLine.Window::gap);
+        assertThat(scene.results()).allMatch(count -> count > 0);
+    }
+
+    private void sendFor(long durationMs) {
+        for (long until = scene.world.wallMs() + durationMs; scene.world.wallMs() < until; ) {
+            scene.await(scene.ingest(0, 1, 1));
+            scene.world.runFor(100);
+        }
+    }
+
+    private List<ResultLine.Window> windows() {
+        return scene.lines.stream()
+                .filter(ResultLine.Window.class::isInstance)
+                .map(ResultLine.Window.class::cast)
+                .toList();
+    }
+}
