@@ -51,7 +51,8 @@ final class StoredReader {
         long deadlineMs = environment.clock().steadyMs() + Delivery.CUT_OFF_MS;
         Consumer<ReadReply.Page> checked = page -> {
             for (int query = 0; query < afters.length; query++) {
-                if (page.lastDeleted()[query] > afters[query]) {
+                // A life that is forgotten meanwhile counts as all deleted, which is nothing to a cursor past its end.
+                if (Math.min(page.lastDeleted()[query], queries.get(query).endsAt()) > afters[query]) {
                     onError.accept(pastRetention(queries.get(query), afters[query]));
                     return;
                 }
