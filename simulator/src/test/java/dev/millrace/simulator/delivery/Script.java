@@ -10,6 +10,7 @@ import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.ResultBlock;
 import dev.millrace.records.Name;
+import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
@@ -105,7 +106,14 @@ final class Script {
     }
 
     static Bytes rows(long queryId, long windowEnd) {
-        return new ByteWriter(16).putLong(queryId).putLong(windowEnd).view();
+        return new ByteWriter(32)
+                .putByte(ResultValues.INTEGER)
+                .putSigned(queryId)
+                .putByte(ResultValues.DOUBLE)
+                .putDouble((double) windowEnd)
+                .putByte(ResultValues.INTEGER)
+                .putSigned(windowEnd)
+                .view();
     }
 
     ResultBlock results(ShardId shard, long from, long to) {
