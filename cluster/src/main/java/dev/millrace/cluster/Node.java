@@ -17,6 +17,7 @@ import dev.millrace.cluster.fold.RerunService;
 import dev.millrace.cluster.fold.ShardMail;
 import dev.millrace.cluster.log.Log;
 import dev.millrace.cluster.log.LogPage;
+import dev.millrace.cluster.reserve.Reserve;
 import dev.millrace.cluster.routing.Dispatcher;
 import dev.millrace.cluster.routing.Entrance;
 import dev.millrace.cluster.routing.Ingest;
@@ -70,6 +71,7 @@ public final class Node implements NodeApi {
     private final SqlRequests sql;
     private final StatusService status;
     private final StandingChanges standings;
+    private final Reserve reserve;
 
     /** Written on the loop, and read from any thread. */
     private volatile long backlogMs;
@@ -79,7 +81,7 @@ public final class Node implements NodeApi {
         rack = Objects.requireNonNullElse(options.rack(), environment.address());
         long memory = options.memoryBytes();
         messenger = new Messenger(environment);
-        Sequencer sequencer = new Sequencer(environment, options.shardBudget());
+        Sequencer sequencer = new Sequencer(environment, messenger, options.shardBudget());
         ticks = new TickLink(environment, messenger, sequencer, options.join(), memory);
         log = new Log(environment, messenger, ticks, memory);
         ShardMail mail = new ShardMail(messenger, ticks.view());
@@ -108,7 +110,12 @@ public final class Node implements NodeApi {
         ticks.addListener(shards);
         consensus = sequencer.start(ticks, state -> new RaftConsensus(environment, messenger, options.join(), state));
         standings = new StandingChanges(environment.loop(), ticks, consensus);
-        ticks.start(this::report);
+        reserve = new Reserve(
+                new Reserve.Host(
+                        environment, messenger, ticks, this::report, consensus, entrance, delivery::hasSubscribers),
+                options.reserve(),
+                options.join());
+        reserve.start();
     }
 
     @Override
@@ -124,7 +131,7 @@ public final class Node implements NodeApi {
     @Override
     public CompletableFuture<Ack> ingest(
             String stream, RecordFormat format, Bytes body, @Nullable ProducerNumber number) {
-        return onLoop(reply -> entrance.ingest(new Ingest(stream, format, body, number), reply));
+        return evenDozing(reply -> reserve.ingest(new Ingest(stream, format, body, number), reply));
     }
 
     @Override
@@ -139,12 +146,12 @@ public final class Node implements NodeApi {
 
     @Override
     public CompletableFuture<ClusterStatus> status() {
-        return onLoop(status::status);
+        return evenDozing(status::status);
     }
 
     @Override
     public CompletableFuture<Boolean> isReady() {
-        return onLoop(reply -> reply.complete(isCaughtUp()));
+        return evenDozing(reply -> reply.complete(reserve.isReady(this::isCaughtUp)));
     }
 
     @Override
@@ -178,7 +185,7 @@ public final class Node implements NodeApi {
                 new ClusterStatus.StepCounts("rerun", 0, 0, reruns.rowsRun()),
                 partials.counts(combiner));
         NodeReport.Health health = new NodeReport.Health(
-                isCaughtUp(),
+                reserve.isReady(this::isCaughtUp),
                 log.auditedThrough(),
                 log.copiesShort(),
                 Math.round(dispatcher.waitMs()),
@@ -200,10 +207,17 @@ public final class Node implements NodeApi {
                 joining,
                 environment.clock().wallMs(),
                 log.history().syncedThrough(),
+                reserve.service(),
+                environment.cpuCount(),
                 health);
     }
 
+    /** The action may use the view, so a dozing reserve wakes first. */
     private <T> CompletableFuture<T> onLoop(Consumer<CompletableFuture<T>> action) {
+        return evenDozing(reply -> reserve.whenAwake(() -> action.accept(reply)));
+    }
+
+    private <T> CompletableFuture<T> evenDozing(Consumer<CompletableFuture<T>> action) {
         CompletableFuture<T> reply = new CompletableFuture<>();
         environment.loop().execute(() -> action.accept(reply));
         return reply;

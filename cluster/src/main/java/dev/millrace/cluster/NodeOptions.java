@@ -12,8 +12,15 @@ import org.jspecify.annotations.Nullable;
  * @param memoryBytes the heap that the node may plan on; each cache and queue takes a share of it
  * @param shardBudget the units of work a second that the large queries of an ordinary shard may cost together, past
  *     which the costliest moves to a heavy lane
+ * @param reserve it joins as a reserve, and so must not be among {@code join}
  */
-public record NodeOptions(List<String> join, @Nullable String rack, String router, long memoryBytes, long shardBudget) {
+public record NodeOptions(
+        List<String> join, @Nullable String rack, String router, long memoryBytes, long shardBudget, boolean reserve) {
     /** About 50 ms of a core. */
     public static final long DEFAULT_SHARD_BUDGET = 300_000;
+
+    /** For a regular node. */
+    public NodeOptions(List<String> join, @Nullable String rack, String router, long memoryBytes, long shardBudget) {
+        this(join, rack, router, memoryBytes, shardBudget, false);
+    }
 }

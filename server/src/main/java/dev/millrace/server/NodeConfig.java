@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param join as in {@link NodeOptions}; empty for a node that runs alone
  * @param insecure whether it may listen beyond loopback
+ * @param reserve as in {@link NodeOptions}
  */
 public record NodeConfig(
         Path dataDir,
@@ -21,7 +22,8 @@ public record NodeConfig(
         List<Address> join,
         @Nullable String rack,
         String router,
-        boolean insecure) {
+        boolean insecure,
+        boolean reserve) {
 
     /** The arguments of {@link NodeProcess#main}: each component in order, with an absent one empty. */
     public List<String> toArguments() {
@@ -31,7 +33,8 @@ public record NodeConfig(
                 join.stream().map(Address::toString).collect(Collectors.joining(",")),
                 Objects.requireNonNullElse(rack, ""),
                 router,
-                Boolean.toString(insecure));
+                Boolean.toString(insecure),
+                Boolean.toString(reserve));
     }
 
     static NodeConfig fromArguments(List<String> arguments) {
@@ -45,7 +48,8 @@ public record NodeConfig(
                         : Stream.of(join.split(",")).map(Address::parse).toList(),
                 rack.isEmpty() ? null : rack,
                 arguments.get(4),
-                Boolean.parseBoolean(arguments.get(5)));
+                Boolean.parseBoolean(arguments.get(5)),
+                Boolean.parseBoolean(arguments.get(6)));
     }
 
     NodeOptions toOptions(long memoryBytes) {
@@ -55,6 +59,7 @@ public record NodeConfig(
                 rack,
                 router,
                 memoryBytes,
-                NodeOptions.DEFAULT_SHARD_BUDGET);
+                NodeOptions.DEFAULT_SHARD_BUDGET,
+                reserve);
     }
 }

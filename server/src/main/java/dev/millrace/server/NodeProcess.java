@@ -47,6 +47,9 @@ public final class NodeProcess {
     /** Returns once the node listens. Its threads keep the process alive. Fails with {@link StartFailure}. */
     public static void start(NodeConfig config) {
         checkAddress(config);
+        if (config.reserve() && (config.join().isEmpty() || config.join().contains(config.address()))) {
+            throw new StartFailure("a reserve needs a --join that names only other nodes");
+        }
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> halt(failure));
         ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
         int cores = Runtime.getRuntime().availableProcessors();

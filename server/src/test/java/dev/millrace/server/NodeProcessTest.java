@@ -50,7 +50,8 @@ class NodeProcessTest {
                 "-cp",
                 System.getProperty("java.class.path"),
                 NodeProcess.class.getName()));
-        command.addAll(new NodeConfig(dataDir(), address, List.of(), null, Routers.DEFAULT, false).toArguments());
+        command.addAll(
+                new NodeConfig(dataDir(), address, List.of(), null, Routers.DEFAULT, false, false).toArguments());
         Path log = scratch.resolve("log");
         Process process = new ProcessBuilder(command)
                 .redirectErrorStream(true)

@@ -25,28 +25,42 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
     private static final long MOST_HEAP = 8192 * MIB;
     private static final Pattern COLLECTOR = Pattern.compile("-XX:\\+Use\\w+GC");
 
-    /** The user's own flags go last, so that they win. */
+    /** For nodes that all work. */
     static JvmProfile choose(int nodes, int cores, long memoryBytes, List<String> userFlags) {
         long heapBytes = Math.min(memoryBytes / 2 / nodes, MOST_HEAP);
-        JvmProfile base = nodes > Math.max(FEW_NODES, cores) || heapBytes < LEAST_LARGE_HEAP
-                ? small(heapBytes)
-                : large(heapBytes, nodes, cores);
-        List<String> flags = new ArrayList<>(base.flags);
+        return (nodes > Math.max(FEW_NODES, cores) || heapBytes < LEAST_LARGE_HEAP
+                        ? small(heapBytes / 2, 4)
+                        : large(heapBytes, nodes, cores))
+                .with(userFlags);
+    }
+
+    /** For a small node that has a core to itself, because most others are reserves. */
+    static JvmProfile besideReserves(List<String> userFlags) {
+        return small(256 * MIB, 32).with(userFlags);
+    }
+
+    static JvmProfile forReserve(List<String> userFlags) {
+        return small(128 * MIB, 4).with(userFlags);
+    }
+
+    /** The user's own flags go last, so that they win. */
+    private JvmProfile with(List<String> userFlags) {
+        List<String> flags = new ArrayList<>(this.flags);
         if (userFlags.stream().anyMatch(COLLECTOR.asMatchPredicate())) {
             flags.removeIf(COLLECTOR.asMatchPredicate());
         }
         flags.addAll(List.of("-XX:+ExitOnOutOfMemoryError", "-XX:-UsePerfData"));
         flags.addAll(userFlags);
-        return new JvmProfile(flags, base.environment, base.leastMemoryBytes, base.threads);
+        return new JvmProfile(flags, environment, leastMemoryBytes, threads);
     }
 
     /** The heap may grow well past what the node plans on, but only the few nodes that get a huge request use that. */
-    private static JvmProfile small(long shareBytes) {
-        long plannedBytes = Math.max(64 * MIB, Math.min(shareBytes / 2, 256 * MIB));
+    private static JvmProfile small(long shareBytes, int youngMib) {
+        long plannedBytes = Math.max(64 * MIB, Math.min(shareBytes, 256 * MIB));
         List<String> flags = new ArrayList<>(List.of(
                 "-XX:+UseSerialGC",
-                "-Xms48m",
-                "-Xmn4m",
+                "-Xms" + (44 + 4 * youngMib) + "m",
+                "-Xmn" + youngMib + "m",
                 "-Xmx768m",
                 "-D" + NodeProcess.PLANNED_MEMORY + "=" + plannedBytes,
                 "-XX:ActiveProcessorCount=1",

@@ -13,7 +13,9 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,8 @@ public final class LocalCluster {
     public static final int DEFAULT_PORT = 7400;
 
     private static final int MOST_FOUNDERS = 5;
+    private static final int MOST_WITHOUT_RESERVES = 32;
+    private static final int FEWEST_WORKING = 8;
     private static final int LAST_PORT = 65_535;
 
     private final Path dir;
@@ -35,6 +39,7 @@ public final class LocalCluster {
     private final NodeFlags flags;
     private final int racks;
     private boolean coreEach;
+    private @Nullable Integer working;
 
     /**
      * Describes a cluster, and starts nothing.
@@ -70,6 +75,14 @@ public final class LocalCluster {
                     size + " nodes with a core each need that many cores in --cpus; try fewer --nodes");
         }
         coreEach = true;
+    }
+
+    /** From the next start on, only the first so many new nodes work, and the others wait in reserve. */
+    void putToWork(int count) {
+        if (count < Math.min(size, MOST_FOUNDERS)) {
+            throw new CommandFailure("--working must be at least " + Math.min(size, MOST_FOUNDERS));
+        }
+        working = count;
     }
 
     /** Starts each node that is not running, and waits until the cluster is ready. */
@@ -126,8 +139,13 @@ public final class LocalCluster {
                 .boxed()
                 .toList();
         int cores = Machine.cores(cpus);
-        JvmProfile profile = JvmProfile.choose(size, cores, Machine.memoryBytes(), chosenJvmFlags());
-        check(before, missing, profile);
+        int firstReserve = workingCount(cores);
+        JvmProfile regular = firstReserve == size
+                ? JvmProfile.choose(size, cores, Machine.memoryBytes(), chosenJvmFlags())
+                : JvmProfile.besideReserves(chosenJvmFlags());
+        JvmProfile reserve = JvmProfile.forReserve(chosenJvmFlags());
+        IntFunction<JvmProfile> profiles = id -> id < firstReserve ? regular : reserve;
+        check(before, missing, profiles);
 
         Map<Integer, LocalNode> nodes = new TreeMap<>();
         before.nodes().forEach(node -> nodes.put(node.id(), node));
@@ -140,7 +158,8 @@ public final class LocalCluster {
                 if (starting.size() == startingAtOnce) {
                     readiness.awaitListening(starting.remove());
                 }
-                Process process = processes.start(id, configOf(home, id, before.founders()), profile, cpusOf(id));
+                NodeConfig config = configOf(home, id, before.founders(), id >= firstReserve);
+                Process process = processes.start(id, config, profiles.apply(id), cpusOf(id));
                 readiness.watch(id, process);
                 LocalNode node = describe(home, id, process.pid());
                 nodes.put(id, node);
@@ -151,7 +170,13 @@ public final class LocalCluster {
         }
     }
 
-    private void check(ClusterFile before, List<Integer> missing, JvmProfile profile) throws IOException {
+    /** More working nodes than cores would only take turns, each with its own graph to build and code to compile. */
+    private int workingCount(int cores) {
+        int byDefault = size <= MOST_WITHOUT_RESERVES ? size : Math.max(FEWEST_WORKING, cores);
+        return Math.min(size, Objects.requireNonNullElse(working, byDefault));
+    }
+
+    private void check(ClusterFile before, List<Integer> missing, IntFunction<JvmProfile> profiles) throws IOException {
         for (LocalNode node : before.nodes()) {
             if (node.url().getPort() != addressOf(node.id()).port()) {
                 throw new CommandFailure("the cluster in " + dir + " was made with --port "
@@ -161,7 +186,7 @@ public final class LocalCluster {
         if (cpus != null && !Machine.hasProgram("taskset")) {
             throw new CommandFailure("--cpus needs the program taskset");
         }
-        Machine.checkRoomFor(missing.size(), profile);
+        Machine.checkRoomFor(missing.stream().map(profiles::apply).toList());
         for (int id : missing) {
             Machine.busyPort(addressOf(id)).ifPresent(busy -> {
                 throw new CommandFailure(
@@ -176,11 +201,11 @@ public final class LocalCluster {
                 : cpus;
     }
 
-    private NodeConfig configOf(Path home, int id, int founders) {
+    private NodeConfig configOf(Path home, int id, int founders, boolean reserve) {
         List<Address> join =
                 IntStream.range(0, founders).mapToObj(this::addressOf).toList();
         String rack = racks == 0 ? null : "rack-" + id % racks;
-        return new NodeConfig(dataDirOf(home, id), addressOf(id), join, rack, flags.router(), false);
+        return new NodeConfig(dataDirOf(home, id), addressOf(id), join, rack, flags.router(), false, reserve);
     }
 
     private LocalNode describe(Path home, int id, long pid) {

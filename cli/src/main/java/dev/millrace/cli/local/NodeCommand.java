@@ -48,12 +48,15 @@ public final class NodeCommand implements Callable<Integer> {
     @Option(names = "--insecure", description = "Allow an address beyond loopback, with no tokens and no TLS.")
     private boolean insecure;
 
+    @Option(names = "--reserve", description = "Hold no data and do no work until the cluster needs this node.")
+    private boolean reserve;
+
     @Mixin
     private NodeFlags flags = new NodeFlags();
 
     @Override
     public Integer call() throws InterruptedException {
-        NodeProcess.start(new NodeConfig(dataDir, address, join, rack, flags.router(), insecure));
+        NodeProcess.start(new NodeConfig(dataDir, address, join, rack, flags.router(), insecure, reserve));
         new CountDownLatch(1).await();
         return CommandLine.ExitCode.OK;
     }

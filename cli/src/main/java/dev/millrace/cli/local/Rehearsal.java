@@ -32,8 +32,8 @@ public final class Rehearsal {
         CompletableFuture.delayedExecutor(TIME_LIMIT_S, TimeUnit.SECONDS).execute(() -> System.exit(1));
         Path folder = Path.of(arguments[0]);
         Address address = freeAddress();
-        NodeProcess.start(
-                new NodeConfig(folder.resolve("data"), address, List.of(), null, new NodeFlags().router(), false));
+        NodeProcess.start(new NodeConfig(
+                folder.resolve("data"), address, List.of(), null, new NodeFlags().router(), false, false));
         String url = "--url=http://" + address;
         Path records = Files.writeString(folder.resolve("records.ndjson"), "{\"k\": 1, \"v\": 2.5}\n");
         Millrace.run("sql", url, STATEMENTS);

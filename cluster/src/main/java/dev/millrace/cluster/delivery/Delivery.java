@@ -64,6 +64,10 @@ public final class Delivery {
         ticks.afterFreshTick(() -> subscriptions.subscribe(cursors, subscriber, reply), reply::completeExceptionally);
     }
 
+    public boolean hasSubscribers() {
+        return subscriptions.anyIsOpen();
+    }
+
     /** What an operator should know, in plain sentences. */
     public List<String> problems() {
         return publisher.problems();

@@ -90,6 +90,10 @@ final class Subscriptions implements Ticks.Listener {
         List.copyOf(open).forEach(OpenSubscription::refresh);
     }
 
+    boolean anyIsOpen() {
+        return !open.isEmpty();
+    }
+
     void add(OpenSubscription subscription) {
         open.add(subscription);
         trackCount += subscription.tracks().size();

@@ -114,7 +114,8 @@ final class Auditor {
         }
         if (layoutVersion != view.layoutVersion()) {
             layoutVersion = view.layoutVersion();
-            int fingerprint = Placement.fingerprint(view);
+            // A reserve has no duties, so its walk says nothing of those that it gains when it is called up.
+            int fingerprint = Placement.fingerprint(view) + (self.isReserve() ? 1 : 0);
             if (placement != fingerprint) {
                 placement = fingerprint;
                 startOver();

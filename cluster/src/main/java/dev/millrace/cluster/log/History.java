@@ -158,6 +158,7 @@ final class History implements TickHistory {
         Collections.rotate(peers, environment.random().nextInt(Math.max(1, peers.size())));
         List<String> others = new ArrayList<>();
         view.members().stream()
+                .filter(member -> !member.isReserve())
                 .map(Member::address)
                 .filter(address -> !peers.contains(address))
                 .forEach(others::add);

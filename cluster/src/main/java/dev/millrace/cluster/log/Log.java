@@ -57,7 +57,7 @@ public final class Log {
             }
         });
         // At a random phase, so that nodes that share a disk do not all sync at once.
-        loop.schedule(environment.random().nextLong(Pace.choreGapMs(view)), this::doChores);
+        loop.schedule(environment.random().nextLong(Pace.choreGapMs(view)), this::doChoresAgainAndAgain);
     }
 
     /** The reply comes once the records are durable and in a tick. It fails only with a {@link MillraceException}. */
@@ -131,11 +131,18 @@ public final class Log {
         return problems;
     }
 
+    /** A node with no view, such as a reserve that has never woken, leaves its disk and its threads alone. */
+    private void doChoresAgainAndAgain() {
+        if (view.tickIndex() > 0) {
+            doChores();
+        }
+        loop.schedule(Pace.choreGapMs(view), this::doChoresAgainAndAgain);
+    }
+
     private void doChores() {
         cache.evict();
         history.doChores();
         store.doChores(view);
         auditor.doChores();
-        loop.schedule(Pace.choreGapMs(view), this::doChores);
     }
 }

@@ -12,6 +12,6 @@ final class Pace {
     }
 
     static long choreGapMs(ClusterView view) {
-        return Math.min(5_000, 1_000 + 4L * view.members().size());
+        return Math.min(5_000, 1_000 + 4L * view.roles().active().size());
     }
 }

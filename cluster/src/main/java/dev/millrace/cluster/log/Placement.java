@@ -58,7 +58,9 @@ final class Placement {
      */
     static int fingerprint(ClusterView view) {
         ByteWriter out = new ByteWriter();
-        view.members().stream().filter(member -> !member.isActive()).forEach(member -> out.putInt(member.id()));
+        view.members().stream()
+                .filter(member -> !member.isActive() && !member.isReserve())
+                .forEach(member -> out.putInt(member.id()));
         long racks = view.members().stream()
                 .filter(Member::isActive)
                 .map(Member::rack)

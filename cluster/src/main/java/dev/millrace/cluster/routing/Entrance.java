@@ -4,6 +4,7 @@ import dev.millrace.cluster.admission.Admission;
 import dev.millrace.cluster.log.Log;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.cluster.view.Member;
 import dev.millrace.records.Ack;
 import dev.millrace.records.MillraceException;
 import java.util.concurrent.CompletableFuture;
@@ -33,7 +34,10 @@ public final class Entrance {
         router = dispatcher.router();
         neighbourhood = dispatcher.neighbourhood();
         forwarding = new Forwarding(
-                node, router, (request, reply) -> runHere(request, counting(reply, rows -> rowsRunForOthers += rows)));
+                node,
+                router,
+                (request, reply) -> runHere(request, counting(reply, rows -> rowsRunForOthers += rows)),
+                this::ingest);
     }
 
     /** The reply fails only with a {@link MillraceException}. */
@@ -50,6 +54,11 @@ public final class Entrance {
         } else {
             runHere(request, counting(reply, rows -> rowsRunHere += rows));
         }
+    }
+
+    /** Passes a reserve's request to a working node, which takes it as its own client's. */
+    public void handOver(Ingest request, Member self, Member to, CompletableFuture<Ack> reply, Runnable onSilence) {
+        forwarding.handOver(request, self, to, counting(reply, rows -> rowsRoutedOn += rows), onSilence);
     }
 
     public ClusterStatus.StepCounts counts() {

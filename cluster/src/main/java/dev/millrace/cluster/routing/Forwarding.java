@@ -29,7 +29,7 @@ final class Forwarding {
     private static final int WORK_DISCOUNT = 3;
 
     /** It is meant for one start of one node, and serials rise within one start of its sender. */
-    record ForwardedIngest(int toIncarnation, int fromIncarnation, long serial, Ingest request) {}
+    record ForwardedIngest(int toIncarnation, int fromIncarnation, long serial, boolean fromReserve, Ingest request) {}
 
     record Declined(ErrorCode code, String message, long retryAfterMs) {}
 
@@ -40,6 +40,7 @@ final class Forwarding {
     private final Router.Context node;
     private final Router router;
     private final BiConsumer<Ingest, CompletableFuture<Ack>> runHere;
+    private final BiConsumer<Ingest, CompletableFuture<Ack>> enter;
     private final Map<String, Newest> newestBySender = new HashMap<>();
     private long lastSerial;
     private long unansweredBytes;
@@ -47,7 +48,13 @@ final class Forwarding {
     /** A moving average over all neighbours, against which each one's answers count as late. */
     private double usualAnswerMs = 50;
 
-    Forwarding(Router.Context node, Router router, BiConsumer<Ingest, CompletableFuture<Ack>> runHere) {
+    /** What a neighbour has routed here is run here. What a reserve has handed over enters as if from a client. */
+    Forwarding(
+            Router.Context node,
+            Router router,
+            BiConsumer<Ingest, CompletableFuture<Ack>> runHere,
+            BiConsumer<Ingest, CompletableFuture<Ack>> enter) {
+        this.enter = enter;
         this.node = node;
         this.router = router;
         this.runHere = runHere;
@@ -62,33 +69,68 @@ final class Forwarding {
 
     void send(Ingest request, Neighbour to, CompletableFuture<Ack> reply) {
         long work = request.work() / WORK_DISCOUNT;
-        int bytes = request.body().length();
-        boolean numbered = request.number() != null;
         long sentAtMs = nowMs();
         to.onSent(work);
+        Member self = Objects.requireNonNull(node.ticks().self());
+        Member target = node.ticks().view().member(to.memberId());
+        ask(
+                target,
+                new ForwardedIngest(target.incarnation(), self.incarnation(), ++lastSerial, false, request),
+                reply,
+                load -> {
+                    to.onSettled(work, nowMs() - sentAtMs - usualAnswerMs, nowMs());
+                    if (load == null) {
+                        to.onSilence();
+                    } else {
+                        to.onLoad(load, nowMs());
+                        router.onAck(to, load);
+                    }
+                });
+    }
+
+    /** For a reserve, which takes nothing into the log itself. */
+    void handOver(Ingest request, Member self, Member target, CompletableFuture<Ack> reply, Runnable onSilence) {
+        if (unansweredBytes > node.memoryBytes() / 8) {
+            reply.completeExceptionally(new MillraceException(
+                    ErrorCode.OVERLOADED, "too many records are waiting on this node", Math.round(usualAnswerMs) + 1));
+            return;
+        }
+        ask(
+                target,
+                new ForwardedIngest(target.incarnation(), self.incarnation(), ++lastSerial, true, request),
+                reply,
+                load -> {
+                    if (load == null) {
+                        onSilence.run();
+                    }
+                });
+    }
+
+    /** Just before the reply, {@code onSettled} gets the target's load, or null if it never answered. */
+    private void ask(
+            Member target,
+            ForwardedIngest forwarded,
+            CompletableFuture<Ack> reply,
+            Consumer<@Nullable Load> onSettled) {
+        int bytes = forwarded.request().body().length();
+        boolean numbered = forwarded.request().number() != null;
+        long sentAtMs = nowMs();
         unansweredBytes += bytes;
-        Runnable settle = () -> {
-            unansweredBytes -= bytes;
-            to.onSettled(work, nowMs() - sentAtMs - usualAnswerMs, nowMs());
-        };
-        int toIncarnation = node.ticks().view().member(to.memberId()).incarnation();
-        int ownIncarnation = Objects.requireNonNull(node.ticks().self()).incarnation();
         node.messenger()
                 .ask(
-                        to.address(),
-                        new ForwardedIngest(toIncarnation, ownIncarnation, ++lastSerial, request),
+                        target.address(),
+                        forwarded,
                         ForwardReply.class,
-                        numbered ? NUMBERED_PATIENCE_MS : UNNUMBERED_PATIENCE_MS,
+                        numbered ? NUMBERED_PATIENCE_MS * (1 + bytes / LARGEST_BODY_BYTES) : UNNUMBERED_PATIENCE_MS,
                         answer -> {
-                            settle.run();
-                            to.onLoad(answer.load(), nowMs());
-                            router.onAck(to, answer.load());
+                            unansweredBytes -= bytes;
+                            onSettled.accept(answer.load());
                             pass(answer, nowMs() - sentAtMs, reply);
                         },
                         () -> {
-                            settle.run();
-                            to.onSilence();
-                            reply.completeExceptionally(Log.inDoubt(to.address(), numbered));
+                            unansweredBytes -= bytes;
+                            onSettled.accept(null);
+                            reply.completeExceptionally(Log.inDoubt(target.address(), numbered));
                         });
     }
 
@@ -119,7 +161,7 @@ final class Forwarding {
                         ? new Declined(error.code(), error.getMessage(), error.retryAfterMs())
                         : null,
                 router.advertised(node.load().get()))));
-        runHere.accept(forwarded.request(), outcome);
+        (forwarded.fromReserve() ? enter : runHere).accept(forwarded.request(), outcome);
     }
 
     private boolean isNew(String from, ForwardedIngest forwarded) {

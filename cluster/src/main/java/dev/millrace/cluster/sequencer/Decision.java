@@ -4,7 +4,7 @@ import dev.millrace.cluster.view.Change;
 
 /** What the leader concludes from reports, which the other voters never see. Stored by position. */
 sealed interface Decision {
-    record Admit(String address, String rack, long startId) implements Decision {}
+    record Admit(String address, String rack, long startId, boolean reservist) implements Decision {}
 
     record Presence(int memberId, boolean up) implements Decision {}
 
@@ -21,4 +21,7 @@ sealed interface Decision {
 
     /** Begins to move a query to the heavy twin of its lane, or back from there. */
     record MoveQuery(long queryId) implements Decision {}
+
+    /** Puts a reserve to work. */
+    record CallUp(int memberId) implements Decision {}
 }

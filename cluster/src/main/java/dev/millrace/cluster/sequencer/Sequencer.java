@@ -3,6 +3,7 @@ package dev.millrace.cluster.sequencer;
 import dev.millrace.cluster.consensus.Consensus;
 import dev.millrace.cluster.consensus.ReplicatedState;
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.Envelope;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Root;
@@ -40,6 +41,7 @@ public final class Sequencer implements Root {
     private final Staffing staffing;
     private final Supervisor supervisor;
     private final Triage triage;
+    private final CallUps callUps;
     private final AgreedClock agreedClock;
     private final Map<EnvelopeName, Envelope> waiting = new LinkedHashMap<>();
     private final Map<String, Decision> admissions = new LinkedHashMap<>();
@@ -54,12 +56,13 @@ public final class Sequencer implements Root {
     private long proposedAtMs;
     private long lastReviewTime;
 
-    public Sequencer(Environment environment, long shardBudget) {
+    public Sequencer(Environment environment, Messenger messenger, long shardBudget) {
         this.environment = environment;
         reports = new Reports(environment.clock());
         staffing = new Staffing(state.view(), reports);
         supervisor = new Supervisor(state.view(), reports);
         triage = new Triage(state.view(), state.heavyQueries(), reports, shardBudget);
+        callUps = new CallUps(state.view(), reports, messenger);
         agreedClock = new AgreedClock(environment.clock(), environment.address());
         reviewAtMs = proposedAtMs = environment.clock().steadyMs();
     }
@@ -81,6 +84,7 @@ public final class Sequencer implements Root {
     /** Whether no shard or vote is about to move. The view hears late of a change of voters, so Raft is asked too. */
     public boolean isSettled() {
         return staffing.isSettled()
+                && callUps.isSettled()
                 && consensus != null
                 && consensus.voters().equals(state.view().voters());
     }
@@ -107,7 +111,10 @@ public final class Sequencer implements Root {
             reports.add(report);
             agreedClock.observe(report.address(), report.wallMs());
             if (report.joining()) {
-                admissions.put(report.address(), new Decision.Admit(report.address(), report.rack(), report.startId()));
+                boolean reservist = report.service() != NodeReport.Service.REGULAR;
+                admissions.put(
+                        report.address(),
+                        new Decision.Admit(report.address(), report.rack(), report.startId(), reservist));
             }
         }
     }
@@ -168,6 +175,7 @@ public final class Sequencer implements Root {
             lastReviewTime = time;
             supervisor.review(raft.voters(), decisions::add);
             triage.review(decisions::add);
+            callUps.review(decisions::add);
             staffing.review();
             staffing.nextSteps().forEach(step -> decisions.add(new Decision.Make(step)));
             raft.steerVoters(staffing.wantedVoters(raft.voters()));

@@ -199,6 +199,11 @@ final class SequencerState {
             }
         } else if (decision instanceof Decision.GiveUpOn lost) {
             make(new Change.MemberChanged(view.member(lost.memberId()).with(Member.Standing.LOST, false)));
+        } else if (decision instanceof Decision.CallUp callUp) {
+            Member member = view.member(callUp.memberId());
+            if (member.isReserve()) {
+                make(new Change.MemberChanged(member.with(Member.Standing.ACTIVE, member.up())));
+            }
         } else if (decision instanceof Decision.ShardsSaved saved) {
             if (saved.time() > view.cut().time()) {
                 make(keeper.cutAt(saved.time(), view));
@@ -221,13 +226,23 @@ final class SequencerState {
             return;
         }
         int id = previous == null ? view.members().size() : previous.id();
-        Member.Standing standing = previous == null ? Member.Standing.ACTIVE : returned(previous);
+        Member.Standing standing = standingOf(admit, previous);
         make(new Change.MemberChanged(new Member(
-                id, admit.address(), admit.rack(), admit.startId(), origins.admit(previous), standing, true)));
+                id,
+                admit.address(),
+                admit.rack(),
+                admit.startId(),
+                origins.admit(previous),
+                standing,
+                true,
+                admit.reservist())));
     }
 
-    private static Member.Standing returned(Member member) {
-        return member.standing() == Member.Standing.LOST ? Member.Standing.ACTIVE : member.standing();
+    private static Member.Standing standingOf(Decision.Admit admit, @Nullable Member previous) {
+        if (previous == null || previous.isReserve()) {
+            return admit.reservist() ? Member.Standing.RESERVE : Member.Standing.ACTIVE;
+        }
+        return previous.standing() == Member.Standing.LOST ? Member.Standing.ACTIVE : previous.standing();
     }
 
     private void make(Change change) {

@@ -85,9 +85,10 @@ final class Supervisor {
     }
 
     private void reviewPresence(Consumer<Decision> decide) {
-        long downAfterMs = MISSED_REPORTS_WHEN_DOWN * view.roles().reportPeriodMs();
+
         long available = view.members().stream().filter(Member::isAvailable).count();
         for (Member member : view.members()) {
+            long downAfterMs = MISSED_REPORTS_WHEN_DOWN * view.roles().reportPeriodMs(member);
             long silenceMs = reports.silenceMs(member.address());
             if (member.up() && silenceMs > downAfterMs) {
                 decide.accept(new Decision.Presence(member.id(), false));

@@ -13,7 +13,21 @@ import java.util.List;
  * @param historySynced see {@link TickHistory#syncedThrough}
  */
 public record NodeReport(
-        String address, String rack, long startId, boolean joining, long wallMs, long historySynced, Health health) {
+        String address,
+        String rack,
+        long startId,
+        boolean joining,
+        long wallMs,
+        long historySynced,
+        Service service,
+        int cores,
+        Health health) {
+    /** Whether the node was started as a reserve, and if so whether it has the view. */
+    public enum Service {
+        REGULAR,
+        DOZING,
+        AWAKE
+    }
 
     /**
      * How the node's parts are doing.

@@ -1,6 +1,7 @@
 package dev.millrace.cluster.ticks;
 
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.TreeMessages.FollowTicks;
 import dev.millrace.cluster.ticks.TreeMessages.TickRun;
@@ -47,8 +48,10 @@ public final class TickLink implements Ticks {
     private final Children children;
     private final ParentChoice parentChoice;
     private final Submissions submissions;
+    private final Forwarder forwarder;
     private final List<Listener> listeners = new ArrayList<>();
     private @Nullable Reporter reporter;
+    private Loop.Timer nextCheck = () -> {};
     private @Nullable String hintedLeader;
     private @Nullable String followedLeader;
     private String parent;
@@ -75,13 +78,13 @@ public final class TickLink implements Ticks {
         parentChoice = new ParentChoice(environment.address(), seeds, root, view, environment.clock());
         submissions =
                 new Submissions(environment.clock(), all -> messenger.send(parent, new Upward(0, all, List.of())));
-        Forwarder forwarder = new Forwarder(environment.loop(), messenger, root, view.roles(), this::leader);
+        forwarder = new Forwarder(environment.loop(), messenger, root, view.roles(), this::leader);
         messenger.on(Upward.class, (from, message) -> forwarder.take(message));
         messenger.on(FollowTicks.class, (from, follow) -> {
             if (!from.equals(environment.address())) {
                 children.onFollow(from, follow);
             }
-            forwarder.take(new Upward(0, List.of(), List.of(follow.report())));
+            passUp(follow.report());
         });
         messenger.on(TickRun.class, this::onRun);
         messenger.on(WholeView.class, (from, whole) -> {
@@ -91,10 +94,31 @@ public final class TickLink implements Ticks {
         });
     }
 
-    /** Call once every listener has been added. */
+    /** Begins to follow a parent. Call it once every listener has been added. */
     public void start(Reporter nodeReporter) {
         reporter = nodeReporter;
         checkAgainAndAgain();
+    }
+
+    /** Stops following until the next start. The view grows stale, as if this node were cut off. */
+    public void stop() {
+        reporter = null;
+        nextCheck.cancel();
+    }
+
+    /** Drawn at random by this start of the node. */
+    public long startId() {
+        return startId;
+    }
+
+    /** Sends another node's report on towards the leader. */
+    public void passUp(NodeReport report) {
+        forwarder.take(new Upward(0, List.of(), List.of(report)));
+    }
+
+    /** For a node that is not following, and so hears of the leader in another way. */
+    public void hintLeader(@Nullable String leader) {
+        hintedLeader = leader;
     }
 
     @Override
@@ -222,7 +246,7 @@ public final class TickLink implements Ticks {
     private void checkAgainAndAgain() {
         check();
         long gapMs = followingEagerly ? EAGER_CHECK_GAP_MS : Children.IDLE_PUSH_GAP_MS;
-        environment.loop().schedule(gapMs, this::checkAgainAndAgain);
+        nextCheck = environment.loop().schedule(gapMs, this::checkAgainAndAgain);
     }
 
     /** Also call it when Raft names another leader, so that submissions find their way at once. */

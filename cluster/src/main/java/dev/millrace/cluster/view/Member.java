@@ -6,20 +6,34 @@ package dev.millrace.cluster.view;
  * @param rack its failure domain; a node that was given none has its own address here
  * @param startId drawn at random by its newest start, to which the sequencer gave {@code incarnation}
  * @param up whether the leader has heard from it lately: a hint for choosing nodes, and never proof of anything
+ * @param reservist it was started to wait in reserve, and may since have been called up
  */
 public record Member(
-        int id, String address, String rack, long startId, int incarnation, Standing standing, boolean up) {
+        int id,
+        String address,
+        String rack,
+        long startId,
+        int incarnation,
+        Standing standing,
+        boolean up,
+        boolean reservist) {
     /** Stored by position, so new ones go last. */
     public enum Standing {
         ACTIVE,
         /** Still serves what it has, while others take over its copies, shards and vote. */
         DRAINING,
         /** Others take over its copies. It becomes active again if it returns. */
-        LOST
+        LOST,
+        /** Has no work, copies or roles until it is called up. No member comes back to this. */
+        RESERVE
     }
 
     public boolean isActive() {
         return standing == Standing.ACTIVE;
+    }
+
+    public boolean isReserve() {
+        return standing == Standing.RESERVE;
     }
 
     /** Whether to give it new work. */
@@ -28,6 +42,6 @@ public record Member(
     }
 
     public Member with(Standing newStanding, boolean nowUp) {
-        return new Member(id, address, rack, startId, incarnation, newStanding, nowUp);
+        return new Member(id, address, rack, startId, incarnation, newStanding, nowUp, reservist);
     }
 }

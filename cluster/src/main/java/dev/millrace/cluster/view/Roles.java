@@ -14,6 +14,9 @@ import java.util.Set;
  * who is up, so that a flapping node does not reshuffle the others.
  */
 public final class Roles {
+    /** How often a reserve reports. */
+    public static final long CHECK_IN_PERIOD_MS = 1000;
+
     /** Up to this many nodes, every node talks to the leader itself. */
     private static final int FLAT_TREE_NODES = 16;
 
@@ -105,6 +108,11 @@ public final class Roles {
 
     public long reportPeriodMs() {
         return active().size() <= 64 ? 250 : 500;
+    }
+
+    /** A reserve may be dozing. */
+    public long reportPeriodMs(Member member) {
+        return member.isReserve() ? CHECK_IN_PERIOD_MS : reportPeriodMs();
     }
 
     /** First turns are shared out evenly. A replica that is down, or was added to take another's place, goes last. */

@@ -36,7 +36,7 @@ class SequencerStateTest {
     private long envelopesMade;
 
     SequencerStateTest() {
-        decide(new Decision.Admit("a:1", "a", 1));
+        decide(new Decision.Admit("a:1", "a", 1, false));
         define(STREAM);
     }
 
@@ -87,7 +87,7 @@ class SequencerStateTest {
         assertThat(state.apply(proposal(envelope, envelope)).receipts()).hasSize(1);
         assertThat(state.apply(proposal(envelope)).receipts()).isEmpty();
 
-        decide(new Decision.Admit("a:1", "a", 2));
+        decide(new Decision.Admit("a:1", "a", 2, false));
         assertThat(state.apply(proposal(envelope(batch(Long.MAX_VALUE, 1)))).receipts())
                 .isEmpty();
         assertThat(state.view().nextOffset(0)).isEqualTo(10);

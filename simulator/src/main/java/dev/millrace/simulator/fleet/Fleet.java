@@ -42,7 +42,7 @@ public final class Fleet {
         this.trace = trace;
         dice = new Dice(world.random());
         seeds = IntStream.range(0, shape.nodes()).mapToObj(Fleet::addressOf).toList();
-        seeds.forEach(seed -> addHost());
+        IntStream.range(0, shape.nodes() + shape.reserves()).forEach(number -> addHost());
         world.every(RESTART_GAP_MS, () -> {
             breakCallsToTheDead();
             hosts.forEach(Host::startIfDue);
@@ -71,8 +71,17 @@ public final class Fleet {
         Machine machine = world.machine(addressOf(number));
         machine.setCpuCount(dice.between(1, shape.mostCpus()));
         String rack = shape.racks() == 0 ? null : "rack" + number % shape.racks();
+        boolean reserve = number >= shape.nodes() && number < shape.nodes() + shape.reserves();
+        Predicate<String> mayJoin = seed -> !reserve || !seed.equals(machine.address());
         Host host = new Host(
-                machine, () -> new NodeOptions(seeds, rack, Routers.DEFAULT, shape.memoryBytes(), shape.shardBudget()));
+                machine,
+                () -> new NodeOptions(
+                        seeds.stream().filter(mayJoin).toList(),
+                        rack,
+                        Routers.DEFAULT,
+                        shape.memoryBytes(),
+                        shape.shardBudget(),
+                        reserve));
         hosts.add(host);
         world.after(dice.between(0, 100), host::startIfDue);
         return host;

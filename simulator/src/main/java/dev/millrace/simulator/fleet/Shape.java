@@ -6,8 +6,9 @@ import dev.millrace.cluster.NodeOptions;
  * What a cluster is made of.
  *
  * @param racks 0 if every node is a failure domain of its own
+ * @param reserves how many more nodes start in reserve
  */
-public record Shape(int nodes, int racks, int mostCpus, long memoryBytes, long shardBudget) {
+public record Shape(int nodes, int racks, int mostCpus, long memoryBytes, long shardBudget, int reserves) {
     /** Far below a real heap, so that a small load fills the caches and queues. */
     private static final long LEAST_MEMORY_BYTES = 128 << 10;
 
@@ -22,14 +23,20 @@ public record Shape(int nodes, int racks, int mostCpus, long memoryBytes, long s
         int racks = dice.chance(0.3) ? dice.between(2, 4) : 0;
         // With a tiny budget, queries keep moving to the heavy lanes all through the faults.
         long shardBudget = dice.chance(0.5) ? dice.anyScale(1, 100) : NodeOptions.DEFAULT_SHARD_BUDGET;
-        return new Shape(nodes, racks, dice.between(1, 4), dice.anyScale(LEAST_MEMORY_BYTES, 256 << 20), shardBudget);
+        int reserves = nodes >= 3 && roll % 7 == 0 ? 1 + roll % 3 : 0;
+        return new Shape(
+                nodes, racks, dice.between(1, 4), dice.anyScale(LEAST_MEMORY_BYTES, 256 << 20), shardBudget, reserves);
     }
 
     public Shape withShardBudget(long budget) {
-        return new Shape(nodes, racks, mostCpus, memoryBytes, budget);
+        return new Shape(nodes, racks, mostCpus, memoryBytes, budget, reserves);
+    }
+
+    public Shape withReserves(int count) {
+        return new Shape(nodes, racks, mostCpus, memoryBytes, shardBudget, count);
     }
 
     public static Shape ofNodes(int nodes) {
-        return new Shape(nodes, 0, 1, 256 << 20, NodeOptions.DEFAULT_SHARD_BUDGET);
+        return new Shape(nodes, 0, 1, 256 << 20, NodeOptions.DEFAULT_SHARD_BUDGET, 0);
     }
 }

@@ -88,7 +88,7 @@ final class FakeSequencer {
     Ticks admit(Machine machine, String rack) {
         Member old = members.get(machine.address());
         int id = old == null ? members.size() : old.id();
-        put(new Member(id, machine.address(), rack, 0, ++lastIncarnation, Member.Standing.ACTIVE, true));
+        put(new Member(id, machine.address(), rack, 0, ++lastIncarnation, Member.Standing.ACTIVE, true, false));
         change(new Change.VotersChanged(
                 members.keySet().stream().limit(MEMBERS_THAT_VOTE).toList()));
         Link link = new Link(machine);

@@ -29,8 +29,8 @@ final class Rig {
         world = new World(seed);
         for (int id = 0; id < nodeCount; id++) {
             String address = "node" + id + ":1";
-            script.change(
-                    new Change.MemberChanged(new Member(id, address, address, id, id, Member.Standing.ACTIVE, true)));
+            script.change(new Change.MemberChanged(
+                    new Member(id, address, address, id, id, Member.Standing.ACTIVE, true, false)));
             nodes.add(new ScriptedNode(world.machine(address), script, memoryBytes));
         }
         setReplicas(IntStream.range(0, Math.min(3, nodeCount)).boxed().toList());
