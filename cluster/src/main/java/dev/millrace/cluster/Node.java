@@ -1,5 +1,11 @@
 package dev.millrace.cluster;
 
+import dev.millrace.cluster.access.Administration;
+import dev.millrace.cluster.access.Backend;
+import dev.millrace.cluster.access.Caller;
+import dev.millrace.cluster.access.Gate;
+import dev.millrace.cluster.access.Token;
+import dev.millrace.cluster.access.TokenGate;
 import dev.millrace.cluster.admission.Admission;
 import dev.millrace.cluster.admission.StrainMeter;
 import dev.millrace.cluster.consensus.Consensus;
@@ -30,8 +36,10 @@ import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.sequencer.Sequencer;
 import dev.millrace.cluster.shards.ShardHost;
 import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.cluster.status.DelayMeter;
 import dev.millrace.cluster.status.StandingChanges;
 import dev.millrace.cluster.status.StatusService;
+import dev.millrace.cluster.status.Vitals;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.TickLink;
 import dev.millrace.cluster.view.Member;
@@ -49,7 +57,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One node: builds its parts, connects them, and brings clients' calls onto the loop. Make it on the loop. */
-public final class Node implements NodeApi {
+public final class Node implements Backend {
     private static final long FRESH_WITHIN_MS = 1000;
 
     private final Environment environment;
@@ -72,6 +80,10 @@ public final class Node implements NodeApi {
     private final StatusService status;
     private final StandingChanges standings;
     private final Reserve reserve;
+    private final Administration administration;
+    private final DelayMeter delays;
+    private boolean needsTokens;
+    private NodeReport.Health health = NodeReport.Health.UNKNOWN;
 
     /** Written on the loop, and read from any thread. */
     private volatile long backlogMs;
@@ -103,6 +115,8 @@ public final class Node implements NodeApi {
         strain = new StrainMeter(shards::forEachLag);
         sql = new SqlRequests(environment, ticks);
         status = new StatusService(messenger, ticks, sequencer);
+        administration = new Administration(environment.loop(), messenger, ticks, sequencer);
+        delays = new DelayMeter(environment.clock());
         ticks.addListener(heavyFolds);
         ticks.addListener(admission);
         ticks.addListener(strain);
@@ -112,15 +126,28 @@ public final class Node implements NodeApi {
         standings = new StandingChanges(environment.loop(), ticks, consensus);
         reserve = new Reserve(
                 new Reserve.Host(
-                        environment, messenger, ticks, this::report, consensus, entrance, delivery::hasSubscribers),
+                        environment, messenger, ticks, this::report, consensus, entrance, this::needsEveryTick),
                 options.reserve(),
                 options.join());
         reserve.start();
     }
 
+    /** The way in for a node that needs tokens. Call it once, on the loop. */
+    public Gate newTokenGate(@Nullable Token first) {
+        needsTokens = true;
+        reserve.whenAwake(() -> {});
+        return new TokenGate(environment, ticks, this, first);
+    }
+
     @Override
     public CompletableFuture<List<StatementResult>> sql(String statements, @Nullable ProducerNumber number) {
-        return onLoop(reply -> sql.run(statements, number, reply));
+        return sql(Caller.ANYONE, statements, number);
+    }
+
+    @Override
+    public CompletableFuture<List<StatementResult>> sql(
+            Caller caller, String statements, @Nullable ProducerNumber number) {
+        return onLoop(reply -> sql.run(caller, statements, number, reply));
     }
 
     @Override
@@ -156,12 +183,37 @@ public final class Node implements NodeApi {
 
     @Override
     public CompletableFuture<Void> setStanding(String address, Member.Standing standing) {
-        return onLoop(reply -> standings.set(address, standing, reply));
+        return setStanding(Caller.ANYONE, address, standing);
+    }
+
+    @Override
+    public CompletableFuture<Void> setStanding(Caller caller, String address, Member.Standing standing) {
+        return onLoop(reply -> standings.set(caller, address, standing, reply));
+    }
+
+    @Override
+    public CompletableFuture<Vitals> vitals() {
+        return evenDozing(reply -> reply.complete(Vitals.of(health, consensus.isLeader(), ticks, delays)));
+    }
+
+    @Override
+    public Subscriber metered(Subscriber subscriber) {
+        return delays.around(subscriber);
+    }
+
+    @Override
+    public Administration administration() {
+        return administration;
     }
 
     @Override
     public long backlogMs() {
         return backlogMs;
+    }
+
+    /** A reserve that dozed would not hear that a token is revoked. */
+    private boolean needsEveryTick() {
+        return needsTokens || delivery.hasSubscribers();
     }
 
     private double measureWaitMs() {
@@ -184,7 +236,7 @@ public final class Node implements NodeApi {
                 dispatcher.counts(),
                 new ClusterStatus.StepCounts("rerun", 0, 0, reruns.rowsRun()),
                 partials.counts(combiner));
-        NodeReport.Health health = new NodeReport.Health(
+        health = new NodeReport.Health(
                 reserve.isReady(this::isCaughtUp),
                 log.auditedThrough(),
                 log.copiesShort(),
@@ -218,8 +270,7 @@ public final class Node implements NodeApi {
     }
 
     private <T> CompletableFuture<T> evenDozing(Consumer<CompletableFuture<T>> action) {
-        CompletableFuture<T> reply = new CompletableFuture<>();
-        environment.loop().execute(() -> action.accept(reply));
-        return reply;
+
+        return environment.loop().call(action);
     }
 }

@@ -24,7 +24,10 @@ public enum ErrorCode {
     /** The request may have been applied, and has no producer number. */
     OUTCOME_UNKNOWN(503, false),
     /** Every copy of something is gone. */
-    DATA_LOST(503, false);
+    DATA_LOST(503, false),
+    /** The token is missing, unknown or revoked. */
+    UNAUTHENTICATED(401, false),
+    UNKNOWN_TOKEN(404, false);
 
     private final int httpStatus;
     private final boolean retryable;

@@ -23,6 +23,7 @@ public final class Limits {
     public static final int STREAMS = 10_000;
     public static final int QUERIES = 200_000;
     public static final int PRODUCERS = 200_000;
+    public static final int PRODUCERS_PER_USER = 100_000;
     public static final int REMEMBERED_SEQUENCES = 64;
     public static final long MIN_SLIDE_MS = 10;
     public static final long MAX_SIZE_MS = 31L * 24 * 3_600_000;
@@ -42,6 +43,11 @@ public final class Limits {
     public static final int SUBSCRIPTIONS_PER_NODE = 10_000;
 
     public static final int FOLLOWED_QUERIES_PER_NODE = 1_000_000;
+
+    public static final int TOKENS = 10_000;
+
+    /** Past this, the oldest entries of the audit record are forgotten. */
+    public static final int AUDIT_CHARS = 8 << 20;
 
     private Limits() {}
 }

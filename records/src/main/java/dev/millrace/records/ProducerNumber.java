@@ -1,4 +1,22 @@
 package dev.millrace.records;
 
 /** What makes a request safe to send again. */
-public record ProducerNumber(String producerId, long sequence) {}
+public record ProducerNumber(String producerId, long sequence) {
+    /** No user's name holds it, so no id of one user's can equal an id of another's. */
+    private static final char AFTER_USER = '\n';
+
+    /** The same number, among a user's own ids. */
+    public ProducerNumber ofUser(String user) {
+        return new ProducerNumber(user + AFTER_USER + producerId, sequence);
+    }
+
+    /** The id as its client wrote it. */
+    public String givenId() {
+        return producerId.substring(producerId.indexOf(AFTER_USER) + 1);
+    }
+
+    /** Empty if the id is no user's. */
+    public static String userOf(String producerId) {
+        return producerId.substring(0, Math.max(0, producerId.indexOf(AFTER_USER)));
+    }
+}

@@ -1,6 +1,7 @@
 package dev.millrace.server;
 
 import dev.millrace.cluster.Node;
+import dev.millrace.cluster.access.OpenGate;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.records.MillraceException;
 import dev.millrace.server.http.HttpLimits;
@@ -73,7 +74,7 @@ public final class NodeProcess {
                 Pools.newLowPriorityPool("background", Math.max(1, cores / 2), NodeProcess::halt),
                 Pools.newPool("disk", cores == 1 ? 2 : 8, NodeProcess::halt));
         loop.execute(() -> {
-            http.serve(new Node(environment, config.toOptions(memoryBytes)));
+            http.serve(new OpenGate(new Node(environment, config.toOptions(memoryBytes))));
             LOG.info(
                     "Listening on http://{}, with data in {}, {} cores and {} MiB",
                     config.address(),

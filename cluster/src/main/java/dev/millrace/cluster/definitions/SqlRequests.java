@@ -1,5 +1,7 @@
 package dev.millrace.cluster.definitions;
 
+import dev.millrace.cluster.access.Caller;
+import dev.millrace.cluster.access.Role;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.ticks.Ticks;
@@ -38,7 +40,10 @@ public final class SqlRequests {
     private static final long RETRY_AFTER_MS = 500;
 
     private record Request(
-            String text, @Nullable ProducerNumber number, CompletableFuture<List<StatementResult>> reply) {}
+            Caller caller,
+            String text,
+            @Nullable ProducerNumber number,
+            CompletableFuture<List<StatementResult>> reply) {}
 
     private record Compiled(
             Submission.@Nullable Definitions submission,
@@ -55,12 +60,16 @@ public final class SqlRequests {
         longRequests = environment.newCpuQueue();
     }
 
-    public void run(String text, @Nullable ProducerNumber number, CompletableFuture<List<StatementResult>> reply) {
+    public void run(
+            Caller caller,
+            String text,
+            @Nullable ProducerNumber number,
+            CompletableFuture<List<StatementResult>> reply) {
         if (waitingChars + text.length() > MOST_WAITING_CHARS) {
             reply.completeExceptionally(
                     new MillraceException(ErrorCode.OVERLOADED, "too much SQL is waiting", RETRY_AFTER_MS));
         } else {
-            compile(new Request(text, number, reply), false);
+            compile(new Request(caller, text, number, reply), false);
         }
     }
 
@@ -89,6 +98,7 @@ public final class SqlRequests {
         List<Statement> statements;
         try {
             statements = SqlCompiler.compile(request.text(), name -> schemas.get(name.key()));
+            request.caller().require(Role.DEFINE);
         } catch (MillraceException error) {
             return new Compiled(null, error);
         }
@@ -108,7 +118,7 @@ public final class SqlRequests {
         }
         Bytes text = Bytes.of(request.text().getBytes(StandardCharsets.UTF_8));
         long digest = ~((long) text.checksum() << Integer.SIZE | text.length());
-        return new Compiled(new Submission.Definitions(definitions, request.number(), digest), null);
+        return new Compiled(new Submission.Definitions(request.caller(), definitions, request.number(), digest), null);
     }
 
     private static Definition define(Statement.CreateQuery query, int schemaChecksum) {

@@ -1,6 +1,8 @@
 package dev.millrace.cluster.runtime;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /** The node's one thread of control. {@link #execute} may be called from any thread, and keeps each one's order. */
 public interface Loop extends Executor {
@@ -17,5 +19,12 @@ public interface Loop extends Executor {
     interface Timer {
         /** The task will not run after this. */
         void cancel();
+    }
+
+    /** Runs the action on the loop, from any thread. The action sees to it that the future completes. */
+    default <T> CompletableFuture<T> call(Consumer<CompletableFuture<T>> action) {
+        CompletableFuture<T> reply = new CompletableFuture<>();
+        execute(() -> action.accept(reply));
+        return reply;
     }
 }

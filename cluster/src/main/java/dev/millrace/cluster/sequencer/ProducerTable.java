@@ -7,6 +7,7 @@ import dev.millrace.records.Limits;
 import dev.millrace.records.ProducerNumber;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -53,15 +54,12 @@ final class ProducerTable {
     /** The least recently used comes first. */
     private final Map<String, Producer> producers = new LinkedHashMap<>(16, 0.75f, true);
 
+    private final Map<String, Integer> countsByUser = new HashMap<>();
+
     Lookup lookUp(ProducerNumber number, long digest, long time) {
         Producer producer = producers.get(number.producerId());
         if (producer == null) {
-            return producers.size() < Limits.PRODUCERS
-                    ? NEW
-                    : refusal(
-                            ErrorCode.LIMIT_EXCEEDED,
-                            number,
-                            "is past the limit of " + Limits.PRODUCERS + " producers in 25 hours");
+            return roomFor(number);
         }
         producer.lastRequestAt = time;
         long[] entries = producer.entries;
@@ -100,8 +98,13 @@ final class ProducerTable {
     }
 
     void forgetIdle(long time) {
-        Iterator<Producer> oldestFirst = producers.values().iterator();
-        while (oldestFirst.hasNext() && time - oldestFirst.next().lastRequestAt > FORGET_AFTER_MS) {
+        Iterator<Map.Entry<String, Producer>> oldestFirst = producers.entrySet().iterator();
+        while (oldestFirst.hasNext()) {
+            Map.Entry<String, Producer> oldest = oldestFirst.next();
+            if (time - oldest.getValue().lastRequestAt <= FORGET_AFTER_MS) {
+                return;
+            }
+            count(oldest.getKey(), -1);
             oldestFirst.remove();
         }
     }
@@ -118,6 +121,7 @@ final class ProducerTable {
 
     void restore(List<Saved> all) {
         producers.clear();
+        countsByUser.clear();
         for (Saved saved : all) {
             Producer producer = new Producer();
             producer.lastRequestAt = saved.lastRequestAt();
@@ -126,11 +130,32 @@ final class ProducerTable {
             producer.shared = true;
             producer.sqlReplies = saved.sqlReplies();
             producers.put(saved.id(), producer);
+            count(saved.id(), 1);
         }
     }
 
+    /** A user has a limit of its own, so that it cannot leave the others no room. */
+    private Lookup roomFor(ProducerNumber number) {
+        String user = ProducerNumber.userOf(number.producerId());
+        boolean userIsFull = !user.isEmpty() && countsByUser.getOrDefault(user, 0) >= Limits.PRODUCERS_PER_USER;
+        if (!userIsFull && producers.size() < Limits.PRODUCERS) {
+            return NEW;
+        }
+        String limit =
+                userIsFull ? Limits.PRODUCERS_PER_USER + " producers for one user" : Limits.PRODUCERS + " producers";
+        return refusal(ErrorCode.LIMIT_EXCEEDED, number, "is past the limit of " + limit + " in 25 hours");
+    }
+
+    private void count(String producerId, int step) {
+        countsByUser.merge(
+                ProducerNumber.userOf(producerId), step, (held, more) -> held + more == 0 ? null : held + more);
+    }
+
     private Producer producer(ProducerNumber number, long time) {
-        Producer producer = producers.computeIfAbsent(number.producerId(), unused -> new Producer());
+        Producer producer = producers.computeIfAbsent(number.producerId(), id -> {
+            count(id, 1);
+            return new Producer();
+        });
         producer.lastRequestAt = time;
         return producer;
     }
@@ -170,7 +195,7 @@ final class ProducerTable {
     }
 
     private static Lookup refusal(ErrorCode code, ProducerNumber number, String cause) {
-        String message = "Producer-Seq " + number.sequence() + " of producer " + number.producerId() + " " + cause;
+        String message = "Producer-Seq " + number.sequence() + " of producer " + number.givenId() + " " + cause;
         return new Lookup.Refusal(new Outcome.Refused(code, message));
     }
 }

@@ -1,5 +1,7 @@
 package dev.millrace.cluster.sequencer;
 
+import dev.millrace.cluster.access.Caller;
+import dev.millrace.cluster.access.Owners;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Definition;
@@ -24,13 +26,15 @@ import java.util.function.Consumer;
 final class Registry {
     record QueryText(long queryId, String text) {}
 
-    record Saved(long nextQueryId, List<String> streamTexts, List<QueryText> queryTexts) {}
+    record Saved(
+            long nextQueryId, List<String> streamTexts, List<QueryText> queryTexts, List<Owners.Ownership> owners) {}
 
     private final ClusterView view;
     private final List<String> streamTexts = new ArrayList<>();
     private final Map<Long, QueryText> queryTexts = new LinkedHashMap<>();
     private final List<Map<Lane, Integer>> liveQueriesByLane = new ArrayList<>();
     private final HeavyQueries heavy = new HeavyQueries();
+    private final Owners owners = new Owners();
     private long nextQueryId;
 
     Registry(ClusterView view) {
@@ -46,10 +50,11 @@ final class Registry {
     }
 
     /** Applies all the statements or none. {@code make} applies a change to the view and puts it in the tick. */
-    Outcome define(List<Definition> statements, long time, Consumer<Change> make) {
+    Outcome define(Caller caller, List<Definition> statements, long time, Consumer<Change> make) {
         Draft draft = new Draft(view.catalog(), this, time);
         try {
             statements.forEach(draft::add);
+            owners.admit(caller, draft.steps().stream().map(Draft.Step::change).toList(), view.catalog());
         } catch (MillraceException refusal) {
             return new Outcome.Refused(refusal.code(), refusal.getMessage());
         }
@@ -100,7 +105,7 @@ final class Registry {
     }
 
     Saved snapshot() {
-        return new Saved(nextQueryId, List.copyOf(streamTexts), List.copyOf(queryTexts.values()));
+        return new Saved(nextQueryId, List.copyOf(streamTexts), List.copyOf(queryTexts.values()), owners.snapshot());
     }
 
     /** Call after the view has been restored. */
@@ -111,6 +116,7 @@ final class Registry {
         liveQueriesByLane.clear();
         saved.streamTexts().forEach(this::addStream);
         saved.queryTexts().forEach(this::addQuery);
+        owners.restore(saved.owners());
         nextQueryId = saved.nextQueryId();
     }
 

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.sequencer;
 
+import dev.millrace.cluster.access.AuditLog;
 import dev.millrace.cluster.consensus.Consensus;
 import dev.millrace.cluster.consensus.ReplicatedState;
 import dev.millrace.cluster.runtime.Environment;
@@ -79,6 +80,11 @@ public final class Sequencer implements Root {
     /** Of use on the leader only. */
     public Reports reports() {
         return reports;
+    }
+
+    /** Of use on a voter only. */
+    public AuditLog audit() {
+        return state.audit();
     }
 
     /** Whether no shard or vote is about to move. The view hears late of a change of voters, so Raft is asked too. */

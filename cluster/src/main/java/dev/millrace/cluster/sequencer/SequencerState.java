@@ -1,5 +1,8 @@
 package dev.millrace.cluster.sequencer;
 
+import dev.millrace.cluster.access.AuditEntry;
+import dev.millrace.cluster.access.AuditLog;
+import dev.millrace.cluster.access.Caller;
 import dev.millrace.cluster.ticks.Envelope;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
@@ -16,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The voters' replicated state. It turns each proposal into a tick, and is a pure function of the proposals. */
@@ -25,13 +29,15 @@ final class SequencerState {
             Origins.Saved origins,
             List<ProducerTable.Saved> producers,
             Registry.Saved registry,
-            TickKeeper.Saved ticks) {}
+            TickKeeper.Saved ticks,
+            List<AuditEntry> audit) {}
 
     private final ClusterView view = new ClusterView();
     private final Origins origins = new Origins();
     private final ProducerTable producers = new ProducerTable();
     private final Registry registry = new Registry(view);
     private final TickKeeper keeper = new TickKeeper();
+    private final AuditLog audit = new AuditLog();
 
     /** The changes of the tick that is being made. */
     private List<Change> changes = new ArrayList<>();
@@ -42,6 +48,10 @@ final class SequencerState {
 
     HeavyQueries heavyQueries() {
         return registry.heavy();
+    }
+
+    AuditLog audit() {
+        return audit;
     }
 
     boolean isNew(Envelope envelope) {
@@ -91,7 +101,12 @@ final class SequencerState {
 
     Saved snapshot() {
         return new Saved(
-                view.snapshot(), origins.snapshot(), producers.snapshot(), registry.snapshot(), keeper.snapshot());
+                view.snapshot(),
+                origins.snapshot(),
+                producers.snapshot(),
+                registry.snapshot(),
+                keeper.snapshot(),
+                audit.snapshot());
     }
 
     void restore(Saved saved) {
@@ -100,6 +115,7 @@ final class SequencerState {
         producers.restore(saved.producers());
         registry.restore(saved.registry());
         keeper.restore(saved.ticks());
+        audit.restore(saved.audit());
     }
 
     private TickBatch log(
@@ -146,14 +162,25 @@ final class SequencerState {
 
     private Outcome carryOut(Submission submission) {
         if (submission instanceof Submission.Definitions definitions) {
-            return define(definitions);
+            return audited(definitions.caller(), () -> define(definitions));
         } else if (submission instanceof Submission.SetStanding set) {
-            return setStanding(set);
+            return audited(set.caller(), () -> setStanding(set));
+        } else if (submission instanceof Submission.CreateToken create) {
+            return audited(create.caller(), () -> view.tokens().create(create.token(), view.time(), this::make));
+        } else if (submission instanceof Submission.RevokeToken revoke) {
+            return audited(revoke.caller(), () -> view.tokens().revoke(revoke.name(), view.time(), this::make));
         } else if (submission instanceof Submission.DurableBatch) {
             return new Outcome.Refused(
                     ErrorCode.UNAVAILABLE, "the records took too long to reach the leader; nothing was applied");
         }
         return new Outcome.Done();
+    }
+
+    private Outcome audited(Caller caller, Supplier<Outcome> request) {
+        int before = changes.size();
+        Outcome outcome = request.get();
+        audit.add(caller, changes.subList(before, changes.size()), view);
+        return outcome;
     }
 
     private Outcome define(Submission.Definitions request) {
@@ -169,7 +196,7 @@ final class SequencerState {
                 return refusal.refused();
             }
         }
-        Outcome outcome = registry.define(request.statements(), view.time(), this::make);
+        Outcome outcome = registry.define(request.caller(), request.statements(), view.time(), this::make);
         if (number != null) {
             producers.rememberDefinitions(number, request.digest(), view.time(), outcome);
         }

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.status;
 
+import dev.millrace.cluster.access.Caller;
 import dev.millrace.cluster.consensus.Consensus;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.ticks.Ticks;
@@ -25,13 +26,13 @@ public final class StandingChanges {
         this.consensus = consensus;
     }
 
-    public void set(String address, Member.Standing standing, CompletableFuture<Void> reply) {
+    public void set(Caller caller, String address, Member.Standing standing, CompletableFuture<Void> reply) {
         boolean lost = standing == Member.Standing.LOST;
         if (lost) {
             // Raft is told directly, because there may be no leader until it knows.
             consensus.declareLost(address);
         }
-        ticks.submit(new Submission.SetStanding(address, standing), outcome -> {
+        ticks.submit(new Submission.SetStanding(caller, address, standing), outcome -> {
             if (outcome instanceof Outcome.Refused refused) {
                 reply.completeExceptionally(refused.toException());
             } else if (!(outcome instanceof Outcome.Done)) {

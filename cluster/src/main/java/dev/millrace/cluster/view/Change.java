@@ -1,5 +1,6 @@
 package dev.millrace.cluster.view;
 
+import dev.millrace.cluster.access.Token;
 import dev.millrace.engine.time.Gap;
 import java.util.List;
 
@@ -41,4 +42,6 @@ public sealed interface Change {
 
     /** This tick came over a second after the one before. It is the first of the tick's changes. */
     record TimeSkipped(Gap gap) implements Change {}
+    /** Adds the token, or replaces the one with its name. */
+    record TokenChanged(Token token) implements Change {}
 }

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.view;
 
+import dev.millrace.cluster.access.Tokens;
 import dev.millrace.engine.Lane;
 import dev.millrace.records.Invariants;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ public final class ClusterView {
     private long tickIndex;
     private long time;
     private Catalog catalog = new Catalog();
+    private Tokens tokens = new Tokens();
     private long[] nextOffsets = new long[0];
     private final List<Member> members = new ArrayList<>();
     private final Map<String, Member> membersByAddress = new HashMap<>();
@@ -50,6 +52,10 @@ public final class ClusterView {
 
     public Catalog catalog() {
         return catalog;
+    }
+
+    public Tokens tokens() {
+        return tokens;
     }
 
     public long nextOffset(int streamId) {
@@ -150,6 +156,8 @@ public final class ClusterView {
         } else if (change instanceof Change.Cut newCut) {
             cut = newCut;
             catalog.forgetExpiredBy(cut.time());
+        } else if (change instanceof Change.TokenChanged changed) {
+            tokens.put(changed.token());
         } else if (change instanceof Change.OverloadChanged changed) {
             overloaded = changed.overloaded();
         } else if (change instanceof Change.ProducerLimitChanged changed) {
@@ -183,6 +191,7 @@ public final class ClusterView {
         changes.add(new Change.OverloadChanged(overloaded));
         changes.add(new Change.ProducerLimitChanged(producerLimit));
         changes.add(new Change.VotersChanged(voters));
+        tokens.all().forEach(token -> changes.add(new Change.TokenChanged(token)));
         members.forEach(member -> changes.add(new Change.MemberChanged(member)));
         for (int partition = 0; partition < PARTITIONS; partition++) {
             changes.add(new Change.ReplicasChanged(partition, replicas(partition)));
@@ -196,6 +205,7 @@ public final class ClusterView {
 
     public void restore(Snapshot snapshot) {
         catalog = new Catalog();
+        tokens = new Tokens();
         heavyLanes.clear();
         members.clear();
         membersByAddress.clear();

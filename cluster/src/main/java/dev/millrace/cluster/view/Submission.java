@@ -1,5 +1,7 @@
 package dev.millrace.cluster.view;
 
+import dev.millrace.cluster.access.Caller;
+import dev.millrace.cluster.access.Token;
 import dev.millrace.records.ProducerNumber;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,9 +20,16 @@ public sealed interface Submission {
             implements Submission {}
 
     record Definitions(
-            List<Definition> statements, @Nullable ProducerNumber number, long digest) implements Submission {}
+            Caller caller,
+            List<Definition> statements,
+            @Nullable ProducerNumber number,
+            long digest) implements Submission {}
 
-    record SetStanding(String address, Member.Standing standing) implements Submission {}
+    record SetStanding(Caller caller, String address, Member.Standing standing) implements Submission {}
+
+    record CreateToken(Caller caller, Token token) implements Submission {}
+
+    record RevokeToken(Caller caller, String name) implements Submission {}
 
     /** The next {@code rowCount} rows of a batch. The digest tells a repeat from a reused number. */
     record Request(int rowCount, @Nullable ProducerNumber number, long digest) {}

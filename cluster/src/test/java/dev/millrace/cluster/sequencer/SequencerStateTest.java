@@ -2,6 +2,7 @@ package dev.millrace.cluster.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.cluster.access.Caller;
 import dev.millrace.cluster.ticks.Envelope;
 import dev.millrace.cluster.view.BatchId;
 import dev.millrace.cluster.view.Definition;
@@ -74,7 +75,8 @@ class SequencerStateTest {
     @Test
     void aRefusalIsRememberedUnderItsNumber() {
         define(query("q", "one"));
-        Submission late = new Submission.Definitions(List.of(query("q", "two")), new ProducerNumber("p", 0), 9);
+        Submission late =
+                new Submission.Definitions(Caller.ANYONE, List.of(query("q", "two")), new ProducerNumber("p", 0), 9);
         assertRefused(submit(late), ErrorCode.NAME_IN_USE);
         define(drop("q"));
 
@@ -154,7 +156,7 @@ class SequencerStateTest {
     }
 
     private static Submission definitions(Definition... statements) {
-        return new Submission.Definitions(List.of(statements), null, 0);
+        return new Submission.Definitions(Caller.ANYONE, List.of(statements), null, 0);
     }
 
     /** A request of ten rows for each number. */

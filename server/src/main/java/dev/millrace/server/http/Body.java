@@ -37,7 +37,7 @@ final class Body {
         if (!gzipped && !encoding.equalsIgnoreCase("identity")) {
             throw Requests.bad("Content-Encoding must be gzip or absent, not '" + encoding + "'");
         }
-        checkLimit(declaredLength);
+        checkLimit(declaredLength, limit);
     }
 
     void append(ByteBuf part) {
@@ -81,7 +81,7 @@ final class Body {
         if (needed <= array.length) {
             return;
         }
-        checkLimit(needed);
+        checkLimit(needed, limit);
         long planned = declaredLength == 0
                 ? Math.min(2L * array.length, limit)
                 : needed > TRUSTED_BYTES ? declaredLength : Math.min(declaredLength, TRUSTED_BYTES);
@@ -90,7 +90,7 @@ final class Body {
         array = Arrays.copyOf(array, capacity);
     }
 
-    private void checkLimit(long length) {
+    static void checkLimit(long length, int limit) {
         if (length > limit) {
             String amount = limit >= 1 << 20 ? (limit >> 20) + " MiB" : limit + " bytes";
             throw new MillraceException(

@@ -76,12 +76,12 @@ final class Exchange {
 
     HttpResponse response(Reply.Whole whole) {
         ByteBuf content =
-                request.method().equals(HttpMethod.HEAD) ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(whole.json());
+                request.method().equals(HttpMethod.HEAD) ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(whole.body());
         HttpResponse response =
                 new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(whole.status()), content);
         response.headers()
-                .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
-                .setInt(HttpHeaderNames.CONTENT_LENGTH, whole.json().length);
+                .set(HttpHeaderNames.CONTENT_TYPE, whole.contentType())
+                .setInt(HttpHeaderNames.CONTENT_LENGTH, whole.body().length);
         whole.headers().forEach(response.headers()::set);
         return withConnectionHeader(response);
     }

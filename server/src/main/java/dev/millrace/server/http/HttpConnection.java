@@ -30,9 +30,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
 
     private final Channel channel;
-    private final Endpoints endpoints;
-    private final BrowserGuard guard;
-    private final BodyBudget budget;
+    private final Site site;
+    private final Reception reception;
     private final HttpLimits limits;
 
     /** The requests whose replies have not been written in full, oldest first. */
@@ -47,12 +46,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private boolean takesRequests = true;
     private long deadlineMs;
 
-    HttpConnection(Channel channel, Endpoints endpoints, BrowserGuard guard, BodyBudget budget, HttpLimits limits) {
+    HttpConnection(Channel channel, Site site) {
         this.channel = channel;
-        this.endpoints = endpoints;
-        this.guard = guard;
-        this.budget = budget;
-        this.limits = limits;
+        this.site = site;
+        reception = new Reception(site, channel);
+        limits = site.limits();
     }
 
     @Override
@@ -130,14 +128,20 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
         owesContinue = HttpUtil.is100ContinueExpected(head);
         try {
-            guard.check(head.headers());
-            exchange.admit(endpoints.route(head), budget);
+            exchange.admit(reception.route(head, refusal -> refuseIfReceiving(exchange, refusal)), site.budget());
         } catch (MillraceException refusal) {
             exchange.answer(Reply.error(refusal));
             if (owesContinue) {
                 // The client may or may not send the body now, so there is no telling where a next request begins.
                 exchange.closeAfterwards();
             }
+        }
+    }
+
+    private void refuseIfReceiving(Exchange exchange, MillraceException refusal) {
+        if (exchange.equals(receiving) && exchange.reply() == null) {
+            exchange.answer(Reply.error(refusal));
+            writeReplies();
         }
     }
 
@@ -214,8 +218,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         while (!streaming && !unanswered.isEmpty()) {
             Exchange first = unanswered.element();
             if (first.reply() instanceof Reply.Whole whole) {
+                site.replies().count(whole.status());
                 channel.write(unanswered.remove().response(whole));
             } else if (first.reply() instanceof Reply.Streamed streamed) {
+                site.replies().count(HttpResponseStatus.OK.code());
                 startStream(first, streamed);
             } else {
                 if (first.equals(receiving) && owesContinue) {

@@ -6,16 +6,23 @@ package dev.millrace.server.http;
  * @param bodyBytes the memory for all request bodies together
  * @param bodyMs the time for a body to come, before what its bytes earn
  * @param idleMs how long a connection may go with no request under way
+ * @param connections the most that may be open, if the limit on open files allows
  */
-public record HttpLimits(long bodyBytes, long bodyMs, long idleMs) {
+public record HttpLimits(long bodyBytes, long bodyMs, long idleMs, int connections) {
     /** A body earns one more millisecond for this many bytes, so only one slower than 32 kB/s runs out of time. */
     static final int BYTES_PER_EXTRA_MS = 32;
+
+    /** Connections that have yet to show a valid token. Past this, the oldest is closed. */
+    static final int STRANGERS = 1024;
+
+    /** The part of all connections that one user may hold. */
+    static final double USERS_SHARE = 0.75;
 
     static final int PIPELINED_REQUESTS = 256;
     static final int REQUEST_LINE_BYTES = 8 << 10;
     static final int HEADER_BYTES = 16 << 10;
 
     public static HttpLimits forMemory(long memoryBytes) {
-        return new HttpLimits(memoryBytes / 8, 20_000, 300_000);
+        return new HttpLimits(memoryBytes / 8, 20_000, 300_000, 65_536);
     }
 }

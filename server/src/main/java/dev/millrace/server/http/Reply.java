@@ -1,7 +1,9 @@
 package dev.millrace.server.http;
 
+import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.util.AsciiString;
 import java.util.HashMap;
 import java.util.Map;
@@ -10,12 +12,12 @@ import java.util.concurrent.CompletionException;
 
 /** The answer to one request. */
 sealed interface Reply {
-    /** A JSON document, with any headers beyond the usual ones. */
-    record Whole(int status, byte[] json, Map<AsciiString, Long> headers) implements Reply {
-        Whole with(AsciiString header, long value) {
-            Map<AsciiString, Long> all = new HashMap<>(headers);
+    /** A document, with any headers beyond the usual ones. */
+    record Whole(int status, CharSequence contentType, byte[] body, Map<AsciiString, Object> headers) implements Reply {
+        Whole with(AsciiString header, Object value) {
+            Map<AsciiString, Object> all = new HashMap<>(headers);
             all.put(header, value);
-            return new Whole(status, json, all);
+            return new Whole(status, contentType, body, all);
         }
     }
 
@@ -35,13 +37,20 @@ sealed interface Reply {
     }
 
     static Whole ok(Record document) {
-        return new Whole(200, Json.toBytes(document), Map.of());
+        return json(200, document);
     }
 
     static Whole error(MillraceException error) {
-        Map<AsciiString, Long> headers = error.code().retryable()
-                ? Map.of(HttpHeaderNames.RETRY_AFTER, Math.max(1, (error.retryAfterMs() + 999) / 1000))
-                : Map.of();
-        return new Whole(error.code().httpStatus(), Json.toBytes(ErrorDocument.of(null, error)), headers);
+        Whole reply = json(error.code().httpStatus(), ErrorDocument.of(null, error));
+        if (error.code() == ErrorCode.UNAUTHENTICATED) {
+            return reply.with(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+        }
+        return error.code().retryable()
+                ? reply.with(HttpHeaderNames.RETRY_AFTER, Math.max(1, (error.retryAfterMs() + 999) / 1000))
+                : reply;
+    }
+
+    private static Whole json(int status, Record document) {
+        return new Whole(status, HttpHeaderValues.APPLICATION_JSON, Json.toBytes(document), Map.of());
     }
 }

@@ -3,12 +3,17 @@ package dev.millrace.server.http;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import dev.millrace.cluster.NodeApi;
+import dev.millrace.cluster.access.AuditEntry;
+import dev.millrace.cluster.access.Caller;
+import dev.millrace.cluster.access.Gate;
+import dev.millrace.cluster.access.Session;
+import dev.millrace.cluster.access.Token;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.delivery.Subscription;
 import dev.millrace.cluster.log.LogPage;
 import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.cluster.status.Vitals;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.cluster.view.StreamInfo;
@@ -33,7 +38,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 
 /** A node with one stream, which records what it is asked and lets the test choose when and how it answers. */
-final class FakeNode implements NodeApi {
+final class FakeNode implements Session, Gate {
     static final Schema SCHEMA = new Schema(
             List.of(
                     new Column(Name.unquoted("k"), ColumnType.BIGINT),
@@ -62,7 +67,11 @@ final class FakeNode implements NodeApi {
     /** By the offset that is asked for. Any other is past retention. */
     final Map<Long, LogPage> pages = new ConcurrentHashMap<>();
 
+    final Queue<Token> tokens = new ConcurrentLinkedQueue<>();
+
     volatile boolean ready = true;
+    volatile Caller caller = Caller.ANYONE;
+    volatile CompletableFuture<Session> admission = completedFuture(this);
 
     @Override
     public CompletableFuture<List<StatementResult>> sql(String statements, ProducerNumber number) {
@@ -131,5 +140,41 @@ final class FakeNode implements NodeApi {
     @Override
     public long backlogMs() {
         return 12;
+    }
+
+    @Override
+    public CompletableFuture<Session> admit(String secret) {
+        return admission;
+    }
+
+    @Override
+    public Caller caller() {
+        return caller;
+    }
+
+    @Override
+    public CompletableFuture<Vitals> vitals() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<List<Token>> tokens() {
+        return completedFuture(List.copyOf(tokens));
+    }
+
+    @Override
+    public CompletableFuture<Void> createToken(Token wanted) {
+        tokens.add(wanted);
+        return completedFuture(null);
+    }
+
+    @Override
+    public CompletableFuture<Void> revokeToken(String name) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<List<AuditEntry>> audit(long from) {
+        throw new UnsupportedOperationException();
     }
 }

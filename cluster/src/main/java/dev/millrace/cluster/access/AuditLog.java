@@ -1,0 +1,103 @@
+package dev.millrace.cluster.access;
+
+import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.records.Limits;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/** Who changed what: the newest entries, as part of the voters' replicated state. */
+public final class AuditLog {
+    private static final int PAGE_CHARS = 256 << 10;
+
+    private record Deed(String action, String subject) {}
+
+    private final ArrayDeque<AuditEntry> entries = new ArrayDeque<>();
+    private long chars;
+
+    /** The view must have taken the changes. */
+    public void add(Caller caller, List<Change> changes, ClusterView view) {
+        if (!caller.isNamed()) {
+            return;
+        }
+        Map<String, Set<String>> subjectsByAction = new LinkedHashMap<>();
+        for (Change change : changes) {
+            Deed deed = describe(change, view);
+            subjectsByAction
+                    .computeIfAbsent(deed.action(), action -> new LinkedHashSet<>())
+                    .add(deed.subject());
+        }
+        subjectsByAction.forEach((action, subjects) -> append(new AuditEntry(
+                nextNumber(), view.time(), caller.user(), caller.token(), action, List.copyOf(subjects))));
+    }
+
+    /** Some of the entries that are kept from this number on. It is empty only at the end. */
+    public List<AuditEntry> page(long from) {
+        List<AuditEntry> page = new ArrayList<>();
+        long pageChars = 0;
+        for (AuditEntry entry : entries) {
+            if (entry.number() >= from && pageChars < PAGE_CHARS) {
+                page.add(entry);
+                pageChars += entry.chars();
+            }
+        }
+        return page;
+    }
+
+    public List<AuditEntry> snapshot() {
+        return List.copyOf(entries);
+    }
+
+    public void restore(List<AuditEntry> saved) {
+        entries.clear();
+        chars = 0;
+        saved.forEach(this::append);
+    }
+
+    private long nextNumber() {
+        return entries.isEmpty() ? 0 : entries.getLast().number() + 1;
+    }
+
+    private void append(AuditEntry entry) {
+        entries.add(entry);
+        chars += entry.chars();
+        while (chars > Limits.AUDIT_CHARS && entries.size() > 1) {
+            chars -= entries.remove().chars();
+        }
+    }
+
+    private static Deed describe(Change change, ClusterView view) {
+        if (change instanceof Change.StreamCreated created) {
+            return new Deed("create_stream", created.stream().name().written());
+        } else if (change instanceof Change.QueryCreated created) {
+            return new Deed("create_query", created.query().name().written());
+        } else if (change instanceof Change.QueryDropped dropped) {
+            QueryInfo query = Objects.requireNonNull(view.catalog().query(dropped.queryId()));
+            return new Deed("drop_query", query.name().written());
+        } else if (change instanceof Change.TokenChanged changed) {
+            return new Deed(
+                    changed.token().isLive() ? "create_token" : "revoke_token",
+                    changed.token().name());
+        } else if (change instanceof Change.MemberChanged changed) {
+            return new Deed(
+                    actionOf(changed.member().standing()), changed.member().address());
+        }
+        return new Deed("other", change.getClass().getSimpleName());
+    }
+
+    private static String actionOf(Member.Standing standing) {
+        return switch (standing) {
+            case ACTIVE -> "activate_node";
+            case DRAINING -> "drain_node";
+            case LOST -> "declare_node_lost";
+        };
+    }
+}

@@ -1,0 +1,25 @@
+package dev.millrace.cluster.access;
+
+import dev.millrace.cluster.NodeApi;
+import dev.millrace.cluster.delivery.Subscriber;
+import dev.millrace.cluster.status.Vitals;
+import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.StatementResult;
+import dev.millrace.records.ProducerNumber;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** What sessions call once their checks have passed. {@link NodeApi} says how its futures behave. */
+public interface Backend extends NodeApi {
+    CompletableFuture<List<StatementResult>> sql(Caller caller, String statements, @Nullable ProducerNumber number);
+
+    CompletableFuture<Void> setStanding(Caller caller, String address, Member.Standing standing);
+
+    CompletableFuture<Vitals> vitals();
+
+    /** A subscriber that also counts how late its windows are, for {@link #vitals}. */
+    Subscriber metered(Subscriber subscriber);
+
+    Administration administration();
+}

@@ -1,0 +1,149 @@
+package dev.millrace.cluster.access;
+
+import dev.millrace.cluster.NodeApi;
+import dev.millrace.cluster.delivery.Cursor;
+import dev.millrace.cluster.delivery.Subscriber;
+import dev.millrace.cluster.delivery.Subscription;
+import dev.millrace.cluster.log.LogPage;
+import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.cluster.status.Vitals;
+import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.StatementResult;
+import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.cluster.view.Submission;
+import dev.millrace.records.Ack;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.Bytes;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The one check. A new method of {@link NodeApi} does not compile until it is given its roles here. */
+final class CheckedSession implements Session {
+    private final Backend node;
+    private final Pass pass;
+    private final Caller caller;
+
+    CheckedSession(Backend node, Pass pass) {
+        this.node = node;
+        this.pass = pass;
+        caller = pass.caller();
+    }
+
+    @Override
+    public Caller caller() {
+        return caller;
+    }
+
+    /** Once the statements have been read, any that changes something needs {@link Role#DEFINE}. */
+    @Override
+    public CompletableFuture<List<StatementResult>> sql(String statements, @Nullable ProducerNumber number) {
+        return checked(() -> node.sql(caller, statements, own(number)), Role.READ, Role.DEFINE);
+    }
+
+    @Override
+    public CompletableFuture<StreamInfo> stream(String name) {
+        return checked(() -> node.stream(name), Role.READ, Role.INGEST, Role.DEFINE);
+    }
+
+    @Override
+    public CompletableFuture<Ack> ingest(
+            String stream, RecordFormat format, Bytes body, @Nullable ProducerNumber number) {
+        return checked(() -> node.ingest(stream, format, body, own(number)), Role.INGEST);
+    }
+
+    @Override
+    public CompletableFuture<LogPage> read(StreamInfo stream, long fromOffset) {
+        return checked(() -> node.read(stream, fromOffset), Role.READ);
+    }
+
+    @Override
+    public CompletableFuture<Subscription> subscribe(List<Cursor> cursors, Subscriber subscriber) {
+        RevocableSubscriber revocable = new RevocableSubscriber(pass, node.metered(subscriber));
+        return checked(() -> node.subscribe(cursors, revocable).thenApply(revocable::attach), Role.READ);
+    }
+
+    @Override
+    public CompletableFuture<ClusterStatus> status() {
+        return evenIfCutOff(node::status, Role.READ);
+    }
+
+    @Override
+    public CompletableFuture<Vitals> vitals() {
+        return evenIfCutOff(node::vitals, Role.READ);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> isReady() {
+        return node.isReady();
+    }
+
+    @Override
+    public long backlogMs() {
+        return node.backlogMs();
+    }
+
+    /** Declaring a node lost may be the only way to have a leader again. */
+    @Override
+    public CompletableFuture<Void> setStanding(String address, Member.Standing standing) {
+        Supplier<CompletableFuture<Void>> call = () -> node.setStanding(caller, address, standing);
+        return standing == Member.Standing.LOST ? evenIfCutOff(call, Role.ADMIN) : checked(call, Role.ADMIN);
+    }
+
+    @Override
+    public CompletableFuture<List<Token>> tokens() {
+        return administer(Administration::tokens);
+    }
+
+    @Override
+    public CompletableFuture<Void> createToken(Token wanted) {
+        return administer(admin -> admin.submit(new Submission.CreateToken(caller, wanted)));
+    }
+
+    @Override
+    public CompletableFuture<Void> revokeToken(String name) {
+        return administer(admin -> admin.submit(new Submission.RevokeToken(caller, name)));
+    }
+
+    @Override
+    public CompletableFuture<List<AuditEntry>> audit(long from) {
+        return administer(admin -> admin.audit(from));
+    }
+
+    /** A token planted while the node was open to all would still work once it was not. */
+    private <T> CompletableFuture<T> administer(Function<Administration, CompletableFuture<T>> call) {
+        return caller.isNamed()
+                ? checked(() -> call.apply(node.administration()), Role.ADMIN)
+                : CompletableFuture.failedFuture(new MillraceException(
+                        ErrorCode.BAD_REQUEST, "this node runs without tokens; start it with --security"));
+    }
+
+    private <T> CompletableFuture<T> checked(Supplier<CompletableFuture<T>> call, Role... anyOf) {
+        return evenIfCutOff(
+                () -> {
+                    pass.checkCurrent();
+                    return call.get();
+                },
+                anyOf);
+    }
+
+    /** Goes by what this node last knew of the token. */
+    private <T> CompletableFuture<T> evenIfCutOff(Supplier<CompletableFuture<T>> call, Role... anyOf) {
+        try {
+            pass.checkNotRevoked();
+            caller.require(anyOf);
+            return call.get();
+        } catch (MillraceException refusal) {
+            return CompletableFuture.failedFuture(refusal);
+        }
+    }
+
+    private @Nullable ProducerNumber own(@Nullable ProducerNumber number) {
+        return number != null && caller.isNamed() ? number.ofUser(caller.user()) : number;
+    }
+}

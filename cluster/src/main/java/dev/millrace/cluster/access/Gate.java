@@ -1,0 +1,19 @@
+package dev.millrace.cluster.access;
+
+import dev.millrace.cluster.NodeApi;
+import dev.millrace.records.ErrorCode;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The one way in, for every interface. Safe from any thread. */
+public interface Gate {
+    /**
+     * Finds out whose token this is. The future is already complete unless the leader has to be asked. It fails with
+     * {@link ErrorCode#UNAUTHENTICATED} or {@link ErrorCode#UNAVAILABLE}. A node that runs without tokens admits
+     * everyone, as {@link Caller#ANYONE}.
+     */
+    CompletableFuture<Session> admit(@Nullable String secret);
+
+    /** As {@link NodeApi#isReady}. Load balancers have no token, so this needs none. */
+    CompletableFuture<Boolean> isReady();
+}

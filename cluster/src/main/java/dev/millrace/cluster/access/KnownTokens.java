@@ -1,0 +1,104 @@
+package dev.millrace.cluster.access;
+
+import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.WorkQueue;
+import dev.millrace.cluster.storage.SealedFile;
+import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Tick;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.records.wire.Codec;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's copy of the view's tokens, which any thread may read. It is also kept on disk: a node that restarts and
+ * finds no leader has no view, and must still know an administrator from a stranger.
+ */
+final class KnownTokens implements Ticks.Listener {
+    /** A node that has had no tick for this long may have missed a revocation. */
+    private static final long CURRENT_FOR_MS = 2000;
+
+    private static final int FORMAT = 1;
+
+    record Saved(long tickIndex, List<Token> tokens) {}
+
+    private final Clock clock;
+    private final Ticks ticks;
+    private final SealedFile file;
+    private final WorkQueue disk;
+    private long tickIndex;
+    private boolean loaded;
+
+    /** These two are written on the loop. The map is null until the disk has been read. */
+    private volatile @Nullable Map<String, Token> byHash;
+
+    private volatile long currentUntilMs = Long.MIN_VALUE;
+
+    KnownTokens(Environment environment, Ticks ticks) {
+        this.ticks = ticks;
+        clock = environment.clock();
+        file = new SealedFile(environment.disk(), "tokens", FORMAT);
+        disk = environment.newIoQueue();
+        disk.submit(this::read, saved -> {
+            loaded = true;
+            take(saved);
+            copyFromView();
+        });
+        ticks.addListener(this);
+    }
+
+    boolean isLoaded() {
+        return byHash != null;
+    }
+
+    boolean isCurrent() {
+        return clock.steadyMs() < currentUntilMs;
+    }
+
+    /** It may be a revoked one. */
+    @Nullable
+    Token withHash(String hash) {
+        Map<String, Token> known = byHash;
+        return known == null ? null : known.get(hash);
+    }
+
+    @Override
+    public void onTick(Tick tick) {
+        if (tick.changes().stream().anyMatch(Change.TokenChanged.class::isInstance)) {
+            copyFromView();
+        }
+        // Until a tick admits this start of the node, the ticks may be old ones that are being replayed.
+        if (loaded && ticks.self() != null) {
+            currentUntilMs = clock.steadyMs() + CURRENT_FOR_MS;
+        }
+    }
+
+    @Override
+    public void onViewReplaced() {
+        copyFromView();
+    }
+
+    private Saved read() {
+        Bytes bytes = file.readIfIntact();
+        return bytes == null ? new Saved(0, List.of()) : Codec.of(Saved.class).decode(bytes);
+    }
+
+    private void copyFromView() {
+        ClusterView view = ticks.view();
+        if (loaded && view.tickIndex() > tickIndex) {
+            Saved newer = new Saved(view.tickIndex(), List.copyOf(view.tokens().all()));
+            take(newer);
+            disk.post(() -> file.write(Codec.of(Saved.class).encode(newer)));
+        }
+    }
+
+    private void take(Saved saved) {
+        tickIndex = saved.tickIndex();
+        byHash = saved.tokens().stream().collect(Collectors.toMap(Token::hash, token -> token));
+    }
+}

@@ -1,0 +1,67 @@
+package dev.millrace.cluster.access;
+
+import dev.millrace.cluster.view.Catalog;
+import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.Name;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Which user each live query belongs to. One that was made without a token is the administrators' alone. */
+public final class Owners {
+    public record Ownership(String queryKey, String user) {}
+
+    private final Map<String, String> usersByQueryKey = new LinkedHashMap<>();
+
+    /**
+     * Judges a request by its effects, so that no statement can end another's query in a roundabout way.
+     *
+     * @throws MillraceException having changed nothing, if the changes touch a query that the caller may not
+     */
+    public void admit(Caller caller, List<Change> changes, Catalog catalog) {
+        List<String> droppedKeys = new ArrayList<>();
+        Map<Long, String> createdKeys = new LinkedHashMap<>();
+        for (Change change : changes) {
+            if (change instanceof Change.QueryCreated created && caller.isNamed()) {
+                createdKeys.put(created.query().id(), created.query().name().key());
+            } else if (change instanceof Change.QueryDropped dropped) {
+                createdKeys.remove(dropped.queryId());
+                QueryInfo query = catalog.query(dropped.queryId());
+                if (query != null) {
+                    requireOwner(caller, query.name());
+                    droppedKeys.add(query.name().key());
+                }
+            }
+        }
+        // A query that an administrator replaces stays its owner's.
+        Set<String> living = new HashSet<>(createdKeys.values());
+        droppedKeys.stream().filter(key -> !living.contains(key)).forEach(usersByQueryKey::remove);
+        createdKeys.values().forEach(key -> usersByQueryKey.putIfAbsent(key, caller.user()));
+    }
+
+    public List<Ownership> snapshot() {
+        return usersByQueryKey.entrySet().stream()
+                .map(entry -> new Ownership(entry.getKey(), entry.getValue()))
+                .toList();
+    }
+
+    public void restore(List<Ownership> saved) {
+        usersByQueryKey.clear();
+        saved.forEach(ownership -> usersByQueryKey.put(ownership.queryKey(), ownership.user()));
+    }
+
+    private void requireOwner(Caller caller, Name query) {
+        String owner = usersByQueryKey.get(query.key());
+        if (!caller.has(Role.ADMIN) && !caller.user().equals(owner)) {
+            String who = owner == null ? "an administrator" : "its owner, " + owner + ", or an administrator";
+            throw new MillraceException(
+                    ErrorCode.FORBIDDEN, "query " + query.written() + " can be changed only by " + who);
+        }
+    }
+}

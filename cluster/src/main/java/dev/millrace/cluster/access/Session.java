@@ -1,0 +1,29 @@
+package dev.millrace.cluster.access;
+
+import dev.millrace.cluster.NodeApi;
+import dev.millrace.cluster.status.Vitals;
+import dev.millrace.records.ErrorCode;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The node as one caller may use it. Each call fails with {@link ErrorCode#FORBIDDEN} if the caller lacks its role, and
+ * with {@link ErrorCode#UNAUTHENTICATED} once the token is revoked, so a connection may keep its session. Revoking also
+ * ends the session's subscriptions. Producer ids are each user's own.
+ */
+public interface Session extends NodeApi {
+    Caller caller();
+
+    /** This node's own figures, which need no leader. */
+    CompletableFuture<Vitals> vitals();
+
+    CompletableFuture<List<Token>> tokens();
+
+    /** See {@link Token#wanted}. */
+    CompletableFuture<Void> createToken(Token wanted);
+
+    CompletableFuture<Void> revokeToken(String name);
+
+    /** See {@link AuditLog#page}. */
+    CompletableFuture<List<AuditEntry>> audit(long from);
+}

@@ -1,0 +1,41 @@
+package dev.millrace.cluster.status;
+
+import dev.millrace.cluster.ticks.NodeReport;
+import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Member;
+import java.util.List;
+
+/**
+ * One node's figures for monitoring. They need no leader, so they are still there when the cluster is not.
+ *
+ * @param health as of its latest report, a few times a second
+ * @param tickSilenceMs how long ago it last had a tick
+ * @param overloaded the windows are so far behind that all nodes refuse ingest
+ */
+public record Vitals(
+        NodeReport.Health health,
+        boolean isLeader,
+        long tickSilenceMs,
+        boolean overloaded,
+        int activeNodes,
+        int nodesDown,
+        int streams,
+        int queries,
+        DelayMeter.Counts resultDelays) {
+
+    public static Vitals of(NodeReport.Health health, boolean isLeader, Ticks ticks, DelayMeter delays) {
+        ClusterView view = ticks.view();
+        List<Member> active = view.roles().active();
+        return new Vitals(
+                health,
+                isLeader,
+                ticks.silenceMs(),
+                view.isOverloaded(),
+                active.size(),
+                (int) active.stream().filter(member -> !member.up()).count(),
+                view.catalog().streams().size(),
+                view.catalog().liveQueryCount(),
+                delays.counts());
+    }
+}

@@ -1,0 +1,102 @@
+package dev.millrace.server.http;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import dev.millrace.cluster.access.Caller;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import io.netty.channel.Channel;
+import io.netty.util.AttributeKey;
+import java.lang.management.ManagementFactory;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Keeps clients' connections within limits, so that neither strangers nor any one user can shut the others out. Safe from
+ * any thread.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for a close.
+final class Connections {
+    /** Fewer connections than this fit under any limit on open files, so most nodes never load the classes that ask. */
+    private static final int FEW = 256;
+
+    private static final long RETRY_AFTER_MS = 1000;
+    private static final AttributeKey<String> USER = AttributeKey.valueOf("millrace.user");
+
+    private final boolean needsTokens;
+    private final int limit;
+
+    /** Those that have yet to show a valid token, oldest first. */
+    private final Set<Channel> strangers = new LinkedHashSet<>();
+
+    private final Map<String, Integer> countsByUser = new HashMap<>();
+    private int count;
+
+    Connections(boolean needsTokens, int limit) {
+        this.needsTokens = needsTokens;
+        this.limit = limit;
+    }
+
+    /** Closes the channel if there is no room. A stranger makes way first, since the newcomer may have a token. */
+    synchronized boolean accept(Channel channel) {
+        count++;
+        channel.closeFuture().addListener(closed -> forget(channel));
+        boolean isFull = exceeds(count, 1);
+        if (!strangers.isEmpty() && (isFull || strangers.size() >= HttpLimits.STRANGERS)) {
+            Channel oldest = strangers.iterator().next();
+            strangers.remove(oldest);
+            oldest.close();
+        } else if (isFull) {
+            channel.close();
+            return false;
+        }
+        if (needsTokens) {
+            strangers.add(channel);
+        }
+        return true;
+    }
+
+    /** A connection counts against the first user who is seen on it. Throws if that user has too many. */
+    void identify(Channel channel, Caller caller) {
+        if (caller.isNamed() && channel.attr(USER).get() == null) {
+            charge(channel, caller.user());
+        }
+    }
+
+    synchronized int count() {
+        return count;
+    }
+
+    private synchronized void charge(Channel channel, String user) {
+        if (exceeds(countsByUser.getOrDefault(user, 0) + 1, HttpLimits.USERS_SHARE)) {
+            throw new MillraceException(
+                    ErrorCode.OVERLOADED, "the user " + user + " has too many connections here", RETRY_AFTER_MS);
+        }
+        if (strangers.remove(channel)) {
+            channel.attr(USER).set(user);
+            countsByUser.merge(user, 1, Integer::sum);
+        }
+    }
+
+    private synchronized void forget(Channel channel) {
+        count--;
+        strangers.remove(channel);
+        String user = channel.attr(USER).get();
+        if (user != null) {
+            countsByUser.computeIfPresent(user, (name, held) -> held == 1 ? null : held - 1);
+        }
+    }
+
+    private boolean exceeds(int held, double share) {
+        return held > share * limit || (held > FEW && held > share * OpenFiles.FOR_CLIENTS);
+    }
+
+    /** Clients get half of the process's open files. A node that could not open a data file would have to stop. */
+    private static final class OpenFiles {
+        static final long FOR_CLIENTS =
+                ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+                        ? unix.getMaxFileDescriptorCount() / 2
+                        : Integer.MAX_VALUE;
+    }
+}

@@ -1,0 +1,55 @@
+package dev.millrace.server.http;
+
+import dev.millrace.cluster.view.Member;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import java.util.Locale;
+
+/** Watching the cluster, and retiring its nodes. */
+final class NodeEndpoints {
+    record HealthReply(boolean alive) {}
+
+    record ReadyReply(boolean ready) {}
+
+    record StandingReply(String address, String standing) {}
+
+    private NodeEndpoints() {}
+
+    static Call status(Request request) {
+        return Call.withoutBody(() -> request.reply(request.node().status(), status -> status));
+    }
+
+    /** Any answer will do: it shows that the node's loop is turning. */
+    static Call health(Request request) {
+        return Call.withoutBody(() -> request.reply(request.site().gate().isReady(), any -> new HealthReply(true)));
+    }
+
+    static Call ready(Request request) {
+        return Call.withoutBody(
+                () -> request.site().gate().isReady().thenApplyAsync(NodeEndpoints::readiness, request.thread()));
+    }
+
+    static Call drain(Request request) {
+        return setStanding(request, Member.Standing.DRAINING);
+    }
+
+    static Call declareLost(Request request) {
+        return setStanding(request, Member.Standing.LOST);
+    }
+
+    static Call activate(Request request) {
+        return setStanding(request, Member.Standing.ACTIVE);
+    }
+
+    private static Call setStanding(Request request, Member.Standing standing) {
+        StandingReply reply = new StandingReply(request.name(), standing.name().toLowerCase(Locale.ROOT));
+        return Call.withoutBody(
+                () -> request.reply(request.node().setStanding(request.name(), standing), done -> reply));
+    }
+
+    private static Reply readiness(boolean ready) {
+        return ready
+                ? Reply.ok(new ReadyReply(true))
+                : Reply.error(new MillraceException(ErrorCode.UNAVAILABLE, "this node is still catching up"));
+    }
+}

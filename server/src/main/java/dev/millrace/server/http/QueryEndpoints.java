@@ -1,0 +1,27 @@
+package dev.millrace.server.http;
+
+import dev.millrace.cluster.view.StatementResult;
+import dev.millrace.records.Limits;
+import dev.millrace.records.ProducerNumber;
+import java.util.List;
+
+/** Defining queries, and following their results. */
+final class QueryEndpoints {
+    record SqlReply(List<StatementResult> results) {}
+
+    private QueryEndpoints() {}
+
+    static Call sql(Request request) {
+        ProducerNumber number = Requests.producerNumber(request.headers());
+        return new Call(
+                Limits.SQL_REQUEST_BYTES,
+                body -> request.reply(request.node().sql(Requests.utf8(body), number), SqlReply::new));
+    }
+
+    static Call subscribe(Request request) {
+        return new Call(
+                Limits.SQL_REQUEST_BYTES,
+                body -> SubscriptionReply.open(
+                        request.node(), SubscribeBody.parse(Requests.utf8(body)), request.thread()));
+    }
+}

@@ -1,0 +1,95 @@
+package dev.millrace.server.http;
+
+import dev.millrace.cluster.access.Caller;
+import dev.millrace.cluster.access.Role;
+import dev.millrace.cluster.access.Session;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.Limits;
+import dev.millrace.records.MillraceException;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the route and the caller of each request on one connection. */
+final class Reception {
+    private static final String BEARER = "Bearer ";
+
+    private final Site site;
+    private final Channel channel;
+
+    Reception(Site site, Channel channel) {
+        this.site = site;
+        this.channel = channel;
+    }
+
+    /**
+     * Throws {@link MillraceException} if the head alone is reason to refuse.
+     *
+     * @param refuse called on a later turn of the connection's thread, if a token that had to be looked up is no good
+     */
+    Call route(HttpRequest head, Consumer<MillraceException> refuse) {
+        site.guard().check(head.headers());
+        QueryStringDecoder url = new QueryStringDecoder(head.uri());
+        String[] parts = Route.split(url.rawPath());
+        for (Route route : Endpoints.ROUTES) {
+            List<String> names = route.match(head.method(), parts);
+            if (names != null) {
+                Request request = new Request(head.headers(), url, names, channel.eventLoop(), site, null);
+                return route.roles().isEmpty() ? route.handler().apply(request) : admit(route, request, refuse);
+            }
+        }
+        throw new MillraceException(
+                ErrorCode.UNKNOWN_PATH, "there is no endpoint " + head.method() + " " + url.rawPath());
+    }
+
+    private Call admit(Route route, Request request, Consumer<MillraceException> refuse) {
+        CompletableFuture<Session> admission = site.gate().admit(secretIn(request.headers()));
+        if (admission.isDone()) {
+            return open(route, request.by(resultOf(admission)));
+        }
+        // The body keeps coming during the tick that this takes, and is held to its route's limit afterwards.
+        CompletableFuture<Call> call =
+                admission.thenApplyAsync(session -> open(route, request.by(session)), request.thread());
+        var unused = call.whenCompleteAsync(
+                (opened, failure) ->
+                        Optional.ofNullable(failure).flatMap(Reply::refusalIn).ifPresent(refuse),
+                request.thread());
+        return new Call(
+                Limits.SQL_REQUEST_BYTES,
+                body -> call.thenCompose(opened -> {
+                    Body.checkLimit(body.length(), opened.maxBodyBytes());
+                    return opened.run().apply(body);
+                }));
+    }
+
+    /** The session checks each call too. This spares reading the body of a request that it would refuse. */
+    private Call open(Route route, Request request) {
+        Caller caller = request.node().caller();
+        site.connections().identify(channel, caller);
+        caller.require(route.roles().toArray(Role[]::new));
+        return route.handler().apply(request);
+    }
+
+    private static @Nullable String secretIn(HttpHeaders headers) {
+        String value = headers.get(HttpHeaderNames.AUTHORIZATION, "");
+        return value.regionMatches(true, 0, BEARER, 0, BEARER.length())
+                ? value.substring(BEARER.length()).strip()
+                : null;
+    }
+
+    private static Session resultOf(CompletableFuture<Session> done) {
+        try {
+            return done.join();
+        } catch (CompletionException failure) {
+            throw Reply.refusalIn(failure).orElseThrow(() -> failure);
+        }
+    }
+}

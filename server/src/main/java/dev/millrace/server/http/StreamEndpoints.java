@@ -1,0 +1,66 @@
+package dev.millrace.server.http;
+
+import dev.millrace.cluster.access.Session;
+import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.records.Ack;
+import dev.millrace.records.Limits;
+import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.text.RecordFormat;
+import io.netty.util.AsciiString;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/** Writing, reading and describing streams. */
+final class StreamEndpoints {
+    private static final AsciiString BACKLOG_MS = AsciiString.cached("Backlog-Ms");
+
+    record ColumnReply(String name, String type) {}
+
+    record StreamReply(String name, List<ColumnReply> columns, String unknownFields, long retentionMs) {}
+
+    private StreamEndpoints() {}
+
+    static Call ingest(Request request) {
+        Session node = request.node();
+        RecordFormat format = Requests.recordFormat(request.headers());
+        ProducerNumber number = Requests.producerNumber(request.headers());
+        return new Call(
+                Limits.INGEST_BODY_BYTES,
+                body -> node.ingest(request.name(), format, body, number)
+                        .handleAsync((ack, failure) -> acknowledgment(node, ack, failure), request.thread()));
+    }
+
+    static Call readBack(Request request) {
+        Session node = request.node();
+        Map<String, Long> counts = Requests.counts(request.url(), List.of("from", "limit"));
+        long from = counts.getOrDefault("from", 0L);
+        long limit = counts.getOrDefault("limit", Long.MAX_VALUE);
+        return Call.withoutBody(() -> node.stream(request.name())
+                .thenCompose(stream -> node.read(stream, from)
+                        .thenApplyAsync(page -> new LogReply(node, stream, from, limit, page), request.thread())));
+    }
+
+    static Call describe(Request request) {
+        return Call.withoutBody(
+                () -> request.reply(request.node().stream(request.name()), StreamEndpoints::description));
+    }
+
+    /** Refusals carry the backlog too, since they are when a client most needs to choose another node. */
+    private static Reply acknowledgment(Session node, Ack ack, @Nullable Throwable failure) {
+        Reply.Whole reply = failure == null
+                ? Reply.ok(ack)
+                : Reply.error(Reply.refusalIn(failure).orElseThrow(() -> new CompletionException(failure)));
+        return reply.with(BACKLOG_MS, node.backlogMs());
+    }
+
+    private static StreamReply description(StreamInfo stream) {
+        List<ColumnReply> columns = stream.schema().columns().stream()
+                .map(column ->
+                        new ColumnReply(column.name().written(), column.type().name()))
+                .toList();
+        String unknownFields = stream.schema().ignoresUnknownFields() ? "ignore" : "reject";
+        return new StreamReply(stream.name().written(), columns, unknownFields, stream.retentionMs());
+    }
+}
