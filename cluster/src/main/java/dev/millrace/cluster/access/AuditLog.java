@@ -98,6 +98,7 @@ public final class AuditLog {
             case ACTIVE -> "activate_node";
             case DRAINING -> "drain_node";
             case LOST -> "declare_node_lost";
+            case RESERVE -> "reserve_node";
         };
     }
 }
