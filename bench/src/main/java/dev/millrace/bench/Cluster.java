@@ -1,12 +1,9 @@
 package dev.millrace.bench;
 
-import java.net.URI;
 import java.util.List;
 
 /** The cluster under test, already running. Nodes are named by their addresses, as in its status. */
-public interface Cluster {
-    List<URI> urls();
-
+public interface Cluster extends Pausable {
     /** The nodes' processes now, or none if they are not ours to see. */
     List<Long> pids();
 
@@ -14,10 +11,6 @@ public interface Cluster {
 
     /** Returns once the killed node has caught up. */
     void restart(String node);
-
-    void pause(String node);
-
-    void resume(String node);
 
     /** Says that the run has no more use for the cluster, which may stop. Safe to repeat. */
     void release();

@@ -41,7 +41,8 @@ public final class Shares {
             long startsAt,
             Drive drive,
             List<LiveQuery> queries,
-            List<String> wrong) {}
+            List<String> wrong,
+            List<NodeSamples.Sample> statuses) {}
 
     private Shares() {}
 
@@ -64,7 +65,7 @@ public final class Shares {
         return leastMs;
     }
 
-    static void save(Path folder, Settings settings, Share share, Drive drive, Ledger ledger) {
+    static void save(Path folder, Settings settings, Share share, Drive drive, Ledger ledger, NodeSamples statuses) {
         ledger.flush();
         Saved saved = new Saved(
                 Report.Run.of(settings, 0),
@@ -73,7 +74,8 @@ public final class Shares {
                 share.startsAt(),
                 drive,
                 List.copyOf(ledger.queries()),
-                ledger.findings().examples());
+                ledger.findings().examples(),
+                statuses.all());
         try {
             JSON.writeValue(folder.resolve(FILE).toFile(), saved);
         } catch (IOException e) {
@@ -103,7 +105,8 @@ public final class Shares {
         }
         Drive drive = together(
                 shares.stream().map(Saved::drive).toList(), shares.get(0).startsAt(), ledger);
-        return Verdict.of(settings, workload, ledger, drive, new NodeSamples());
+        return Verdict.of(
+                settings, workload, ledger, drive, NodeSamples.of(shares.get(0).statuses()));
     }
 
     private static Saved load(Path folder, Settings settings) {

@@ -100,7 +100,7 @@ public final class StormRun {
             throws InterruptedException {
         StormRun run = new StormRun(settings, share, cluster, folder, observer);
         Drive drive = run.drive();
-        Shares.save(folder, settings, share, drive, run.ledger);
+        Shares.save(folder, settings, share, drive, run.ledger, run.nodeSamples);
     }
 
     /** A ramp is meant to pass what the cluster can take, so it does not queue up what is refused. */
@@ -181,10 +181,8 @@ public final class StormRun {
                 beside("a fault", () -> injectFaults(clock)),
                 beside("reading the status", () -> meterFleet(clock)),
                 beside("reading the status", () -> followStatus(clock)),
-                beside(
-                        "creating queries",
-                        () -> late.create(settings.scenario().lateQueries(workload.schedule()), clock)),
-                beside("the scenario", () -> settings.scenario().alongside(cluster, load, clock)));
+                beside("creating queries", () -> createLateQueries(clock)),
+                beside("the scenario", () -> hinderNodes(clock)));
         long records = 0;
         long rows = 0;
         for (long timeMs = 0; timeMs <= load.durationMs() && session.failure().isEmpty(); timeMs += 1000) {
@@ -207,6 +205,20 @@ public final class StormRun {
         return sideWork;
     }
 
+    private void createLateQueries(LoadClock clock) throws InterruptedException {
+        if (share.definesQueries()) {
+            late.create(settings.scenario().lateQueries(workload.schedule()), clock);
+        }
+    }
+
+    /** Nodes on other machines are hindered there, by {@code bench hinder}. */
+    private void hinderNodes(LoadClock clock) throws InterruptedException {
+        if (share.isAlone()) {
+            settings.scenario()
+                    .hinder(cluster, settings.load().warmupMs(), settings.load().stormEndMs(), clock);
+        }
+    }
+
     private void meterFleet(LoadClock clock) throws InterruptedException {
         for (long timeMs : List.of(settings.load().warmupMs(), settings.load().stormEndMs())) {
             clock.sleepUntil(timeMs);
@@ -216,7 +228,8 @@ public final class StormRun {
 
     /** The plain storm leaves the cluster alone unless a plot was asked for. */
     private void followStatus(LoadClock clock) throws InterruptedException {
-        if (settings.plot() != null || settings.scenario().needsCoreEach()) {
+        if (share.definesQueries()
+                && (settings.plot() != null || settings.scenario().needsCoreEach())) {
             nodeSamples.collect(client::statusJson, settings.load(), clock);
         }
     }

@@ -8,6 +8,7 @@ import dev.millrace.bench.workload.Request;
 import dev.millrace.bench.workload.Schedule;
 import dev.millrace.bench.workload.StormQuery;
 import dev.millrace.records.Ack;
+import java.nio.LongBuffer;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Comparator;
@@ -31,6 +32,7 @@ public final class Ledger {
     private final Admissions admissions;
     private final Spool acks;
     private final Spool windows;
+    private final Spool refusals;
     private final Findings findings = new Findings();
     private final Map<Integer, LiveQuery> queries = new ConcurrentHashMap<>();
     private final LongAdder acceptedRows = new LongAdder();
@@ -44,6 +46,7 @@ public final class Ledger {
         admissions = new Admissions(schedule.load());
         acks = new Spool(dir, "acks");
         windows = new Spool(dir, "windows");
+        refusals = new Spool(dir, "refusals");
     }
 
     /** Notes a new query, or replaces the note on one that has been dropped. */
@@ -62,6 +65,12 @@ public final class Ledger {
         latestAcceptedAt.accumulate(ack.acceptedAt());
     }
 
+    /** Notes a request that was refused, and then abandoned. */
+    public void addRefusal(Request request) {
+        refusals.append(request.region(), request.dueMs(), request.producer(), request.number(), 0, 0);
+        admissions.addRefused(request);
+    }
+
     public void addWindow(StormQuery query, long end, long digest, int rows, long decodedAt) {
         windows.append(query.region(), end, query.id(), digest, rows, decodedAt);
         resultRows.add(rows);
@@ -72,6 +81,7 @@ public final class Ledger {
     public void flush() {
         acks.flush();
         windows.flush();
+        refusals.flush();
     }
 
     public Admissions admissions() {
@@ -104,7 +114,7 @@ public final class Ledger {
         return latestAcceptedAt.get();
     }
 
-    /** Adds the acks and windows that another driver's ledger left in a folder, with its clock's error taken out. */
+    /** Adds all that another driver's ledger left in a folder, with its clock's error taken out. */
     public void addAllFrom(Path dir, long clockErrorMs) {
         Ledger other = new Ledger(schedule, dir);
         other.acks.findEpochs();
@@ -119,13 +129,25 @@ public final class Ledger {
                             ack.ackedAt() - clockErrorMs);
                 }
                 for (WindowEntry it : other.windows(region, epoch)) {
-                    windows.append(
-                            region, it.end(), it.queryId(), it.digest(), it.rows(), it.decodedAt() - clockErrorMs);
+                    long decodedAt = it.decodedAt() == UNTIMED ? UNTIMED : it.decodedAt() - clockErrorMs;
+                    windows.append(region, it.end(), it.queryId(), it.digest(), it.rows(), decodedAt);
                     resultRows.add(it.rows());
                 }
             }
             flush();
         }
+        other.refusals.findEpochs();
+        for (long epoch : other.refusals.epochs()) {
+            for (int region = 0; region < Grid.REGIONS; region++) {
+                other.refusals.read(region, epoch, this::readRefusal).forEach(admissions::addRefused);
+            }
+        }
+    }
+
+    private Request readRefusal(LongBuffer in) {
+        long[] entry = new long[Spool.ENTRY_LONGS];
+        in.get(entry);
+        return schedule.request((int) entry[1], entry[2]);
     }
 
     public Collection<LiveQuery> queries() {

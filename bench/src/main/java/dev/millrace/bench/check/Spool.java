@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 final class Spool {
     static final long EPOCH_MS = 10_000;
 
-    private static final int ENTRY_LONGS = 5;
+    static final int ENTRY_LONGS = 5;
     private static final int ENTRY_BYTES = ENTRY_LONGS * Long.BYTES;
     private static final int FIRST_BUFFER_BYTES = 1024 * ENTRY_BYTES;
 

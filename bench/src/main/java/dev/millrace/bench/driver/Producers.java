@@ -140,7 +140,7 @@ public final class Producers implements AutoCloseable {
         if (error == null) {
             session.ledger.addAck(request, ack, System.currentTimeMillis());
         } else if (error.getCause() instanceof MillraceException refusal && refusal.code() == ErrorCode.OVERLOADED) {
-            session.ledger.admissions().addRefused(request);
+            session.ledger.addRefusal(request);
         } else {
             throw new CompletionException(error.getCause());
         }

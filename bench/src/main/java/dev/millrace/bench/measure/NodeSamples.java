@@ -25,6 +25,12 @@ public final class NodeSamples {
 
     private final List<Sample> samples = new ArrayList<>();
 
+    public static NodeSamples of(List<Sample> taken) {
+        NodeSamples restored = new NodeSamples();
+        restored.samples.addAll(taken);
+        return restored;
+    }
+
     /** Returns at the load's end. */
     public void collect(Supplier<String> status, Load load, LoadClock clock) throws InterruptedException {
         while (clock.nowMs() < load.durationMs()) {

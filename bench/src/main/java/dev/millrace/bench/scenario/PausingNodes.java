@@ -1,8 +1,7 @@
 package dev.millrace.bench.scenario;
 
-import dev.millrace.bench.Cluster;
 import dev.millrace.bench.LoadClock;
-import dev.millrace.bench.workload.Load;
+import dev.millrace.bench.Pausable;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,12 +17,12 @@ final class PausingNodes extends OneCoreNodes {
     }
 
     @Override
-    public void alongside(Cluster cluster, Load load, LoadClock clock) throws InterruptedException {
+    public void hinder(Pausable nodes, long fromMs, long untilMs, LoadClock clock) throws InterruptedException {
         Random random = new Random(clock.startedAt());
         List<Switch> switches = new ArrayList<>();
-        for (URI url : cluster.urls()) {
-            long atMs = load.warmupMs() + random.nextInt(3000);
-            for (; atMs < load.durationMs(); atMs += random.nextInt(1000, 5001)) {
+        for (URI url : nodes.urls()) {
+            long atMs = fromMs + random.nextInt(3000);
+            for (; atMs < untilMs; atMs += random.nextInt(1000, 5001)) {
                 switches.add(new Switch(atMs, url.getAuthority(), true));
                 switches.add(new Switch(atMs + random.nextInt(20, 101), url.getAuthority(), false));
             }
@@ -32,9 +31,9 @@ final class PausingNodes extends OneCoreNodes {
         for (Switch next : switches) {
             clock.sleepUntil(next.atMs());
             if (next.stop()) {
-                cluster.pause(next.node());
+                nodes.pause(next.node());
             } else {
-                cluster.resume(next.node());
+                nodes.resume(next.node());
             }
         }
     }

@@ -1,9 +1,8 @@
 package dev.millrace.bench.scenario;
 
-import dev.millrace.bench.Cluster;
 import dev.millrace.bench.LoadClock;
+import dev.millrace.bench.Pausable;
 import dev.millrace.bench.measure.Percentiles;
-import dev.millrace.bench.workload.Load;
 import dev.millrace.bench.workload.Schedule;
 import dev.millrace.bench.workload.StormQuery;
 import dev.millrace.bench.workload.Workload;
@@ -60,8 +59,8 @@ public interface Scenario {
         return 0;
     }
 
-    /** Runs on a thread of its own beside the load, and should return by the load's end. */
-    default void alongside(Cluster cluster, Load load, LoadClock clock) throws InterruptedException {}
+    /** Stops and resumes nodes between these times. It runs beside the load, on a thread of its own. */
+    default void hinder(Pausable nodes, long fromMs, long untilMs, LoadClock clock) throws InterruptedException {}
 
     /** The pass mark: each way in which the run fell short of it, in words. Not applied to fault runs. */
     default List<String> shortfalls(Measured run) {
@@ -71,6 +70,7 @@ public interface Scenario {
     static List<Scenario> all() {
         return List.of(
                 new PlainStorm(),
+                new Healthy(),
                 new Shifting(),
                 new SlowNodes(),
                 new PausingNodes(),

@@ -1,8 +1,7 @@
 package dev.millrace.bench.scenario;
 
-import dev.millrace.bench.Cluster;
 import dev.millrace.bench.LoadClock;
-import dev.millrace.bench.workload.Load;
+import dev.millrace.bench.Pausable;
 import dev.millrace.bench.workload.Schedule;
 import dev.millrace.client.ProducerOptions;
 import java.net.URI;
@@ -29,16 +28,16 @@ final class SlowNodes extends OneCoreNodes {
     }
 
     @Override
-    public void alongside(Cluster cluster, Load load, LoadClock clock) throws InterruptedException {
-        List<URI> all = cluster.urls();
+    public void hinder(Pausable nodes, long fromMs, long untilMs, LoadClock clock) throws InterruptedException {
+        List<URI> all = nodes.urls();
         List<String> slow = all.subList(all.size() - tenthOf(all.size()), all.size()).stream()
                 .map(URI::getAuthority)
                 .toList();
-        clock.sleepUntil(load.warmupMs());
-        while (clock.nowMs() < load.durationMs() && !Thread.currentThread().isInterrupted()) {
-            slow.forEach(cluster::pause);
+        clock.sleepUntil(fromMs);
+        while (clock.nowMs() < untilMs && !Thread.currentThread().isInterrupted()) {
+            slow.forEach(nodes::pause);
             LockSupport.parkNanos(STOP_NANOS);
-            slow.forEach(cluster::resume);
+            slow.forEach(nodes::resume);
             LockSupport.parkNanos(RUN_NANOS);
         }
     }

@@ -4,7 +4,6 @@ import dev.millrace.bench.Observer;
 import dev.millrace.bench.Settings;
 import dev.millrace.bench.StormRun;
 import dev.millrace.bench.driver.Share;
-import dev.millrace.bench.scenario.PlainStorm;
 import dev.millrace.cli.CommandFailure;
 import java.io.IOException;
 import java.net.URI;
@@ -32,10 +31,8 @@ final class ShareFlags {
     private Path folder = Path.of("");
 
     void run(Settings settings, List<URI> urls, Observer observer) {
-        if (urls.isEmpty()
-                || !(settings.scenario() instanceof PlainStorm)
-                || settings.load().doublingMs() > 0) {
-            throw new CommandFailure("--share needs --urls, and takes neither --scenario nor --ramp");
+        if (urls.isEmpty()) {
+            throw new CommandFailure("--share needs --urls");
         }
         if (count < 2 || count > Math.min(Share.MOST, settings.subscribers())) {
             throw new CommandFailure("--of must be from 2 to " + Share.MOST + ", with a subscriber for each");

@@ -9,8 +9,18 @@ import org.jspecify.annotations.Nullable;
 /** Sends signals through one long-lived shell, since starting a process for each would take milliseconds. */
 final class Signals implements AutoCloseable {
     private @Nullable Writer shell;
+    private boolean ended;
+
+    /** Any that another thread sends after this one are dropped. */
+    synchronized void sendLast(String signal, long pid) {
+        send(signal, pid);
+        ended = true;
+    }
 
     synchronized void send(String signal, long pid) {
+        if (ended) {
+            return;
+        }
         try {
             if (shell == null) {
                 shell = new ProcessBuilder("sh")
