@@ -1,5 +1,6 @@
 package dev.millrace.cli;
 
+import dev.millrace.cli.client.AcceptLossCommand;
 import dev.millrace.cli.client.IngestCommand;
 import dev.millrace.cli.client.SqlCommand;
 import dev.millrace.cli.client.StandingCommand;
@@ -51,6 +52,7 @@ public final class Millrace {
             StandingCommand.Drain.class,
             StandingCommand.DeclareLost.class,
             StandingCommand.Activate.class,
+            AcceptLossCommand.class,
             DemoCommand.class,
             BenchCommand.class);
 

@@ -114,7 +114,7 @@ public final class Node implements Backend {
         shards = new ShardHost(environment, messenger, ticks, log, delivery, memory, options.shardBudget());
         strain = new StrainMeter(shards::forEachLag);
         sql = new SqlRequests(environment, ticks);
-        status = new StatusService(messenger, ticks, sequencer);
+
         administration = new Administration(environment.loop(), messenger, ticks, sequencer);
         delays = new DelayMeter(environment.clock());
         ticks.addListener(heavyFolds);
@@ -123,7 +123,8 @@ public final class Node implements Backend {
         ticks.addListener(dispatcher);
         ticks.addListener(shards);
         consensus = sequencer.start(ticks, state -> new RaftConsensus(environment, messenger, options.join(), state));
-        standings = new StandingChanges(environment.loop(), ticks, consensus);
+        status = new StatusService(messenger, ticks, sequencer, consensus::problem);
+        standings = new StandingChanges(environment.loop(), messenger, ticks, consensus);
         reserve = new Reserve(
                 new Reserve.Host(
                         environment, messenger, ticks, this::report, consensus, entrance, this::needsEveryTick),
@@ -204,6 +205,16 @@ public final class Node implements Backend {
     @Override
     public Administration administration() {
         return administration;
+    }
+
+    @Override
+    public CompletableFuture<Void> acceptLoss() {
+        return acceptLoss(Caller.ANYONE);
+    }
+
+    @Override
+    public CompletableFuture<Void> acceptLoss(Caller caller) {
+        return onLoop(reply -> standings.acceptLoss(caller, reply));
     }
 
     @Override

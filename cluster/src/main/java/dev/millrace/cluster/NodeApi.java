@@ -41,6 +41,9 @@ public interface NodeApi {
     /** Drains a node, declares it lost, or takes it back into use. */
     CompletableFuture<Void> setStanding(String address, Member.Standing standing);
 
+    /** Has the cluster go on from what is left, after more was lost than it can mend. */
+    CompletableFuture<Void> acceptLoss();
+
     /** How long new work would wait here. */
     long backlogMs();
 }

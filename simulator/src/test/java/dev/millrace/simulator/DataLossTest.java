@@ -1,11 +1,15 @@
 package dev.millrace.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.view.Member;
 import dev.millrace.records.Ack;
 import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
 import dev.millrace.simulator.fleet.Host;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class DataLossTest {
@@ -28,7 +32,7 @@ class DataLossTest {
     }
 
     @Test
-    void resultsStopAtABatchWhoseEveryCopyIsGone() {
+    void resultsStopAtABatchWhoseEveryCopyIsGoneUntilTheLossIsAccepted() {
         scene.await(scene.ingest(0, 1, 1));
         // Past the next checkpoint, so that only the second record has to be computed again.
         scene.world.runFor(11_000);
@@ -52,6 +56,46 @@ class DataLossTest {
             assertThat(failed.error()).hasMessageContaining("every copy");
         });
         assertThat(scene.await(scene.node(0).status()).problems())
-                .anyMatch(problem -> problem.contains("results have stopped"));
+                .anyMatch(problem -> problem.contains("results have stopped") && problem.contains("accept-loss"));
+
+        scene.await(scene.node(2).acceptLoss());
+        scene.world.runFor(3000);
+        scene.await(scene.ingest(0, 3, 1));
+        scene.lines.clear();
+        scene.subscribe(1);
+        scene.world.runFor(1000);
+
+        assertThat(scene.results()).containsExactly(1L, 3L);
+        assertThat(scene.await(scene.node(0).status()).ready()).isTrue();
+    }
+
+    @Test
+    void oneFolderOfThreeRestoresAClusterOnceTheLossIsAccepted() {
+        scene.await(scene.ingest(0, 1, 1));
+        scene.world.runFor(1000);
+        scene.fleet.hosts().forEach(host -> host.machine().kill());
+        scene.machine(0).disk().wipe();
+        scene.machine(1).disk().wipe();
+        scene.world.runFor(5000);
+
+        assertThatThrownBy(() -> scene.await(scene.node(0).status()))
+                .hasMessageContaining("[n0:7000, n1:7000] have lost their logs");
+        assertThatThrownBy(() -> scene.await(scene.ingest(2, 2, 1))).hasCauseInstanceOf(MillraceException.class);
+
+        scene.await(scene.node(0).acceptLoss());
+        scene.world.runFor(5000);
+        assertThat(scene.await(scene.ingest(0, 3, 1)).firstOffset()).isEqualTo(1);
+        scene.subscribe(1);
+        scene.world.runFor(1000);
+        assertThat(scene.results()).containsExactly(1L, 3L);
+    }
+
+    @Test
+    void aRunningNodeCannotBeDeclaredLost() {
+        for (String address : List.of("n0:7000", "n1:7000")) {
+            assertThatThrownBy(() -> scene.await(scene.node(0).setStanding(address, Member.Standing.LOST)))
+                    .hasMessageContaining(address + " is running");
+        }
+        assertThat(scene.await(scene.node(0).status()).ready()).isTrue();
     }
 }

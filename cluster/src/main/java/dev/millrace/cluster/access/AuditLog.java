@@ -89,6 +89,8 @@ public final class AuditLog {
         } else if (change instanceof Change.MemberChanged changed) {
             return new Deed(
                     actionOf(changed.member().standing()), changed.member().address());
+        } else if (change instanceof Change.LossAccepted accepted) {
+            return new Deed("accept_loss", "through tick " + accepted.throughTick());
         }
         return new Deed("other", change.getClass().getSimpleName());
     }

@@ -16,6 +16,8 @@ public interface Backend extends NodeApi {
 
     CompletableFuture<Void> setStanding(Caller caller, String address, Member.Standing standing);
 
+    CompletableFuture<Void> acceptLoss(Caller caller);
+
     CompletableFuture<Vitals> vitals();
 
     /** A subscriber that also counts how late its windows are, for {@link #vitals}. */

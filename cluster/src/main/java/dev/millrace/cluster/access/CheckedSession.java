@@ -96,6 +96,11 @@ final class CheckedSession implements Session {
     }
 
     @Override
+    public CompletableFuture<Void> acceptLoss() {
+        return evenIfCutOff(() -> node.acceptLoss(caller), Role.ADMIN);
+    }
+
+    @Override
     public CompletableFuture<List<Token>> tokens() {
         return administer(Administration::tokens);
     }

@@ -1,7 +1,8 @@
 package dev.millrace.cluster.consensus;
 
 import dev.millrace.cluster.runtime.Disk;
-import dev.millrace.cluster.storage.SealedFile;
+import dev.millrace.cluster.storage.MirroredFile;
+import dev.millrace.records.wire.Codec;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,9 +13,10 @@ import org.jspecify.annotations.Nullable;
  */
 record Charter(ClusterKnowledge cluster, @Nullable Seat seat, boolean seated) {
     static final String FOLDER = "raft";
+    static final Codec<Charter> CODEC = Codec.of(Charter.class);
 
-    static SealedFile file(Disk disk) {
-        return new SealedFile(disk, FOLDER + "/charter", 1);
+    static MirroredFile file(Disk disk) {
+        return new MirroredFile(disk, FOLDER + "/charter", 1);
     }
 
     /** A node with an old disk may speak of a seat that has long been given up. */

@@ -30,4 +30,11 @@ public interface Consensus {
 
     /** An operator's word that this node's disk is gone for good, so that the vote gate stops waiting for it. */
     void declareLost(String address);
+
+    /** An operator's word to elect a leader, though so many voters have lost their logs that commits may be gone. */
+    void acceptLoss();
+
+    /** Why there is no leader, if that takes an operator to mend. */
+    @Nullable
+    String problem();
 }

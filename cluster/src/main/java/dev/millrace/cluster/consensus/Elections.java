@@ -17,7 +17,7 @@ final class Elections {
     private static final long MIN_ATTEMPT_MS = 75;
     private static final long MAX_ATTEMPT_MS = 150;
 
-    private record Ballot(long start, boolean gated, List<Peers.Start> knownStarts) {}
+    private record Ballot(String voter, long start, boolean gated, boolean complete, List<Peers.Start> knownStarts) {}
 
     private final Voter.Host host;
     private final RaftNodeImpl node;
@@ -89,7 +89,8 @@ final class Elections {
 
     void onVote(RaftEnvelope envelope, RaftEnvelope.Vote vote) {
         int askedTerm = vote.trial() ? raft.term() + 1 : raft.term();
-        Ballot ballot = new Ballot(envelope.fromStart(), envelope.gated(), vote.knownStarts());
+        Ballot ballot = new Ballot(
+                envelope.from().address(), envelope.fromStart(), envelope.gated(), vote.complete(), vote.knownStarts());
         if (envelope.term() > askedTerm) {
             node.toFollower(envelope.term());
         } else if (envelope.term() == askedTerm && vote.granted() && vote.trial()) {
@@ -124,8 +125,24 @@ final class Elections {
     }
 
     private boolean wins(List<Ballot> ballots) {
-        return sparesOne(ballots)
-                || ballots.stream().filter(ballot -> !ballot.gated()).count() >= roster().majority();
+        return ballots.stream().filter(ballot -> !ballot.gated()).count() >= roster().majority()
+                || (sparesOne(ballots) && clearsImpasse(ballots));
+    }
+
+    /** Every majority that could have committed an entry must have a complete log among these. If not, it says so. */
+    private boolean clearsImpasse(List<Ballot> ballots) {
+        List<String> forgetful = ballots.stream()
+                .filter(ballot -> !ballot.complete())
+                .map(Ballot::voter)
+                .sorted()
+                .toList();
+        int complete = ballots.size() - forgetful.size();
+        if (roster().voters().size() - complete < roster().majority()
+                || host.impasse().isAccepted()) {
+            return true;
+        }
+        host.impasse().announce(forgetful);
+        return false;
     }
 
     private boolean sparesOne(List<Ballot> ballots) {
@@ -137,7 +154,8 @@ final class Elections {
         List<Peers.Start> known = new ArrayList<>(host.peers().knownStarts(roster()));
         cast.values().forEach(ballot -> known.addAll(ballot.knownStarts()));
         List<Ballot> valid = new ArrayList<>();
-        valid.add(new Ballot(host.peers().ownStart(), !gate.isOpen(), List.of()));
+        valid.add(new Ballot(
+                host.messenger().address(), host.peers().ownStart(), !gate.isOpen(), storage.isComplete(), List.of()));
         cast.forEach((seat, ballot) -> {
             if (raft.isVotingMember(seat)
                     && known.stream()

@@ -5,7 +5,6 @@ import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.storage.SealedFile;
 import dev.millrace.records.wire.Bytes;
-import dev.millrace.records.wire.Codec;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,7 +20,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class RaftConsensus implements Consensus {
     private static final Logger LOG = LoggerFactory.getLogger(RaftConsensus.class);
-    private static final Codec<Charter> CHARTERS = Codec.of(Charter.class);
+
     private static final int MAX_JOIN_CONTACTS = 16;
     private static final long FOUNDER_GAP_MS = 50;
     private static final long JOINER_GAP_MS = 500;
@@ -32,6 +31,7 @@ public final class RaftConsensus implements Consensus {
     private final Founding founding;
     private final Allegiance allegiance;
     private final LostVoters lost;
+    private final Impasse impasse;
     private final WorkQueue diskQueue;
     private final Voter.Host host;
     private @Nullable Charter charter;
@@ -52,8 +52,9 @@ public final class RaftConsensus implements Consensus {
                 .toList();
         peers = new Peers(environment, messenger);
         lost = new LostVoters(environment, messenger, this::contacts);
+        impasse = new Impasse(environment.clock(), messenger, this::contacts);
         diskQueue = environment.newIoQueue();
-        host = new Voter.Host(environment, messenger, peers, lost, diskQueue, state, tuning);
+        host = new Voter.Host(environment, messenger, peers, lost, impasse, diskQueue, state, tuning);
         messenger.on(RaftGreeting.class, this::onGreeting);
         messenger.on(RaftEnvelope.class, this::onEnvelope);
         messenger.meetStrangers(RaftGreeting.class, this::askForStanding);
@@ -65,7 +66,7 @@ public final class RaftConsensus implements Consensus {
                 && allegiance.stampedAtStart().isEmpty();
         founding = new Founding(environment.address(), peers, join, blank);
         if (stored instanceof SealedFile.Content.Intact intact) {
-            Charter found = CHARTERS.decode(intact.bytes());
+            Charter found = Charter.CODEC.decode(intact.bytes());
             resume(found);
             if (!allegiance.stampedAtStart().equals(clusterId())) {
                 diskQueue.post(() -> allegiance.stamp(found.cluster()));
@@ -126,6 +127,16 @@ public final class RaftConsensus implements Consensus {
     @Override
     public void declareLost(String address) {
         lost.declare(address);
+    }
+
+    @Override
+    public void acceptLoss() {
+        impasse.accept();
+    }
+
+    @Override
+    public @Nullable String problem() {
+        return impasse.problem();
     }
 
     /** The random id that the cluster got when it was founded, once this node has learned it. */
@@ -251,7 +262,7 @@ public final class RaftConsensus implements Consensus {
         diskQueue.run(
                 () -> {
                     RaftFiles.erase(environment.disk());
-                    Charter.file(environment.disk()).write(CHARTERS.encode(next));
+                    Charter.file(environment.disk()).write(Charter.CODEC.encode(next));
                     allegiance.stamp(next.cluster());
                 },
                 then);

@@ -29,7 +29,7 @@ record RaftEnvelope(
     /** A trial changes nobody's term. A request that is not polite is granted even under a live leader. */
     record VoteWanted(boolean trial, boolean polite, long lastIndex, int lastTerm) implements Body {}
 
-    record Vote(boolean trial, boolean granted, List<Peers.Start> knownStarts) implements Body {}
+    record Vote(boolean trial, boolean granted, boolean complete, List<Peers.Start> knownStarts) implements Body {}
 
     record TakeOver(long lastIndex, int lastTerm) implements Body {}
 }

@@ -1,9 +1,9 @@
 package dev.millrace.cluster.consensus;
 
 import dev.millrace.cluster.runtime.Disk;
-import dev.millrace.cluster.storage.RecordLog;
+import dev.millrace.cluster.storage.MirroredFile;
+import dev.millrace.cluster.storage.MirroredLog;
 import dev.millrace.cluster.storage.SealedFile;
-import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
  * everything else belongs on one queue.
  */
 final class RaftFiles {
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
     private static final String LOG_FOLDER = Charter.FOLDER + "/log";
-    private static final Codec<Write> WRITES = Codec.of(Write.class);
+    private static final Codec<Writes> WRITES = Codec.of(Writes.class);
     private static final Codec<Snapshot> SNAPSHOTS = Codec.of(Snapshot.class);
 
     sealed interface Write {}
@@ -33,13 +33,19 @@ final class RaftFiles {
     /** Drops all entries. */
     record Clear() implements Write {}
 
-    /** If the files are damaged, the entries are left out. */
-    record Contents(Ballot ballot, Snapshot snapshot, List<Entry> entries, boolean damaged) {}
+    /** Whether the log has all that this seat ever acknowledged, as far as a disk can know. See {@link VoteGate}. */
+    record Completeness(boolean complete) implements Write {}
 
-    private final SealedFile snapshotFile;
-    private final RecordLog log;
+    record Writes(List<Write> writes) {}
+
+    /** If the files are damaged, the entries are left out. */
+    record Contents(Ballot ballot, Snapshot snapshot, List<Entry> entries, boolean damaged, boolean complete) {}
+
+    private final MirroredFile snapshotFile;
+    private final MirroredLog log;
     private final Map<Integer, Long> highestIndexBySegment = new HashMap<>();
     private Ballot ballot = new Ballot(0, null);
+    private boolean complete;
     private @Nullable Contents contents;
 
     /** Put off until the first write, so that a voter which is kept from starting leaves the evidence alone. */
@@ -52,7 +58,7 @@ final class RaftFiles {
 
     RaftFiles(Disk disk, List<String> founders) {
         snapshotFile = snapshotFile(disk);
-        log = new RecordLog(disk, LOG_FOLDER, VERSION);
+
         SealedFile.Content stored = snapshotFile.read();
         Snapshot snapshot = stored instanceof SealedFile.Content.Intact intact
                 ? SNAPSHOTS.decode(intact.bytes())
@@ -60,11 +66,18 @@ final class RaftFiles {
         snapshotIndex = snapshot.index();
 
         ArrayDeque<Entry> entries = new ArrayDeque<>();
-        boolean intact = replayLog(entries) && !(stored instanceof SealedFile.Content.Corrupt);
+        log = new MirroredLog(disk, LOG_FOLDER, VERSION, (content, segment) -> {
+            for (Write write : WRITES.decode(content).writes()) {
+                note(segment, write);
+                replay(write, entries);
+            }
+        });
+        boolean intact = log.wasIntact() && !(stored instanceof SealedFile.Content.Corrupt);
         List<Entry> tail = tailAfter(snapshot, entries);
         boolean damaged = !intact || (!tail.isEmpty() && tail.get(0).index() != snapshot.index() + 1);
         needsRepair = damaged || (tail.isEmpty() && !entries.isEmpty());
-        contents = new Contents(ballot, snapshot, damaged ? List.of() : tail, damaged);
+        complete &= !damaged;
+        contents = new Contents(ballot, snapshot, damaged ? List.of() : tail, damaged, complete);
     }
 
     static boolean exist(Disk disk) {
@@ -86,11 +99,7 @@ final class RaftFiles {
     /** Durable when it returns. */
     void write(List<Write> writes) {
         repairIfNeeded();
-        for (Write write : writes) {
-            log.append(WRITES.encode(write));
-            note(log.activeSegment(), write);
-        }
-        log.sync();
+        append(writes);
     }
 
     /** Does nothing if a later snapshot was saved meanwhile. */
@@ -102,21 +111,21 @@ final class RaftFiles {
     }
 
     synchronized @Nullable Snapshot readSnapshot() {
-        Bytes stored = snapshotFile.readIfIntact();
-        return stored == null ? null : SNAPSHOTS.decode(stored);
+        return snapshotFile.read() instanceof SealedFile.Content.Intact intact
+                ? SNAPSHOTS.decode(intact.bytes())
+                : null;
+    }
+
+    synchronized SealedFile.Content scrubSnapshot() {
+        return closed ? new SealedFile.Content.Missing() : snapshotFile.scrub();
     }
 
     /** Deletes the oldest segments, as far as a saved snapshot at this index covers them. */
     void trim(long coveredIndex) {
         repairIfNeeded();
         startSegment();
-        for (int segment : log.segments()) {
-            if (segment == log.activeSegment() || highestIndexBySegment.getOrDefault(segment, 0L) > coveredIndex) {
-                return;
-            }
-            log.delete(segment);
-            highestIndexBySegment.remove(segment);
-        }
+        highestIndexBySegment.values().removeIf(highestIndex -> highestIndex <= coveredIndex);
+        log.deleteWhile(segment -> !highestIndexBySegment.containsKey(segment));
     }
 
     synchronized void close() {
@@ -124,17 +133,9 @@ final class RaftFiles {
         log.close();
     }
 
-    private boolean replayLog(ArrayDeque<Entry> entries) {
-        boolean intact = true;
-        for (int segment : log.segments()) {
-            intact &= log.scan(segment, (position, content) -> {
-                Write write = WRITES.decode(content);
-                note(segment, write);
-                replay(write, entries);
-                return true;
-            });
-        }
-        return intact;
+    private void append(List<Write> writes) {
+        log.append(WRITES.encode(new Writes(writes)));
+        writes.forEach(write -> note(log.activeSegment(), write));
     }
 
     private static void replay(Write write, ArrayDeque<Entry> entries) {
@@ -163,6 +164,8 @@ final class RaftFiles {
     private void note(int segment, Write write) {
         if (write instanceof Ballot newBallot) {
             ballot = newBallot;
+        } else if (write instanceof Completeness completeness) {
+            complete = completeness.complete();
         } else if (write instanceof Put put) {
             highestIndexBySegment.merge(segment, put.entry().index(), Math::max);
         }
@@ -174,9 +177,8 @@ final class RaftFiles {
         }
         needsRepair = false;
         startSegment();
-        log.append(WRITES.encode(new Clear()));
-        log.sync();
-        log.deleteBefore(log.activeSegment());
+        append(List.of(new Clear()));
+        log.deleteWhile(segment -> true);
         highestIndexBySegment.clear();
         deleteCorruptSnapshot();
     }
@@ -187,14 +189,13 @@ final class RaftFiles {
         }
     }
 
-    /** Each segment begins with the ballot, so that the ones before it can go. */
+    /** Each segment begins with the ballot and the completeness, so that the ones before it can go. */
     private void startSegment() {
         log.roll();
-        log.append(WRITES.encode(ballot));
-        log.sync();
+        append(List.of(ballot, new Completeness(complete)));
     }
 
-    private static SealedFile snapshotFile(Disk disk) {
-        return new SealedFile(disk, Charter.FOLDER + "/snapshot", VERSION);
+    private static MirroredFile snapshotFile(Disk disk) {
+        return new MirroredFile(disk, Charter.FOLDER + "/snapshot", VERSION);
     }
 }

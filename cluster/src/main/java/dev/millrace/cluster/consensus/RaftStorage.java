@@ -4,6 +4,7 @@ import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.WorkQueue;
+import dev.millrace.cluster.storage.SealedFile;
 import dev.millrace.records.wire.Bytes;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
@@ -37,6 +38,8 @@ final class RaftStorage implements RaftStore {
     private final Consumer<Entry> onAppend;
     private final ArrayDeque<Batch> unsynced = new ArrayDeque<>();
     private long lastSyncMs;
+    private boolean complete;
+    private boolean completeOnDisk;
     private boolean closed;
 
     /** A snapshot from the leader, if any, is saved before the writes. */
@@ -51,7 +54,9 @@ final class RaftStorage implements RaftStore {
         }
     }
 
-    RaftStorage(Environment environment, WorkQueue logQueue, RaftFiles files, Consumer<Entry> onAppend) {
+    RaftStorage(
+            Environment environment, WorkQueue logQueue, RaftFiles files, boolean complete, Consumer<Entry> onAppend) {
+        this.complete = completeOnDisk = complete;
         loop = environment.loop();
         clock = environment.clock();
         snapshotQueue = environment.newIoQueue();
@@ -70,6 +75,19 @@ final class RaftStorage implements RaftStore {
         }
     }
 
+    /** Call once everything that this seat may have acknowledged has been written. */
+    void markComplete() {
+        if (!complete) {
+            complete = true;
+            write(new RaftFiles.Completeness(true));
+            afterSync(() -> completeOnDisk = true);
+        }
+    }
+
+    boolean isComplete() {
+        return completeOnDisk;
+    }
+
     /** What a timeout should add for the syncs in a request and its reply, if other disks are as slow as this one. */
     long syncAllowanceMs() {
         return SYNCS_PER_ROUND_TRIP * lastSyncMs;
@@ -85,6 +103,10 @@ final class RaftStorage implements RaftStore {
     /** Gives the last snapshot that was saved, or null if it cannot be read. */
     void readSnapshot(Consumer<@Nullable Snapshot> then) {
         snapshotQueue.<@Nullable Snapshot>submit(files::readSnapshot, then);
+    }
+
+    void scrubSnapshot(Consumer<SealedFile.Content> then) {
+        snapshotQueue.submit(files::scrubSnapshot, then);
     }
 
     /** Unsynced writes are dropped, and nothing that waits for them runs. */

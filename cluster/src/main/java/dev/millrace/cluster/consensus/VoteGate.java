@@ -16,11 +16,15 @@ import java.util.TreeMap;
  *   <li>The gate <em>opens</em> when it holds an entry that names this start and was committed without it, or the first
  *       entry of a leader that it helped to elect with a vote to spare.
  * </ol>
+ *
+ * <p>A vote to spare covers one bad disk. An empty or corrupt one, unlike an old one, is known to be bad: its log is not
+ * <em>complete</em> until the gate has opened once. Gated votes elect nobody while a majority might be incomplete.
  */
 final class VoteGate {
     private final Seat seat;
     private final long start;
     private final LostVoters lost;
+    private final Runnable onOpen;
     private final Map<String, ClusterKnowledge> heard = new TreeMap<>();
 
     /** Those who have spoken since they learned of this start. */
@@ -30,7 +34,8 @@ final class VoteGate {
     private boolean open;
 
     /** {@code whenSeated} is what this node was told along with its seat. */
-    VoteGate(Seat seat, ClusterKnowledge whenSeated, long start, LostVoters lost) {
+    VoteGate(Seat seat, ClusterKnowledge whenSeated, long start, LostVoters lost, Runnable onOpen) {
+        this.onOpen = onOpen;
         this.seat = seat;
         this.start = start;
         this.lost = lost;
@@ -53,6 +58,7 @@ final class VoteGate {
         introduced = true;
         open = true;
         heard.clear();
+        onOpen.run();
     }
 
     void hear(String from, ClusterKnowledge theirs, boolean isFresh) {

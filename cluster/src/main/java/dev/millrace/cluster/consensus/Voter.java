@@ -37,6 +37,7 @@ final class Voter {
             Messenger messenger,
             Peers peers,
             LostVoters lost,
+            Impasse impasse,
             WorkQueue diskQueue,
             ReplicatedState state,
             Tuning tuning) {}
@@ -54,6 +55,7 @@ final class Voter {
     private final RaftOutbox outbox;
     private final RaftNodeImpl node;
     private final Elections elections;
+    private final RaftScrubber scrubber;
     private @Nullable Leadership leadership;
     private long beats;
     private boolean warnedOfLoss;
@@ -66,10 +68,10 @@ final class Voter {
         RaftFiles.Contents stored = files.takeContents();
         damaged = stored.damaged();
         Environment environment = host.environment();
-        gate = new VoteGate(seat, cluster, host.peers().ownStart(), host.lost());
+        gate = new VoteGate(seat, cluster, host.peers().ownStart(), host.lost(), this::markComplete);
         clock = new PatientClock(environment.clock());
         executor = new LoopExecutor(environment.loop());
-        storage = new RaftStorage(environment, host.diskQueue(), files, gate::onAppended);
+        storage = new RaftStorage(environment, host.diskQueue(), files, stored.complete(), gate::onAppended);
         applier = new Applier(host.state(), executor, storage, gate, this::raft);
         outbox = new RaftOutbox(host, cluster.clusterId(), gate, storage, this::raft);
         node = (RaftNodeImpl) RaftNode.newBuilder()
@@ -84,6 +86,7 @@ final class Voter {
                 .setRandom(new Random(environment.random().nextLong()))
                 .build();
         elections = new Elections(host, node, gate, clock, storage, this::lead);
+        scrubber = new RaftScrubber(host, charter, storage, executor, this::takeSnapshot);
     }
 
     void start() {
@@ -95,6 +98,7 @@ final class Voter {
             gate.open();
         }
         beat();
+        scrubber.start();
     }
 
     void close() {
@@ -123,7 +127,7 @@ final class Voter {
     }
 
     boolean isVoting() {
-        return gate.isOpen() && raft().isVotingMember(seat);
+        return gate.isOpen() && storage.isComplete() && raft().isVotingMember(seat);
     }
 
     List<String> voters() {
@@ -248,6 +252,10 @@ final class Voter {
         Roster roster = gate.newestRoster(mine);
         if (roster.isLoneVoter(seat) ? mayGoOnAlone(mine) : gate.hasEnoughWitnesses(roster)) {
             gate.introduce();
+            if (!damaged && mine.term() == 0 && gate.highestTermHeard() == 0) {
+                // Nobody has led yet, so there was nothing to lose.
+                markComplete();
+            }
             elections.enterAt(gate.highestTermHeard());
         }
     }
@@ -279,6 +287,15 @@ final class Voter {
         node.toLeader();
         leadership = new Leadership(node, clock, storage, outbox);
         LOG.info("Leading the voters in term {}", raft().term());
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // If the library has nothing new to save, the next scrub asks again.
+    private void takeSnapshot() {
+        node.takeSnapshot();
+    }
+
+    private void markComplete() {
+        storage.markComplete();
     }
 
     private RaftState raft() {

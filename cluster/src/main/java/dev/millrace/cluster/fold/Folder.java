@@ -154,7 +154,9 @@ final class Folder {
                     into.add(partial);
                 }
             }
-            steps.add(new Step(batch.toLoggedRows(catalog), into));
+            if (!batch.isWrittenOff()) {
+                steps.add(new Step(batch.toLoggedRows(catalog), into));
+            }
         }
         return steps;
     }

@@ -20,13 +20,24 @@ public record LoadedBatch(BatchRef ref, Bytes rows) {
             BatchSource source,
             Consumer<List<LoadedBatch>> then,
             BiConsumer<BatchRef, BatchSource.Fetched> otherwise) {
-        loadRest(refs, new ArrayList<>(refs.size()), source, then, otherwise);
+        loadAll(refs, source, 0, then, otherwise);
+    }
+
+    /** A batch that is gone is given with no rows, if its tick is no later than {@code lossAcceptedThrough}. */
+    public static void loadAll(
+            List<BatchRef> refs,
+            BatchSource source,
+            long lossAcceptedThrough,
+            Consumer<List<LoadedBatch>> then,
+            BiConsumer<BatchRef, BatchSource.Fetched> otherwise) {
+        loadRest(refs, new ArrayList<>(refs.size()), source, lossAcceptedThrough, then, otherwise);
     }
 
     private static void loadRest(
             List<BatchRef> refs,
             List<LoadedBatch> loaded,
             BatchSource source,
+            long lossAcceptedThrough,
             Consumer<List<LoadedBatch>> then,
             BiConsumer<BatchRef, BatchSource.Fetched> otherwise) {
         while (loaded.size() < refs.size()) {
@@ -36,16 +47,23 @@ public record LoadedBatch(BatchRef ref, Bytes rows) {
                 source.fetch(ref.batch(), fetched -> {
                     if (fetched instanceof BatchSource.Fetched.Found found) {
                         loaded.add(new LoadedBatch(ref, found.rows()));
-                        loadRest(refs, loaded, source, then, otherwise);
+                    } else if (fetched instanceof BatchSource.Fetched.Gone && ref.tickIndex() <= lossAcceptedThrough) {
+                        loaded.add(new LoadedBatch(ref, Bytes.EMPTY));
                     } else {
                         otherwise.accept(ref, fetched);
+                        return;
                     }
+                    loadRest(refs, loaded, source, lossAcceptedThrough, then, otherwise);
                 });
                 return;
             }
             loaded.add(new LoadedBatch(ref, cached));
         }
         then.accept(loaded);
+    }
+
+    boolean isWrittenOff() {
+        return rows.length() == 0;
     }
 
     LoggedRows toLoggedRows(Catalog catalog) {

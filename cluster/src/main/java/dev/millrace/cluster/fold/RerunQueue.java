@@ -119,6 +119,7 @@ final class RerunQueue {
             LoadedBatch.loadAll(
                     run.rerun.batches(),
                     source,
+                    ticks.view().lossAcceptedThrough(),
                     loaded -> {
                         loaded.forEach(batch -> gone.remove(batch.ref().key()));
                         stage.foldAlone(

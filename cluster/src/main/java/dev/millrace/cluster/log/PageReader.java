@@ -148,7 +148,10 @@ final class PageReader {
                     toFetch.clear();
                     start();
                 } else if (result instanceof BatchSource.Fetched.Gone) {
-                    fail(new MillraceException(ErrorCode.DATA_LOST, "every copy of " + place() + " is gone"));
+                    fail(new MillraceException(
+                            ErrorCode.DATA_LOST,
+                            "every copy of " + place() + " is gone; read on from offset "
+                                    + (batch.firstOffset() + batch.rowCount())));
                 } else {
                     fail(new MillraceException(ErrorCode.UNAVAILABLE, "no node that answers has " + place()));
                 }

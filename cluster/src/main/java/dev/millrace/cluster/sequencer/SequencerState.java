@@ -169,6 +169,11 @@ final class SequencerState {
             return audited(create.caller(), () -> view.tokens().create(create.token(), view.time(), this::make));
         } else if (submission instanceof Submission.RevokeToken revoke) {
             return audited(revoke.caller(), () -> view.tokens().revoke(revoke.name(), view.time(), this::make));
+        } else if (submission instanceof Submission.AcceptLoss accept) {
+            return audited(accept.caller(), () -> {
+                make(new Change.LossAccepted(view.tickIndex()));
+                return new Outcome.Done();
+            });
         } else if (submission instanceof Submission.DurableBatch) {
             return new Outcome.Refused(
                     ErrorCode.UNAVAILABLE, "the records took too long to reach the leader; nothing was applied");

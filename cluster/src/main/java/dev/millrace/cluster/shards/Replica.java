@@ -97,7 +97,9 @@ final class Replica {
 
     void chase(RerunRequests reruns) {
         if (run != null && run.chase(reruns) && run.advancedTo() >= view.cut().time()) {
-            report("every copy of some records accepted after " + run.advancedTo() + " is gone");
+            report(
+                    "every copy of some records accepted after " + run.advancedTo() + " is gone",
+                    "restore a backup, or run 'millrace accept-loss' to go on without them");
         }
     }
 
@@ -201,7 +203,7 @@ final class Replica {
         if (start.time() >= view.cut().time()) {
             whenViewReaches(start, () -> startFrom(start));
         } else if (nobodyHasOne) {
-            report("every copy of the windows of shard " + shard + " is gone");
+            report("every copy of the windows of shard " + shard + " is gone", "restore a backup");
         }
     }
 
@@ -265,9 +267,9 @@ final class Replica {
         }
     }
 
-    private void report(String cause) {
+    private void report(String cause, String remedy) {
         if (problem == null) {
-            problem = cause + ", so results have stopped";
+            problem = cause + ", so results have stopped; " + remedy;
             LoggerFactory.getLogger(Replica.class).error("Shard {}: {}", shard, problem);
         }
         results.reportDataLost(problem);

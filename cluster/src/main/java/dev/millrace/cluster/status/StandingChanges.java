@@ -3,51 +3,91 @@ package dev.millrace.cluster.status;
 import dev.millrace.cluster.access.Caller;
 import dev.millrace.cluster.consensus.Consensus;
 import dev.millrace.cluster.runtime.Loop;
+import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
-/** Carries out an operator's word to drain a node, declare it lost or take it back. */
+/** Carries out an operator's word to drain a node, declare it lost or take it back, or to accept a loss. */
 public final class StandingChanges {
     private static final long REPLACE_VOTER_WITHIN_MS = 10_000;
     private static final long LOOK_GAP_MS = 50;
+    private static final long SIGN_OF_LIFE_WITHIN_MS = 300;
+
+    record SignOfLife() {}
 
     private final Loop loop;
+    private final Messenger messenger;
     private final Ticks ticks;
     private final Consensus consensus;
 
-    public StandingChanges(Loop loop, Ticks ticks, Consensus consensus) {
+    public StandingChanges(Loop loop, Messenger messenger, Ticks ticks, Consensus consensus) {
         this.loop = loop;
+        this.messenger = messenger;
         this.ticks = ticks;
         this.consensus = consensus;
+        messenger.answer(SignOfLife.class, SignOfLife.class, (from, request, reply) -> reply.accept(request));
     }
 
     public void set(Caller caller, String address, Member.Standing standing, CompletableFuture<Void> reply) {
-        boolean lost = standing == Member.Standing.LOST;
-        if (lost) {
-            // Raft is told directly, because there may be no leader until it knows.
-            consensus.declareLost(address);
+        if (standing != Member.Standing.LOST) {
+            submit(new Submission.SetStanding(caller, address, standing), reply, () -> reply.complete(null));
+        } else if (isKnown(address)) {
+            messenger.ask(
+                    address,
+                    new SignOfLife(),
+                    SignOfLife.class,
+                    SIGN_OF_LIFE_WITHIN_MS,
+                    sign -> reply.completeExceptionally(stillRunning(address)),
+                    () -> declareLost(caller, address, reply));
+        } else {
+            declareLost(caller, address, reply);
         }
-        ticks.submit(new Submission.SetStanding(caller, address, standing), outcome -> {
+    }
+
+    /** Lets voters that have lost their logs elect a leader, and windows go on without batches that are gone. */
+    public void acceptLoss(Caller caller, CompletableFuture<Void> reply) {
+        consensus.acceptLoss();
+        submit(new Submission.AcceptLoss(caller), reply, () -> reply.complete(null));
+    }
+
+    /** The address comes from a request, so nothing is sent there unless it is one of the cluster's. */
+    private boolean isKnown(String address) {
+        return ticks.view().member(address) != null || consensus.voters().contains(address);
+    }
+
+    private void declareLost(Caller caller, String address, CompletableFuture<Void> reply) {
+        // Raft is told directly, because there may be no leader until it knows.
+        consensus.declareLost(address);
+        submit(
+                new Submission.SetStanding(caller, address, Member.Standing.LOST),
+                reply,
+                () -> replyWhenUnseated(address, REPLACE_VOTER_WITHIN_MS, reply));
+    }
+
+    private void submit(Submission submission, CompletableFuture<Void> reply, Runnable onDone) {
+        ticks.submit(submission, outcome -> {
             if (outcome instanceof Outcome.Refused refused) {
                 reply.completeExceptionally(refused.toException());
-            } else if (!(outcome instanceof Outcome.Done)) {
-                reply.completeExceptionally(unavailable("the leader did not answer in time"));
-            } else if (lost) {
-                replyWhenUnseated(address, REPLACE_VOTER_WITHIN_MS, reply);
+            } else if (outcome instanceof Outcome.Done) {
+                onDone.run();
             } else {
-                reply.complete(null);
+                reply.completeExceptionally(unavailable(Objects.requireNonNullElse(
+                        consensus.problem(), "the leader did not answer in time; most voters must be running")));
             }
         });
     }
 
     /** Raft keeps the word in memory alone. Until the vote has moved, a restart would have it wait for the node again. */
     private void replyWhenUnseated(String address, long patienceMs, CompletableFuture<Void> reply) {
-        if (!ticks.view().voters().contains(address)) {
+        if (Objects.requireNonNull(ticks.view().member(address)).isActive()) {
+            reply.completeExceptionally(stillRunning(address));
+        } else if (!ticks.view().voters().contains(address)) {
             reply.complete(null);
         } else if (patienceMs <= 0) {
             reply.completeExceptionally(
@@ -55,6 +95,11 @@ public final class StandingChanges {
         } else {
             loop.schedule(LOOK_GAP_MS, () -> replyWhenUnseated(address, patienceMs - LOOK_GAP_MS, reply));
         }
+    }
+
+    private static MillraceException stillRunning(String address) {
+        return new MillraceException(
+                ErrorCode.BAD_REQUEST, address + " is running, so it is not lost; drain it, or stop it first");
     }
 
     private static MillraceException unavailable(String message) {

@@ -14,8 +14,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Answers for the whole cluster, from the reports that the leader has. */
 public final class StatusService {
@@ -29,8 +32,11 @@ public final class StatusService {
     private final ClusterView view;
     private final Sequencer sequencer;
     private final Culprits culprits;
+    private final Supplier<@Nullable String> whyNoLeader;
 
-    public StatusService(Messenger messenger, TickLink ticks, Sequencer sequencer) {
+    public StatusService(
+            Messenger messenger, TickLink ticks, Sequencer sequencer, Supplier<@Nullable String> whyNoLeader) {
+        this.whyNoLeader = whyNoLeader;
         this.messenger = messenger;
         this.ticks = ticks;
         this.sequencer = sequencer;
@@ -47,7 +53,8 @@ public final class StatusService {
         String leader = ticks.leader();
         Runnable fail = () -> reply.completeExceptionally(new MillraceException(
                 ErrorCode.UNAVAILABLE,
-                "no leader answers " + messenger.address() + "; the voters it knows are " + view.voters()));
+                "no leader answers " + messenger.address() + "; "
+                        + Objects.requireNonNullElse(whyNoLeader.get(), "the voters it knows are " + view.voters())));
         if (leader == null) {
             fail.run();
         } else {

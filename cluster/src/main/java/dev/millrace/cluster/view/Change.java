@@ -44,4 +44,7 @@ public sealed interface Change {
     record TimeSkipped(Gap gap) implements Change {}
     /** Adds the token, or replaces the one with its name. */
     record TokenChanged(Token token) implements Change {}
+
+    /** An operator's word that windows may go on without any batch through this tick whose every copy is gone. */
+    record LossAccepted(long throughTick) implements Change {}
 }

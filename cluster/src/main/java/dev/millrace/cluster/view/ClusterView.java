@@ -37,6 +37,7 @@ public final class ClusterView {
     private Change.Cut cut = new Change.Cut(0, 1);
     private boolean overloaded;
     private long producerLimit;
+    private long lossAcceptedThrough;
     private long layoutVersion;
     private long standingsSinceTick;
     private final Roles roles = new Roles(this);
@@ -117,6 +118,11 @@ public final class ClusterView {
         return producerLimit;
     }
 
+    /** See {@link Change.LossAccepted}. */
+    public long lossAcceptedThrough() {
+        return lossAcceptedThrough;
+    }
+
     /** Rises whenever members, replicas, voters or the set of shards change, so that what is derived from them can be cached. */
     public long layoutVersion() {
         return layoutVersion;
@@ -162,6 +168,8 @@ public final class ClusterView {
             overloaded = changed.overloaded();
         } else if (change instanceof Change.ProducerLimitChanged changed) {
             producerLimit = changed.rate();
+        } else if (change instanceof Change.LossAccepted accepted) {
+            lossAcceptedThrough = accepted.throughTick();
         } else if (!(change instanceof Change.TimeSkipped)) {
             applyToLayout(change);
         }
@@ -190,6 +198,7 @@ public final class ClusterView {
         changes.add(cut);
         changes.add(new Change.OverloadChanged(overloaded));
         changes.add(new Change.ProducerLimitChanged(producerLimit));
+        changes.add(new Change.LossAccepted(lossAcceptedThrough));
         changes.add(new Change.VotersChanged(voters));
         tokens.all().forEach(token -> changes.add(new Change.TokenChanged(token)));
         members.forEach(member -> changes.add(new Change.MemberChanged(member)));

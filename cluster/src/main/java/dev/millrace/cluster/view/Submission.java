@@ -31,6 +31,8 @@ public sealed interface Submission {
 
     record RevokeToken(Caller caller, String name) implements Submission {}
 
+    record AcceptLoss(Caller caller) implements Submission {}
+
     /** The next {@code rowCount} rows of a batch. The digest tells a repeat from a reused number. */
     record Request(int rowCount, @Nullable ProducerNumber number, long digest) {}
 }

@@ -13,6 +13,8 @@ final class NodeEndpoints {
 
     record StandingReply(String address, String standing) {}
 
+    record LossReply(boolean accepted) {}
+
     private NodeEndpoints() {}
 
     static Call status(Request request) {
@@ -39,6 +41,10 @@ final class NodeEndpoints {
 
     static Call activate(Request request) {
         return setStanding(request, Member.Standing.ACTIVE);
+    }
+
+    static Call acceptLoss(Request request) {
+        return Call.withoutBody(() -> request.reply(request.node().acceptLoss(), done -> new LossReply(true)));
     }
 
     private static Call setStanding(Request request, Member.Standing standing) {

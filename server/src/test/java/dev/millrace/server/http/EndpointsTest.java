@@ -93,6 +93,12 @@ class EndpointsTest extends HttpFixture {
     }
 
     @Test
+    void acceptsALoss() throws IOException {
+        assertThat(client.sendHead("POST /v1/accept-loss").read().status()).isEqualTo(200);
+        assertThat(node.calls).containsExactly("accept loss");
+    }
+
+    @Test
     void refusesForeignHostsAndOrigins() throws IOException {
         for (String host : List.of("localhost:9", "127.0.0.1", "[::1]:80")) {
             assertThat(client.sendHead("GET /v1/ready", "Host: " + host, "Origin: http://" + host)

@@ -138,6 +138,12 @@ final class FakeNode implements Session, Gate {
     }
 
     @Override
+    public CompletableFuture<Void> acceptLoss() {
+        calls.add("accept loss");
+        return completedFuture(null);
+    }
+
+    @Override
     public long backlogMs() {
         return 12;
     }

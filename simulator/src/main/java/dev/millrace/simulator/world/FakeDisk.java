@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
@@ -88,6 +89,11 @@ public final class FakeDisk {
         }
         candidates.get(random.nextInt(candidates.size())).flipBit(0, random);
         return true;
+    }
+
+    /** Flips one bit in the file, which must hold some. */
+    public void corruptFile(String path) {
+        Objects.requireNonNull(files.get(path)).flipBit(0, random);
     }
 
     public Image copy() {

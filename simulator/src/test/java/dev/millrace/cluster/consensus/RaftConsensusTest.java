@@ -170,9 +170,72 @@ class RaftConsensusTest {
         startSettled(List.of("n0"));
         world.runFor(30_000);
         world.machine("n0").kill();
-        assertThat(world.machine("n0").disk().corrupt(path)).isTrue();
+        corruptBothCopies("n0", path);
         group.start("n0");
         assertThat(world.runUntil(() -> group.leader().isPresent(), 10_000)).isFalse();
+    }
+
+    @Test
+    void aLoneVoterSurvivesAFlippedBitInEveryFile() {
+        startSettled(List.of("n0"));
+        world.runFor(30_000);
+        world.machine("n0").kill();
+        FakeDisk disk = world.machine("n0").disk();
+        disk.paths().stream().filter(path -> !path.endsWith(".twin")).forEach(disk::corruptFile);
+
+        group.start("n0");
+
+        group.awaitCommit(2_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"raft/charter", "raft/snapshot"})
+    void aRunningVoterMendsItsFilesBeforeAnotherDiskIsLost(String path) {
+        startSettled(THREE);
+        world.runFor(15_000);
+        corruptBothCopies("n0", path);
+        world.runFor(1_000);
+        world.machine("n2").kill();
+        world.runFor(2_000);
+
+        world.machines().forEach(Machine::cutPower);
+        world.machine("n1").disk().wipe();
+        THREE.forEach(group::start);
+
+        group.awaitVoters(THREE, 3_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void whenMostVotersLoseTheirLogsNobodyLeadsUntilTheLossIsAccepted(int size) {
+        List<String> all = Group.addresses(size);
+        List<String> wiped = all.subList(0, size / 2 + 1);
+        startSettled(all);
+        group.node("n0").acceptLoss();
+
+        wiped.forEach(this::restartWiped);
+        world.runFor(3_000);
+        // What they know of their loss must outlast another restart.
+        world.machines().forEach(Machine::cutPower);
+        all.forEach(group::start);
+
+        assertThat(world.runUntil(() -> group.leader().isPresent(), 10_000)).isFalse();
+        all.forEach(address -> assertThat(group.node(address).problem()).contains("have lost their logs"));
+        group.node("n0").acceptLoss();
+        group.awaitVoters(all, 3_000);
+    }
+
+    @Test
+    void twoWipedVotersOfFiveWaitForTheOneThatMayHoldTheLastCommits() {
+        startSettled(FIVE);
+        world.machines().forEach(Machine::cutPower);
+        List.of("n0", "n1").forEach(this::restartWiped);
+        List.of("n2", "n3").forEach(group::start);
+        assertThat(world.runUntil(() -> group.leader().isPresent(), 10_000)).isFalse();
+
+        group.start("n4");
+
+        group.awaitVoters(FIVE, 3_000);
     }
 
     @Test
@@ -273,6 +336,10 @@ class RaftConsensusTest {
     private void moveTo(List<String> voters) {
         group.steerTo(voters);
         group.awaitVoters(voters, 3_000);
+    }
+
+    private void corruptBothCopies(String address, String path) {
+        List.of(path, path + ".twin").forEach(world.machine(address).disk()::corruptFile);
     }
 
     private void restartWiped(String address) {

@@ -1,0 +1,83 @@
+package dev.millrace.cluster.consensus;
+
+import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.runtime.Messenger;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An election that must not be won, because so many voters have lost their logs that a committed entry may have been
+ * on those alone. The candidate keeps telling everybody, and waits for more voters or for an operator's word.
+ */
+final class Impasse {
+    private static final Logger LOG = LoggerFactory.getLogger(Impasse.class);
+    private static final long REPEAT_GAP_MS = 500;
+    private static final long NEWS_LIFETIME_MS = 3 * REPEAT_GAP_MS;
+
+    /** Long enough for an election, and too short to excuse a later loss. */
+    private static final long CONSENT_LIFETIME_MS = 10_000;
+
+    record LogsLost(List<String> voters) {}
+
+    record LossAccepted() {}
+
+    private final Clock clock;
+    private final Messenger messenger;
+    private final Supplier<Collection<String>> contacts;
+    private List<String> forgetful = List.of();
+    private long newsUntilMs = Long.MIN_VALUE;
+    private long repeatAtMs = Long.MIN_VALUE;
+    private long acceptedUntilMs = Long.MIN_VALUE;
+
+    Impasse(Clock clock, Messenger messenger, Supplier<Collection<String>> contacts) {
+        this.clock = clock;
+        this.messenger = messenger;
+        this.contacts = contacts;
+        messenger.on(LogsLost.class, this::onNews);
+        messenger.on(LossAccepted.class, (from, word) -> accept());
+    }
+
+    /** For a candidate that has the votes, but too many of them from these voters. */
+    void announce(List<String> voters) {
+        if (clock.steadyMs() >= repeatAtMs) {
+            repeatAtMs = clock.steadyMs() + REPEAT_GAP_MS;
+            LogsLost news = new LogsLost(voters);
+            onNews(messenger.address(), news);
+            messenger.sendAll(contacts.get(), news);
+        }
+    }
+
+    /** Does nothing unless there is an impasse now. */
+    void accept() {
+        if (problem() != null) {
+            acceptedUntilMs = clock.steadyMs() + CONSENT_LIFETIME_MS;
+        }
+    }
+
+    boolean isAccepted() {
+        return clock.steadyMs() < acceptedUntilMs;
+    }
+
+    @Nullable
+    String problem() {
+        return clock.steadyMs() >= newsUntilMs
+                ? null
+                : "the voters " + forgetful + " have lost their logs, so the newest acknowledged records may be gone."
+                        + " Start any voter that is down, or restore their folders, or run 'millrace accept-loss'";
+    }
+
+    private void onNews(String candidate, LogsLost news) {
+        boolean isNew = problem() == null;
+        forgetful = news.voters();
+        newsUntilMs = clock.steadyMs() + NEWS_LIFETIME_MS;
+        if (isAccepted()) {
+            messenger.send(candidate, new LossAccepted());
+        } else if (isNew) {
+            LOG.error("The cluster has stopped: {}", problem());
+        }
+    }
+}
