@@ -18,7 +18,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -57,13 +56,9 @@ public final class MillraceClient implements AutoCloseable {
     /** Applies statements separated by semicolons, all or none, exactly once. */
     public List<StatementResult> sql(String text) {
         Bytes reply = write(Request.post("/v1/sql", "text/plain", Bytes.of(text.getBytes(StandardCharsets.UTF_8))));
-        return Json.objects(
-                Json.parseObject(reply),
-                "results",
-                result -> new StatementResult(
-                        Json.field(result, "name", String.class),
-                        optionalLong(result.get("starts_at")),
-                        optionalLong(result.get("ends_at"))));
+        // The statements may have changed a stream.
+        schemas.clear();
+        return Json.objects(Json.parseObject(reply), "results", StatementResult::of);
     }
 
     /** The cluster's status as a tree of Map, List, String, Long, Double and Boolean. Null fields are left out. */
@@ -148,10 +143,6 @@ public final class MillraceClient implements AutoCloseable {
             statements = new NumberedSender(route, policy, UUID.randomUUID().toString(), Limits.REMEMBERED_SEQUENCES);
         }
         return statements;
-    }
-
-    private static OptionalLong optionalLong(@Nullable Object value) {
-        return value instanceof Long number ? OptionalLong.of(number) : OptionalLong.empty();
     }
 
     private static String text(Bytes bytes) {

@@ -33,6 +33,7 @@ import dev.millrace.cluster.routing.Router;
 import dev.millrace.cluster.routing.Routers;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.sequencer.DefinitionTexts;
 import dev.millrace.cluster.sequencer.Sequencer;
 import dev.millrace.cluster.shards.ShardHost;
 import dev.millrace.cluster.status.ClusterStatus;
@@ -113,8 +114,7 @@ public final class Node implements Backend {
         delivery = new Delivery(environment, messenger, ticks, memory / 4);
         shards = new ShardHost(environment, messenger, ticks, log, delivery, memory, options.shardBudget());
         strain = new StrainMeter(shards::forEachLag);
-        sql = new SqlRequests(environment, ticks);
-
+        sql = new SqlRequests(environment, ticks, new DefinitionTexts(messenger, ticks, sequencer));
         administration = new Administration(environment.loop(), messenger, ticks, sequencer);
         delays = new DelayMeter(environment.clock());
         ticks.addListener(heavyFolds);

@@ -8,15 +8,28 @@ import dev.millrace.sql.plan.QueryPlan;
  * A query as the log registered it. Every node holds all of them, so the plan stays encoded.
  *
  * @param id never reused, and rising in order of registration
+ * @param schemaVersion the version of the stream's schema that the plan reads, whatever columns are added later
  * @param partition which of its lane's shards has its windows
  * @param startsAt it sees the records accepted at or after this instant, which may be inside an epoch
  * @param takesOver the query is moving here from another shard, which gives the windows that began before {@code startsAt}
  */
 public record RegisteredQuery(
-        long id, int streamId, Lane lane, int partition, long startsAt, byte[] encodedPlan, boolean takesOver) {
-    /** A query where it is created. */
+        long id,
+        int streamId,
+        int schemaVersion,
+        Lane lane,
+        int partition,
+        long startsAt,
+        byte[] encodedPlan,
+        boolean takesOver) {
+    /** A query where it is created, on a stream as it was created. */
     public RegisteredQuery(long id, int streamId, Lane lane, int partition, long startsAt, byte[] encodedPlan) {
-        this(id, streamId, lane, partition, startsAt, encodedPlan, false);
+        this(id, streamId, 0, lane, partition, startsAt, encodedPlan, false);
+    }
+
+    /** Whether the two plans' columns mean the same. */
+    public boolean readsSameRowsAs(RegisteredQuery other) {
+        return streamId == other.streamId && schemaVersion == other.schemaVersion;
     }
 
     public QueryPlan plan() {

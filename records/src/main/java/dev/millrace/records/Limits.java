@@ -21,6 +21,15 @@ public final class Limits {
     public static final int COLUMNS = 256;
     public static final int NAME_CHARS = 256;
     public static final int STREAMS = 10_000;
+
+    /** Dropped streams included, since the log names a stream by its position. */
+    public static final int STREAMS_EVER = 100_000;
+
+    /** SHOW, DESCRIBE and EXPLAIN statements in one request, and the size of their answers. */
+    public static final int INQUIRIES = 100;
+
+    public static final int LISTING_BYTES = 64 << 20;
+
     public static final int QUERIES = 200_000;
     public static final int PRODUCERS = 200_000;
     public static final int PRODUCERS_PER_USER = 100_000;

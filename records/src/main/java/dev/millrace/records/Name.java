@@ -20,6 +20,11 @@ public record Name(String written, boolean quoted) {
         return quoted ? written : written.toLowerCase(Locale.ROOT);
     }
 
+    /** As a statement would spell it. */
+    public String sql() {
+        return quoted ? '"' + written.replace("\"", "\"\"") + '"' : written;
+    }
+
     /** Looks up text that had no way to be quoted, as in a URL or a CSV header: as it is first, then ignoring case. */
     public static <T> @Nullable T find(Map<String, T> byKey, String text) {
         T exact = byKey.get(text);

@@ -6,6 +6,7 @@ import dev.millrace.cluster.NodeApi;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
+import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.records.Ack;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.encoding.RowsWriter;
@@ -61,12 +62,25 @@ final class Scene {
                 .ingest(STREAM.name(), RecordFormat.BINARY, writer.finish().bytes(), null);
     }
 
+    /** Gives the reply to the first statement. */
+    StatementResult sql(int node, String statements) {
+        return await(node(node).sql(statements, null)).get(0);
+    }
+
+    List<List<Object>> rows(int node, String inquiry) {
+        return sql(node, inquiry).listing().rows();
+    }
+
     void subscribe(int node) {
+        subscribe(node, "q");
+    }
+
+    void subscribe(int node, String query) {
         Subscriber subscriber = (more, sent) -> {
             lines.addAll(more);
             sent.run();
         };
-        await(node(node).subscribe(List.of(new Cursor("q", 0L)), subscriber)).start();
+        await(node(node).subscribe(List.of(new Cursor(query, 0L)), subscriber)).start();
     }
 
     /** The query must select one integer, and give one row in each window. */

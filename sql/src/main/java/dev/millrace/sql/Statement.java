@@ -10,15 +10,35 @@ import java.util.List;
  * repeated CREATE must match it. A {@code line} counts from 1 in the request, for errors that are found later.
  */
 public sealed interface Statement {
-    Name name();
 
     int line();
 
     record CreateStream(Name name, int line, String text, Schema schema, long retentionMs) implements Statement {}
 
+    /**
+     * CREATE [OR REPLACE] QUERY.
+     *
+     * @param text without any OR REPLACE
+     * @param schema the stream's, as the plan reads it
+     */
     record CreateQuery(
-            Name name, int line, String text, Name stream, QueryPlan plan, List<String> columnNames, long retentionMs)
+            Name name,
+            int line,
+            String text,
+            Name stream,
+            Schema schema,
+            QueryPlan plan,
+            List<String> columnNames,
+            long retentionMs,
+            boolean replaces)
             implements Statement {}
 
     record DropQuery(Name name, int line) implements Statement {}
+
+    record DropStream(Name name, int line, boolean cascade) implements Statement {}
+
+    record AlterStream(Name name, int line, Schema before, Schema after) implements Statement {}
+
+    /** A request that has one of these has nothing else. */
+    record Ask(int line, Inquiry inquiry) implements Statement {}
 }

@@ -17,7 +17,7 @@ class BadSqlTest {
     @ParameterizedTest
     @CsvSource(delimiterString = "=>", quoteCharacter = '`', textBlock = """
             ^SELECT 1                                            => a statement starts with CREATE STREAM
-            DROP ^STREAM readings                                => a statement starts with CREATE STREAM
+            DROP ^INDEX readings                                 => a statement starts with CREATE STREAM
             DROP QUERY^                                          => end of the statement after 'QUERY'; expected a name
             DROP QUERY ^""                                       => a name cannot be empty
             DROP QUERY q ^/* no end                              => this /* is never closed

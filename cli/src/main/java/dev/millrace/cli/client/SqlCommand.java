@@ -22,7 +22,8 @@ import picocli.CommandLine.Parameters;
         footerHeading = ClientCommand.EXAMPLES,
         footer = {
             "  millrace sql 'CREATE STREAM readings (feeder_id INT, kw DOUBLE)'",
-            "  millrace sql --file queries.sql"
+            "  millrace sql --file queries.sql",
+            "  millrace sql 'SHOW CREATE ALL' > definitions.sql"
         })
 public final class SqlCommand extends ClientCommand {
     @Parameters(arity = "0..1", paramLabel = "STATEMENTS", description = "Statements, separated by semicolons.")
@@ -41,7 +42,7 @@ public final class SqlCommand extends ClientCommand {
         }
         String text = statements == null || statements.equals("-") ? readInput() : statements;
         for (StatementResult result : client.sql(text)) {
-            out().print(Terminal.plain(result.name()) + ": " + outcome(result) + "\n");
+            StatementText.print(result, out());
         }
         return CommandLine.ExitCode.OK;
     }
@@ -60,14 +61,5 @@ public final class SqlCommand extends ClientCommand {
         } catch (CharacterCodingException e) {
             throw new CommandFailure("the statements are not valid UTF-8");
         }
-    }
-
-    private static String outcome(StatementResult result) {
-        if (result.startsAt().isPresent()) {
-            return "query starts at " + Terminal.time(result.startsAt().getAsLong());
-        }
-        return result.endsAt().isPresent()
-                ? "query ends at " + Terminal.time(result.endsAt().getAsLong())
-                : "stream is ready";
     }
 }

@@ -35,7 +35,7 @@ public final class Terminal {
         for (List<Object> row : rows) {
             for (int column = 0; column < widths.length; column++) {
                 widths[column] = Math.max(widths[column], cell(row.get(column)).length());
-                numeric[column] = row.get(column) instanceof Long;
+                numeric[column] |= row.get(column) instanceof Long;
             }
         }
         printRow(headings, widths, numeric, out);

@@ -77,11 +77,23 @@ public final class AuditLog {
     private static Deed describe(Change change, ClusterView view) {
         if (change instanceof Change.StreamCreated created) {
             return new Deed("create_stream", created.stream().name().written());
+        } else if (change instanceof Change.StreamAltered altered) {
+            return new Deed(
+                    "alter_stream",
+                    view.catalog().stream(altered.streamId()).name().written());
+        } else if (change instanceof Change.StreamDropped dropped) {
+            return new Deed(
+                    "drop_stream",
+                    view.catalog().stream(dropped.streamId()).name().written());
         } else if (change instanceof Change.QueryCreated created) {
-            return new Deed("create_query", created.query().name().written());
+            return new Deed(
+                    created.query().isUnderstudy() ? "replace_query" : "create_query",
+                    created.query().name().written());
         } else if (change instanceof Change.QueryDropped dropped) {
             QueryInfo query = Objects.requireNonNull(view.catalog().query(dropped.queryId()));
-            return new Deed("drop_query", query.name().written());
+            return new Deed(
+                    query.isUnderstudy() ? "replace_query" : "drop_query",
+                    query.name().written());
         } else if (change instanceof Change.TokenChanged changed) {
             return new Deed(
                     changed.token().isLive() ? "create_token" : "revoke_token",

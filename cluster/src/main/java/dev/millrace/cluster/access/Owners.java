@@ -28,14 +28,21 @@ public final class Owners {
         List<String> droppedKeys = new ArrayList<>();
         Map<Long, String> createdKeys = new LinkedHashMap<>();
         for (Change change : changes) {
-            if (change instanceof Change.QueryCreated created && caller.isNamed()) {
+            if (change instanceof Change.StreamDropped) {
+                caller.require(Role.ADMIN);
+            } else if (change instanceof Change.QueryCreated created && caller.isNamed()) {
+                if (created.query().isUnderstudy() && isLive(created.query().name(), catalog)) {
+                    requireOwner(caller, created.query().name());
+                }
                 createdKeys.put(created.query().id(), created.query().name().key());
             } else if (change instanceof Change.QueryDropped dropped) {
                 createdKeys.remove(dropped.queryId());
                 QueryInfo query = catalog.query(dropped.queryId());
                 if (query != null) {
                     requireOwner(caller, query.name());
-                    droppedKeys.add(query.name().key());
+                    if (!query.isUnderstudy()) {
+                        droppedKeys.add(query.name().key());
+                    }
                 }
             }
         }
@@ -54,6 +61,10 @@ public final class Owners {
     public void restore(List<Ownership> saved) {
         usersByQueryKey.clear();
         saved.forEach(ownership -> usersByQueryKey.put(ownership.queryKey(), ownership.user()));
+    }
+
+    private static boolean isLive(Name query, Catalog catalog) {
+        return catalog.lives(query).stream().anyMatch(life -> !life.isDropped());
     }
 
     private void requireOwner(Caller caller, Name query) {

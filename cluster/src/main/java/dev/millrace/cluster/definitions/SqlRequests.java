@@ -4,6 +4,7 @@ import dev.millrace.cluster.access.Caller;
 import dev.millrace.cluster.access.Role;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.WorkQueue;
+import dev.millrace.cluster.sequencer.DefinitionTexts;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Definition;
@@ -19,15 +20,16 @@ import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.Schema;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
+import dev.millrace.sql.Inquiry;
 import dev.millrace.sql.SqlCompiler;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.QueryPlan;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -45,17 +47,15 @@ public final class SqlRequests {
             @Nullable ProducerNumber number,
             CompletableFuture<List<StatementResult>> reply) {}
 
-    private record Compiled(
-            Submission.@Nullable Definitions submission,
-            @Nullable MillraceException error) {}
-
     private final Ticks ticks;
+    private final Inquiries inquiries;
     private final WorkQueue shortRequests;
     private final WorkQueue longRequests;
     private long waitingChars;
 
-    public SqlRequests(Environment environment, Ticks ticks) {
+    public SqlRequests(Environment environment, Ticks ticks, DefinitionTexts texts) {
         this.ticks = ticks;
+        inquiries = new Inquiries(environment, ticks, texts);
         shortRequests = environment.newCpuQueue();
         longRequests = environment.newCpuQueue();
     }
@@ -74,51 +74,88 @@ public final class SqlRequests {
     }
 
     private void compile(Request request, boolean viewIsFresh) {
+        Map<String, Schema> schemas = schemas();
+        waitingChars += request.text().length();
+        WorkQueue queue = request.text().length() <= SHORT_REQUEST_CHARS ? shortRequests : longRequests;
+        queue.submit(() -> compileNow(request, schemas, viewIsFresh), rest -> {
+            waitingChars -= request.text().length();
+            rest.run();
+        });
+    }
+
+    private Map<String, Schema> schemas() {
         Map<String, Schema> schemas = new HashMap<>();
         ticks.view()
                 .catalog()
-                .streams()
+                .liveStreams()
                 .forEach(stream -> schemas.put(stream.name().key(), stream.schema()));
-        waitingChars += request.text().length();
-        WorkQueue queue = request.text().length() <= SHORT_REQUEST_CHARS ? shortRequests : longRequests;
-        queue.submit(() -> compile(request, schemas), compiled -> {
-            waitingChars -= request.text().length();
-            MillraceException error = compiled.error();
-            if (error == null) {
-                ticks.submit(Objects.requireNonNull(compiled.submission()), outcome -> reply(request, outcome));
-            } else if (error.code() == ErrorCode.UNKNOWN_STREAM && !viewIsFresh) {
-                ticks.afterFreshTick(() -> compile(request, true), request.reply()::completeExceptionally);
+        return schemas;
+    }
+
+    /** Safe on any thread. Gives what is left to do on the loop. */
+    private Runnable compileNow(Request request, Map<String, Schema> schemas, boolean viewIsFresh) {
+        List<Statement> statements;
+        try {
+            statements = SqlCompiler.compile(request.text(), name -> schemas.get(name.key()));
+            if (!(statements.get(0) instanceof Statement.Ask)) {
+                request.caller().require(Role.DEFINE);
+            }
+        } catch (MillraceException error) {
+            return viewIsFresh
+                    ? () -> request.reply().completeExceptionally(error)
+                    : () -> refuseUnlessChanged(request, schemas, error);
+        }
+        if (statements.get(0) instanceof Statement.Ask) {
+            List<Inquiry> asked = statements.stream()
+                    .map(ask -> ((Statement.Ask) ask).inquiry())
+                    .toList();
+            return () -> inquiries.answer(asked, request.reply());
+        }
+        Submission submission = submissionOf(request, statements);
+        return () -> ticks.submit(submission, outcome -> {
+            if (!viewIsFresh
+                    && outcome instanceof Outcome.Refused refused
+                    && refused.code().retryable()) {
+                compile(request, true);
             } else {
-                request.reply().completeExceptionally(error);
+                reply(request, outcome);
             }
         });
     }
 
-    private static Compiled compile(Request request, Map<String, Schema> schemas) {
-        List<Statement> statements;
-        try {
-            statements = SqlCompiler.compile(request.text(), name -> schemas.get(name.key()));
-            request.caller().require(Role.DEFINE);
-        } catch (MillraceException error) {
-            return new Compiled(null, error);
-        }
+    /** A statement may be bad only because this node has yet to hear of a new stream or column. */
+    private void refuseUnlessChanged(Request request, Map<String, Schema> schemas, MillraceException error) {
+        ticks.afterFreshTick(
+                () -> {
+                    if (schemas().equals(schemas)) {
+                        request.reply().completeExceptionally(error);
+                    } else {
+                        compile(request, true);
+                    }
+                },
+                noTick -> request.reply()
+                        .completeExceptionally(error.code() == ErrorCode.UNKNOWN_STREAM ? noTick : error));
+    }
+
+    private static Submission submissionOf(Request request, List<Statement> statements) {
         List<Definition> definitions = new ArrayList<>(statements.size());
-        Map<String, Integer> checksums = new HashMap<>();
+        IdentityHashMap<Schema, Integer> checksums = new IdentityHashMap<>();
         for (Statement statement : statements) {
             if (statement instanceof Statement.CreateStream stream) {
-                schemas.put(stream.name().key(), stream.schema());
                 definitions.add(new Definition.OfStream(stream));
+            } else if (statement instanceof Statement.AlterStream alter) {
+                definitions.add(new Definition.OfAlteration(alter));
+            } else if (statement instanceof Statement.DropStream drop) {
+                definitions.add(new Definition.OfStreamDrop(drop));
             } else if (statement instanceof Statement.CreateQuery query) {
-                int checksum = checksums.computeIfAbsent(
-                        query.stream().key(), key -> Definition.checksumOf(Objects.requireNonNull(schemas.get(key))));
-                definitions.add(define(query, checksum));
+                definitions.add(define(query, checksums.computeIfAbsent(query.schema(), Definition::checksumOf)));
             } else {
                 definitions.add(new Definition.OfDrop((Statement.DropQuery) statement));
             }
         }
         Bytes text = Bytes.of(request.text().getBytes(StandardCharsets.UTF_8));
         long digest = ~((long) text.checksum() << Integer.SIZE | text.length());
-        return new Compiled(new Submission.Definitions(request.caller(), definitions, request.number(), digest), null);
+        return new Submission.Definitions(request.caller(), definitions, request.number(), digest);
     }
 
     private static Definition define(Statement.CreateQuery query, int schemaChecksum) {
@@ -134,7 +171,8 @@ public final class SqlRequests {
                 Codec.of(QueryPlan.class).encode(plan).toArray(),
                 query.columnNames(),
                 plan instanceof QueryPlan.Windowed windowed ? windowed.sizeMs() : 1,
-                query.retentionMs());
+                query.retentionMs(),
+                query.replaces());
     }
 
     private static void reply(Request request, Outcome outcome) {

@@ -43,12 +43,12 @@ record Start(List<QueryInfo> lives, long after, boolean fromNow) {
             throw new MillraceException(ErrorCode.BAD_REQUEST, "\"after\" of query " + cursor.name() + " is negative");
         }
         QueryInfo oldest = lives.get(0);
-        if (after > 0 && after < Math.min(view.catalog().forgottenThrough(oldest.name()), oldest.startsAt())) {
+        if (after > 0 && after < Math.min(view.catalog().forgottenThrough(oldest.name()), oldest.givesAfter())) {
             throw new MillraceException(
                     ErrorCode.PAST_RETENTION,
                     "results after " + after + " of a dropped query named " + cursor.name()
                             + " are past its retention, and were deleted; the name's next query starts at "
-                            + oldest.startsAt());
+                            + oldest.givesAfter());
         }
         int first = 0;
         while (first < lives.size() - 1 && lives.get(first).endsAt() < after) {

@@ -116,7 +116,7 @@ final class Track {
         }
         if (life.isDropped() && (stopped || through >= life.endsAt()) && lives.remove(life.id()) != null) {
             leaveLeg();
-            if (!life.handedOver()) {
+            if (life.ending() == QueryInfo.Ending.DROPPED) {
                 subscription.send(new ResultLine.Ended(life));
             }
         }
@@ -124,7 +124,7 @@ final class Track {
             return false;
         }
         if (!lives.containsKey(life.id())) {
-            boolean sameQuery = life.handedOver();
+            boolean sameQuery = life.ending() == QueryInfo.Ending.MOVED;
             life = lives.firstEntry().getValue();
             // A page may have taken the old life far past its end, which says nothing about this one.
             after = Math.max(clientAfter, life.givesAfter());

@@ -13,6 +13,7 @@ import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The door of the log. It refuses a request before spending anything on it, or else parses it and passes it on. */
@@ -130,8 +131,23 @@ final class Intake {
                 packer.add(stream, parcel);
             };
         } catch (MillraceException badBody) {
-            return () -> ticket.fail(badBody);
+            return () -> refuseUnlessChanged(
+                    stream, fresh -> parse(fresh, format, body, number, ticket), () -> ticket.fail(badBody));
         }
+    }
+
+    /** A body may be bad only because this node has yet to hear of a new column, or of a new stream of that name. */
+    private void refuseUnlessChanged(StreamInfo stream, Consumer<StreamInfo> again, Runnable refuse) {
+        ticks.afterFreshTick(
+                () -> {
+                    StreamInfo fresh = ticks.view().catalog().stream(stream.name());
+                    if (fresh == null || fresh.equals(stream)) {
+                        refuse.run();
+                    } else {
+                        again.accept(fresh);
+                    }
+                },
+                noTick -> refuse.run());
     }
 
     /** A request that was let in. Its bytes count against the limit until it is answered. */

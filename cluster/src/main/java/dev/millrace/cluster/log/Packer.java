@@ -95,7 +95,9 @@ final class Packer {
             }
         }
         OpenBatch batch = openByStream.get(stream.id());
-        if (batch == null || !batch.hasRoomFor(parcel)) {
+        if (batch == null
+                || !batch.hasRoomFor(parcel)
+                || batch.stream.schema().version() != stream.schema().version()) {
             if (batch != null) {
                 send(batch);
             }
@@ -125,12 +127,13 @@ final class Packer {
         }
         BatchId id = new BatchId(self.incarnation(), ++lastNumber);
         int streamId = batch.stream.id();
+        int schemaVersion = batch.stream.schema().version();
         long deadline = ticks.view().time() + DEADLINE_MS;
         copier.copy(
                 ticks.view().member(self.id()),
                 new Copy(id, batch.stream.retentionMs(), deadline, batch.joinRows()),
                 holders -> ticks.submit(
-                        new Submission.DurableBatch(id, streamId, holders, requests, deadline),
+                        new Submission.DurableBatch(id, streamId, schemaVersion, holders, requests, deadline),
                         outcome -> answer(requests, answers, outcome)),
                 failAll);
     }

@@ -9,18 +9,23 @@ import dev.millrace.cluster.view.HeavyLane;
 import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.MillraceException;
+import dev.millrace.records.Name;
+import dev.millrace.sql.Inquiry;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** What only voters keep of the catalog: the text of each definition, and which lanes each stream feeds. */
 final class Registry {
@@ -35,6 +40,10 @@ final class Registry {
     private final List<Map<Lane, Integer>> liveQueriesByLane = new ArrayList<>();
     private final HeavyQueries heavy = new HeavyQueries();
     private final Owners owners = new Owners();
+
+    /** By understudy's id, worked out when first needed. Never iterated. */
+    private final Map<Long, Succession> successions = new HashMap<>();
+
     private long nextQueryId;
 
     Registry(ClusterView view) {
@@ -75,13 +84,15 @@ final class Registry {
         enact(new Change.QueryCreated(query.understudy(nextQueryId, to, view.time())), queryText(query.id()), make);
     }
 
-    /** An understudy takes over once every window that is still open began after it did. */
+    /** Lets each understudy take over whose {@link Succession} is due. */
     void finishMoves(Consumer<Change> make) {
         long time = view.time();
         for (QueryInfo understudy : List.copyOf(view.catalog().understudies())) {
-            if (time + 1 - understudy.sizeMs() >= understudy.registration().startsAt()) {
-                List<QueryInfo> lives = view.catalog().lives(understudy.name());
-                QueryInfo query = lives.get(lives.size() - 1);
+            Succession succession = successions.computeIfAbsent(
+                    understudy.id(), id -> Succession.of(newestLife(understudy.name()), understudy));
+            if (succession.isDueAt(time)) {
+                QueryInfo query = newestLife(understudy.name());
+                successions.remove(understudy.id());
                 make.accept(new Change.QueryHandedOver(query.id(), understudy.id(), time));
                 enact(new Change.QueryDropped(query.id(), query.shard(), time), "", make);
             }
@@ -104,6 +115,21 @@ final class Registry {
         return Objects.requireNonNull(queryTexts.get(queryId)).text();
     }
 
+    /** The newest statement that defines the subject, which has a kind, or "" if it is not live. */
+    String textOf(Inquiry.Subject subject) {
+        if (subject.kind() == Inquiry.Kind.STREAM) {
+            StreamInfo stream = view.catalog().stream(subject.name());
+            return stream == null ? "" : streamText(stream.id());
+        }
+        return Stream.concat(
+                        view.catalog().lives(subject.name()).stream(),
+                        Stream.ofNullable(view.catalog().understudy(subject.name())))
+                .filter(view.catalog()::isNewestDefinition)
+                .findAny()
+                .map(query -> queryText(query.id()))
+                .orElse("");
+    }
+
     Saved snapshot() {
         return new Saved(nextQueryId, List.copyOf(streamTexts), List.copyOf(queryTexts.values()), owners.snapshot());
     }
@@ -113,6 +139,7 @@ final class Registry {
         streamTexts.clear();
         queryTexts.clear();
         heavy.clear();
+        successions.clear();
         liveQueriesByLane.clear();
         saved.streamTexts().forEach(this::addStream);
         saved.queryTexts().forEach(this::addQuery);
@@ -128,10 +155,18 @@ final class Registry {
         } else if (change instanceof Change.QueryDropped dropped) {
             queryTexts.remove(dropped.queryId());
             heavy.remove(dropped.queryId());
+            successions.remove(dropped.queryId());
             count(dropped.queryId(), -1);
-        } else {
+        } else if (change instanceof Change.StreamDropped dropped) {
+            streamTexts.set(dropped.streamId(), "");
+        } else if (change instanceof Change.StreamCreated) {
             addStream(text);
         }
+    }
+
+    private QueryInfo newestLife(Name name) {
+        List<QueryInfo> lives = view.catalog().lives(name);
+        return lives.get(lives.size() - 1);
     }
 
     private void addStream(String text) {

@@ -77,6 +77,10 @@ public final class Sequencer implements Root {
         return started;
     }
 
+    SequencerState state() {
+        return state;
+    }
+
     /** Of use on the leader only. */
     public Reports reports() {
         return reports;

@@ -8,17 +8,20 @@ import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Outcome;
+import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.ProducerNumber;
+import dev.millrace.sql.Inquiry;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +57,10 @@ final class SequencerState {
         return audit;
     }
 
+    String textOf(Inquiry.Subject subject) {
+        return registry.textOf(subject);
+    }
+
     boolean isNew(Envelope envelope) {
         return origins.isNew(envelope);
     }
@@ -73,7 +80,9 @@ final class SequencerState {
             if (!origins.claim(envelope)) {
                 continue;
             }
-            if (envelope.submission() instanceof Submission.DurableBatch batch && time <= batch.deadline()) {
+            if (envelope.submission() instanceof Submission.DurableBatch batch
+                    && time <= batch.deadline()
+                    && outdated(batch) == null) {
                 long firstOffset = nextOffsets.computeIfAbsent(batch.streamId(), view::nextOffset);
                 List<Outcome.LeftOut> exceptions = new ArrayList<>();
                 TickBatch logged = log(batch, time, firstOffset, exceptions);
@@ -174,9 +183,12 @@ final class SequencerState {
                 make(new Change.LossAccepted(view.tickIndex()));
                 return new Outcome.Done();
             });
-        } else if (submission instanceof Submission.DurableBatch) {
-            return new Outcome.Refused(
-                    ErrorCode.UNAVAILABLE, "the records took too long to reach the leader; nothing was applied");
+        } else if (submission instanceof Submission.DurableBatch batch) {
+            return Objects.requireNonNullElse(
+                    outdated(batch),
+                    new Outcome.Refused(
+                            ErrorCode.UNAVAILABLE,
+                            "the records took too long to reach the leader; nothing was applied"));
         }
         return new Outcome.Done();
     }
@@ -186,6 +198,23 @@ final class SequencerState {
         Outcome outcome = request.get();
         audit.add(caller, changes.subList(before, changes.size()), view);
         return outcome;
+    }
+
+    /** Why a batch that was read with an earlier view of its stream cannot be taken, if so. */
+    private Outcome.@Nullable Refused outdated(Submission.DurableBatch batch) {
+        StreamInfo stream = view.catalog().stream(batch.streamId());
+        StreamInfo named = view.catalog().stream(stream.name());
+        if (named == null) {
+            return new Outcome.Refused(
+                    ErrorCode.UNKNOWN_STREAM,
+                    "there is no stream named " + stream.name().written());
+        }
+        boolean mayLackValues = stream.schema().ignoresUnknownFields()
+                && batch.schemaVersion() < stream.schema().version();
+        return named.id() != stream.id() || mayLackValues
+                ? new Outcome.Refused(
+                        ErrorCode.UNAVAILABLE, stream.name().written() + " changed meanwhile; nothing was applied")
+                : null;
     }
 
     private Outcome define(Submission.Definitions request) {
@@ -202,7 +231,10 @@ final class SequencerState {
             }
         }
         Outcome outcome = registry.define(request.caller(), request.statements(), view.time(), this::make);
-        if (number != null) {
+
+        boolean toBePlannedAgain =
+                outcome instanceof Outcome.Refused refused && refused.code().retryable();
+        if (number != null && !toBePlannedAgain) {
             producers.rememberDefinitions(number, request.digest(), view.time(), outcome);
         }
         return outcome;

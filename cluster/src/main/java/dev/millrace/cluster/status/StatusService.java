@@ -82,7 +82,7 @@ public final class StatusService {
                 messenger.address(),
                 ready,
                 view.time(),
-                view.catalog().streams().size(),
+                view.catalog().liveStreams().size(),
                 view.catalog().liveQueryCount(),
                 nodes,
                 shards,

@@ -8,12 +8,13 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +25,8 @@ public final class Catalog {
     private record Expiry(long time, QueryInfo query) {}
 
     private final List<StreamInfo> streams = new ArrayList<>();
-    private final Map<String, StreamInfo> streamsByKey = new HashMap<>();
+    private final Map<String, StreamInfo> streamsByKey = new LinkedHashMap<>();
+    private final Set<String> droppedStreamKeys = new HashSet<>();
     private final Long2ObjectLinkedOpenHashMap<QueryInfo> queries = new Long2ObjectLinkedOpenHashMap<>();
     private final Map<String, List<QueryInfo>> livesByKey = new Object2ObjectOpenHashMap<>();
     private final PriorityQueue<Expiry> droppedByExpiry = new PriorityQueue<>(Comparator.comparingLong(Expiry::time)
@@ -34,9 +36,23 @@ public final class Catalog {
     private final Map<String, QueryInfo> understudiesByKey = new LinkedHashMap<>();
     private int liveQueryCount;
 
-    /** By id, from 0. */
+    /** By id, from 0. Dropped ones are among them. */
     public List<StreamInfo> streams() {
         return Collections.unmodifiableList(streams);
+    }
+
+    /** In order of id. */
+    public Collection<StreamInfo> liveStreams() {
+        return Collections.unmodifiableCollection(streamsByKey.values());
+    }
+
+    public boolean isLive(StreamInfo stream) {
+        StreamInfo named = stream(stream.name());
+        return named != null && named.id() == stream.id();
+    }
+
+    public boolean hasDroppedStream(Name name) {
+        return droppedStreamKeys.contains(name.key());
     }
 
     public StreamInfo stream(int id) {
@@ -74,6 +90,15 @@ public final class Catalog {
         return understudiesByKey.get(name.key());
     }
 
+    /** Whether this is what a live query's name was last defined as: its replacement if one waits, or else its life. */
+    public boolean isNewestDefinition(QueryInfo query) {
+        if (query.isDropped() || query.isUnderstudy()) {
+            return !query.isDropped() && query.isReplacement();
+        }
+        QueryInfo understudy = understudiesByKey.isEmpty() ? null : understudy(query.name());
+        return understudy == null || !understudy.isReplacement();
+    }
+
     /** The registrations that have given windows under this name, oldest first. */
     public List<QueryInfo> lives(Name name) {
         return livesByKey.getOrDefault(name.key(), List.of());
@@ -99,6 +124,18 @@ public final class Catalog {
         streamsByKey.put(stream.name().key(), stream);
     }
 
+    void alter(Change.StreamAltered change) {
+        StreamInfo stream = streams.get(change.streamId()).withSchema(change.schema());
+        streams.set(stream.id(), stream);
+        streamsByKey.put(stream.name().key(), stream);
+    }
+
+    void dropStream(int id) {
+        String key = streams.get(id).name().key();
+        streamsByKey.remove(key);
+        droppedStreamKeys.add(key);
+    }
+
     /** Adds the query, or replaces the one with its id. */
     void put(QueryInfo query) {
         QueryInfo before = queries.put(query.id(), query);
@@ -114,25 +151,29 @@ public final class Catalog {
         } else if (!query.isDropped()) {
             understudiesByKey.put(key, query);
         }
-        if (query.isDropped() && !query.handedOver()) {
+        if (query.isDropped() && query.ending() != QueryInfo.Ending.MOVED) {
             droppedByExpiry.add(new Expiry(expiry(query), query));
         }
     }
 
     void handOver(Change.QueryHandedOver handover) {
-        put(queries.get(handover.queryId()).asHandedOver());
-        put(queries.get(handover.understudyId()).takingOverAt(handover.time()));
+        QueryInfo understudy = queries.get(handover.understudyId());
+        put(queries.get(handover.queryId()).handedOverTo(understudy));
+        put(understudy.takingOverAt(handover.time()));
     }
 
-    /** A registration that was handed over stays as long as its heir, so that a reader can learn what was deleted. */
+    /** A registration that moved stays as long as its heir, so that a reader can learn what was deleted. */
     void forgetExpiredBy(long time) {
         while (!droppedByExpiry.isEmpty() && droppedByExpiry.element().time() <= time) {
             QueryInfo query = droppedByExpiry.remove().query();
-            forgotten.add(query);
             queries.remove(query.id());
+            if (query.isUnderstudy()) {
+                continue;
+            }
+            forgotten.add(query);
             List<QueryInfo> lives = new ArrayList<>();
             for (QueryInfo life : lives(query.name())) {
-                if (life.startsAt() == query.startsAt()) {
+                if (life.startsAt() == query.startsAt() && life.id() <= query.id()) {
                     queries.remove(life.id());
                 } else {
                     lives.add(life);

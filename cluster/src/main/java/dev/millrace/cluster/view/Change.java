@@ -2,6 +2,7 @@ package dev.millrace.cluster.view;
 
 import dev.millrace.cluster.access.Token;
 import dev.millrace.engine.time.Gap;
+import dev.millrace.records.Schema;
 import java.util.List;
 
 /** A change to the {@link ClusterView}. Stored by position, so new kinds go last. */
@@ -42,9 +43,15 @@ public sealed interface Change {
 
     /** This tick came over a second after the one before. It is the first of the tick's changes. */
     record TimeSkipped(Gap gap) implements Change {}
+
     /** Adds the token, or replaces the one with its name. */
     record TokenChanged(Token token) implements Change {}
 
     /** An operator's word that windows may go on without any batch through this tick whose every copy is gone. */
     record LossAccepted(long throughTick) implements Change {}
+
+    record StreamAltered(int streamId, Schema schema) implements Change {}
+
+    /** Frees the stream's name. Its id stays taken, and its records stay until their retention ends. */
+    record StreamDropped(int streamId) implements Change {}
 }

@@ -149,6 +149,10 @@ public final class ClusterView {
         if (change instanceof Change.StreamCreated created) {
             catalog.add(created.stream());
             nextOffsets = Arrays.copyOf(nextOffsets, catalog.streams().size());
+        } else if (change instanceof Change.StreamAltered altered) {
+            catalog.alter(altered);
+        } else if (change instanceof Change.StreamDropped dropped) {
+            catalog.dropStream(dropped.streamId());
         } else if (change instanceof Change.QueryCreated created) {
             catalog.put(created.query());
         } else if (change instanceof Change.QueryDropped dropped) {
@@ -206,7 +210,12 @@ public final class ClusterView {
             changes.add(new Change.ReplicasChanged(partition, replicas(partition)));
         }
         heavyLanes.values().forEach(lane -> changes.add(new Change.HeavyLaneChanged(lane)));
-        catalog.streams().forEach(stream -> changes.add(new Change.StreamCreated(stream)));
+        for (StreamInfo stream : catalog.streams()) {
+            changes.add(new Change.StreamCreated(stream));
+            if (!catalog.isLive(stream)) {
+                changes.add(new Change.StreamDropped(stream.id()));
+            }
+        }
         catalog.queries().forEach(query -> changes.add(new Change.QueryCreated(query)));
         changes.add(catalog.forgotten().snapshot());
         return new Snapshot(tickIndex, time, nextOffsets.clone(), changes);

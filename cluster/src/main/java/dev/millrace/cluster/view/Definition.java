@@ -27,8 +27,13 @@ public sealed interface Definition {
             byte[] encodedPlan,
             List<String> columnNames,
             long sizeMs,
-            long retentionMs)
+            long retentionMs,
+            boolean replaces)
             implements Definition {}
 
     record OfDrop(Statement.DropQuery statement) implements Definition {}
+
+    record OfAlteration(Statement.AlterStream statement) implements Definition {}
+
+    record OfStreamDrop(Statement.DropStream statement) implements Definition {}
 }

@@ -14,9 +14,11 @@ public sealed interface Submission {
     /**
      * A batch that enough of its holders have synced. Submit each one once.
      *
+     * @param schemaVersion of the schema that its requests were read with
      * @param deadline a tick with a later time must refuse it, since its holders count its retention from then
      */
-    record DurableBatch(BatchId id, int streamId, int[] holders, List<Request> requests, long deadline)
+    record DurableBatch(
+            BatchId id, int streamId, int schemaVersion, int[] holders, List<Request> requests, long deadline)
             implements Submission {}
 
     record Definitions(

@@ -164,7 +164,7 @@ class SequencerStateTest {
         List<Submission.Request> requests = LongStream.of(sequences)
                 .mapToObj(sequence -> new Submission.Request(10, new ProducerNumber("p", sequence), sequence))
                 .toList();
-        return new Submission.DurableBatch(new BatchId(1, envelopesMade), 0, new int[] {0}, requests, deadline);
+        return new Submission.DurableBatch(new BatchId(1, envelopesMade), 0, 0, new int[] {0}, requests, deadline);
     }
 
     private static Definition query(String name, String text) {
@@ -182,7 +182,8 @@ class SequencerStateTest {
                 Codec.of(QueryPlan.class).encode(compiled.plan()).toArray(),
                 List.of("id"),
                 1,
-                RETENTION_MS);
+                RETENTION_MS,
+                false);
     }
 
     private static Definition drop(String name) {

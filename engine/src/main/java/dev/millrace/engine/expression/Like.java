@@ -1,13 +1,13 @@
 package dev.millrace.engine.expression;
 
 /** Matches LIKE patterns, in time no worse than the text's length times the pattern's. */
-final class Like {
+public final class Like {
     static final int NO_ESCAPE = -1;
 
     private Like() {}
 
     /** After a mismatch only the latest % takes more text: whatever an earlier one could take, that one can too. */
-    static boolean matches(String text, String pattern, int escape) {
+    public static boolean matches(String text, String pattern, int escape) {
         int inText = 0;
         int inPattern = 0;
         int retryInText = 0;

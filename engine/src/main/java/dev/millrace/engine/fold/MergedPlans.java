@@ -9,7 +9,6 @@ import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.QueryPlan;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -25,7 +24,10 @@ import java.util.TreeMap;
 public final class MergedPlans implements MegaGraph {
     private final int partitions;
     private final FoldWorkspace work = new FoldWorkspace();
-    private final Int2ObjectOpenHashMap<StreamGraph> streams = new Int2ObjectOpenHashMap<>();
+
+    /** By stream and version of its schema. */
+    private final Long2ObjectOpenHashMap<StreamGraph> streams = new Long2ObjectOpenHashMap<>();
+
     private final Long2ObjectOpenHashMap<SharedFold.Member> queries = new Long2ObjectOpenHashMap<>();
     private final Map<FoldIdentity, SharedFold> folds = new Object2ObjectOpenHashMap<>();
     private final PriorityQueue<SharedFold.Member> ending =
@@ -48,7 +50,7 @@ public final class MergedPlans implements MegaGraph {
         FoldIdentity identity = new FoldIdentity(query, plan.filter(), shape);
         SharedFold fold = folds.get(identity);
         if (fold == null) {
-            fold = streams.computeIfAbsent(query.streamId(), id -> new StreamGraph())
+            fold = streams.computeIfAbsent(keyOf(query), key -> new StreamGraph(query.schemaVersion()))
                     .add(identity, plan.filter(), shape);
             folds.put(identity, fold);
         }
@@ -73,8 +75,8 @@ public final class MergedPlans implements MegaGraph {
             SharedFold.Member member = ending.remove();
             if (!member.fold.leave(member)) {
                 folds.remove(member.fold.identity);
-                if (!streams.get(member.query.streamId()).remove(member.fold)) {
-                    streams.remove(member.query.streamId());
+                if (!streams.get(keyOf(member.query)).remove(member.fold)) {
+                    streams.remove(keyOf(member.query));
                 }
             }
         }
@@ -89,10 +91,16 @@ public final class MergedPlans implements MegaGraph {
 
     @Override
     public void fold(LoggedRows batch, List<Fold> into) {
-        StreamGraph stream = streams.get(batch.streamId());
-        if (stream == null) {
-            return;
+        // Any query on a later version started after the batch.
+        for (int version = 0; version <= batch.schema().version(); version++) {
+            StreamGraph stream = streams.get(keyOf(batch.streamId(), version));
+            if (stream != null) {
+                fold(batch, stream, into);
+            }
         }
+    }
+
+    private void fold(LoggedRows batch, StreamGraph stream, List<Fold> into) {
         List<OpenFold> open = new ArrayList<>(into.size());
         for (Fold fold : into) {
             ((OpenFold) fold).moveTo(batch.acceptedAt(), changes);
@@ -104,6 +112,14 @@ public final class MergedPlans implements MegaGraph {
     @Override
     public Bytes combine(Lane lane, List<Bytes> partials) {
         return Combiner.combine(lane, partials);
+    }
+
+    private static long keyOf(RegisteredQuery query) {
+        return keyOf(query.streamId(), query.schemaVersion());
+    }
+
+    private static long keyOf(int streamId, int schemaVersion) {
+        return (long) schemaVersion << Integer.SIZE | streamId;
     }
 
     private void noteChange(SharedFold.Member member, long time) {

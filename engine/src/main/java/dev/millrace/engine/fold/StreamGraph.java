@@ -13,12 +13,17 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The folds of one stream, in all lanes. */
+/** The folds of one version of a stream's schema, in all lanes. */
 final class StreamGraph {
+    private final int schemaVersion;
     private final Map<Lane, LaneGraph> lanes = new EnumMap<>(Lane.class);
 
     /** Made for the first batch, since most nodes never see most streams. */
     private @Nullable RowBlock block;
+
+    StreamGraph(int schemaVersion) {
+        this.schemaVersion = schemaVersion;
+    }
 
     SharedFold add(FoldIdentity identity, Expr filter, FoldShape shape) {
         return lanes.computeIfAbsent(identity.example().lane(), LaneGraph::new).add(identity, filter, shape);
@@ -36,7 +41,7 @@ final class StreamGraph {
     }
 
     void fold(LoggedRows batch, List<OpenFold> into, FoldWorkspace work) {
-        boolean[] wanted = new boolean[batch.schema().columns().size() + 1];
+        boolean[] wanted = new boolean[batch.schema().widthAt(schemaVersion) + 1];
         List<Runnable> steps = new ArrayList<>();
         for (OpenFold fold : into) {
             LaneGraph graph = lanes.get(fold.lane());
@@ -53,7 +58,7 @@ final class StreamGraph {
 
     private RowBlock blockFor(Schema schema) {
         if (block == null) {
-            block = new RowBlock(schema);
+            block = new RowBlock(schema.asOf(schemaVersion));
         }
         return block;
     }

@@ -55,9 +55,14 @@ public final class Groups extends GroupRecords {
     private long unsortedLookups;
 
     public Groups(CellLayout layout) {
-        super(CELL + layout.wordCount());
+        super(wordsInPane(layout));
         this.layout = layout;
         history = new History(layout);
+    }
+
+    /** What a group keeps for each slide in which it has rows. */
+    public static int wordsInPane(CellLayout layout) {
+        return CELL + layout.wordCount();
     }
 
     /** Merges a run of written cells into distinct groups, whose numbers it overwrites. Returns how many panes began. */

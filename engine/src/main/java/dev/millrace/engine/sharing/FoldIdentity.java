@@ -35,7 +35,7 @@ public final class FoldIdentity {
     }
 
     private static boolean share(RegisteredQuery one, RegisteredQuery other) {
-        if (one.streamId() != other.streamId() || one.lane() != other.lane() || one.partition() != other.partition()) {
+        if (!one.readsSameRowsAs(other) || one.lane() != other.lane() || one.partition() != other.partition()) {
             return false;
         }
         if (Arrays.equals(one.encodedPlan(), other.encodedPlan())) {

@@ -16,16 +16,21 @@ final class ChunkFormat {
 
     private ChunkFormat() {}
 
-    /** Reads a chunk's header, and returns its row count. */
-    static int readHeader(ByteReader in, int columnCount) {
+    /** Reads the start of a chunk's header. */
+    static int readColumnCount(ByteReader in, int least, int most) {
         int version = in.getByte();
         if (version != VERSION) {
             throw new MalformedBytesException("format version " + version + " is not supported");
         }
         long columns = in.getUnsigned();
-        if (columns != columnCount) {
-            throw new MalformedBytesException("it has " + columns + " columns, and the stream has " + columnCount);
+        if (columns < least || columns > most) {
+            throw new MalformedBytesException("it has " + columns + " columns, and the stream has " + most);
         }
+        return (int) columns;
+    }
+
+    /** Reads the rest of the header. */
+    static int readRowCount(ByteReader in) {
         long rows = in.getUnsigned();
         if (rows < 1 || rows > ColumnBatch.MAX_ROWS) {
             throw new MalformedBytesException("it claims " + rows + " rows, not 1 to " + ColumnBatch.MAX_ROWS);
@@ -40,6 +45,11 @@ final class ChunkFormat {
     @SuppressWarnings("EnumOrdinal") // ColumnType promises to keep its order.
     static int typeCode(ColumnType type) {
         return type.ordinal();
+    }
+
+    @SuppressWarnings("EnumOrdinal") // As above.
+    static ColumnType typeOf(int tag) {
+        return ColumnType.values()[tag & TYPE_MASK];
     }
 
     static int bytesFor(int bits) {

@@ -15,7 +15,10 @@ final class EncodedColumn {
 
     /** Becomes a view of the next column, and moves the reader past it. */
     void read(ByteReader in, ColumnType type, int rows) {
-        int tag = in.getByte();
+        read(in, in.getByte(), type, rows);
+    }
+
+    private void read(ByteReader in, int tag, ColumnType type, int rows) {
         scale = tag >>> ChunkFormat.SCALE_SHIFT;
         if ((tag & ChunkFormat.TYPE_MASK) != ChunkFormat.typeCode(type) || (scale != 0 && type != ColumnType.DOUBLE)) {
             throw new MalformedBytesException("it is not encoded as " + type);
@@ -33,6 +36,12 @@ final class EncodedColumn {
             }
         }
         values.read(in, valueCount);
+    }
+
+    /** Moves the reader past a column of whatever type. */
+    void skip(ByteReader in, int rows) {
+        int tag = in.getByte();
+        read(in, tag, ChunkFormat.typeOf(tag), rows);
     }
 
     private int countNulls(int rows) {

@@ -17,6 +17,7 @@ public final class RowsChecker {
     private static final long NEGATIVE_ZERO = Double.doubleToRawLongBits(-0.0);
 
     private final List<Column> columns;
+    private final int firstWidth;
     private final ByteReader in;
     private final EncodedColumn column = new EncodedColumn();
     private int rowCount;
@@ -24,6 +25,7 @@ public final class RowsChecker {
 
     private RowsChecker(Schema schema, Bytes rows) {
         columns = schema.columns();
+        firstWidth = schema.widthAt(0);
         in = new ByteReader(rows);
     }
 
@@ -39,8 +41,9 @@ public final class RowsChecker {
     private void checkChunk() {
         int index = -1;
         try {
-            int rows = ChunkFormat.readHeader(in, columns.size());
-            for (index = 0; index < columns.size(); index++) {
+            int width = ChunkFormat.readColumnCount(in, firstWidth, columns.size());
+            int rows = ChunkFormat.readRowCount(in);
+            for (index = 0; index < width; index++) {
                 checkColumn(columns.get(index).type(), rows);
             }
             rowCount += rows;

@@ -4,11 +4,15 @@ import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.Invariants;
+import dev.millrace.records.Limits;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
 
-/** Decodes rows that {@link RowsWriter} wrote or {@link RowsChecker} passed. Reusable, and for one thread. */
+/**
+ * Decodes rows that {@link RowsWriter} wrote or {@link RowsChecker} passed. Reusable, and for one thread. The rows may be
+ * of any version of the stream: columns that they lack are NULL, and those that the reader lacks are skipped.
+ */
 public final class RowsReader {
     private final ColumnType[] types;
     private final EncodedColumn column = new EncodedColumn();
@@ -17,6 +21,8 @@ public final class RowsReader {
 
     /** The row count of a chunk whose header has been read but which did not fit, or 0. */
     private int waitingRows;
+
+    private int chunkWidth;
 
     public RowsReader(List<ColumnType> types) {
         this.types = types.toArray(ColumnType[]::new);
@@ -39,23 +45,35 @@ public final class RowsReader {
         int filled = 0;
         while (waitingRows > 0 || in.remaining() > 0) {
             if (waitingRows == 0) {
-                waitingRows = ChunkFormat.readHeader(in, types.length);
+                chunkWidth = ChunkFormat.readColumnCount(in, 0, Limits.COLUMNS);
+                waitingRows = ChunkFormat.readRowCount(in);
             }
             if (waitingRows > room - filled) {
                 Invariants.check(filled > 0, "a batch has room for a chunk");
                 break;
             }
-            for (int index = 0; index < types.length; index++) {
-                column.read(in, types[index], waitingRows);
-                if (wantedColumns[index]) {
-                    decode(into.column(index), filled, waitingRows);
-                }
-            }
+            readChunk(into, wantedColumns, filled, waitingRows);
             filled += waitingRows;
             waitingRows = 0;
         }
         into.setRowCount(filled);
         return filled > 0;
+    }
+
+    private void readChunk(ColumnBatch into, boolean[] wantedColumns, int at, int rows) {
+        for (int index = 0; index < types.length; index++) {
+            if (index < chunkWidth) {
+                column.read(in, types[index], rows);
+                if (wantedColumns[index]) {
+                    decode(into.column(index), at, rows);
+                }
+            } else if (wantedColumns[index]) {
+                spreadAroundNulls(into.column(index), at, rows, 0);
+            }
+        }
+        for (int index = types.length; index < chunkWidth; index++) {
+            column.skip(in, rows);
+        }
     }
 
     private void decode(ColumnVector into, int at, int rows) {
@@ -94,7 +112,7 @@ public final class RowsReader {
     private void spreadAroundNulls(ColumnVector vector, int at, int rows, int count) {
         int from = at + count;
         for (int row = at + rows - 1; row >= from; row--) {
-            boolean isNull = column.isNull(row - at);
+            boolean isNull = count == 0 || column.isNull(row - at);
             if (isNull) {
                 vector.setNull(row);
             } else {

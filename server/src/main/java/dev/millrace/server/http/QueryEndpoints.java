@@ -1,13 +1,10 @@
 package dev.millrace.server.http;
 
-import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.records.Limits;
 import dev.millrace.records.ProducerNumber;
-import java.util.List;
 
 /** Defining queries, and following their results. */
 final class QueryEndpoints {
-    record SqlReply(List<StatementResult> results) {}
 
     private QueryEndpoints() {}
 
@@ -15,7 +12,7 @@ final class QueryEndpoints {
         ProducerNumber number = Requests.producerNumber(request.headers());
         return new Call(
                 Limits.SQL_REQUEST_BYTES,
-                body -> request.reply(request.node().sql(Requests.utf8(body), number), SqlReply::new));
+                body -> request.reply(request.node().sql(Requests.utf8(body), number), SqlReply::of));
     }
 
     static Call subscribe(Request request) {

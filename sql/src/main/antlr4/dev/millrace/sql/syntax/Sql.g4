@@ -6,9 +6,25 @@ options { caseInsensitive = true; }
 
 statement
     : CREATE STREAM name '(' column (',' column)* ')' settings? EOF       # createStream
-    | CREATE QUERY name before=settings? AS select after=settings? EOF    # createQuery
+    | CREATE (OR REPLACE)? QUERY name before=settings? AS select after=settings? EOF # createQuery
     | DROP QUERY name EOF                                                 # dropQuery
+    | DROP STREAM name CASCADE? EOF                                       # dropStream
+    | ALTER STREAM name ADD COLUMN? column (',' ADD COLUMN? column)* EOF  # alterStream
+    | inquiry EOF                                                         # ask
     ;
+
+inquiry
+    : SHOW CREATE ALL                                                     # showCreateAll
+    | SHOW CREATE subject                                                 # showCreate
+    | SHOW name (LIKE pattern=STRING)? limit?                             # show
+    | (DESCRIBE | DESC) subject                                           # describe
+    | EXPLAIN QUERY? name                                                 # explainQuery
+    | EXPLAIN (CREATE (OR REPLACE)? QUERY name settings? AS)? select settings? # explainSelect
+    ;
+
+subject : kind=(STREAM | QUERY)? name ;
+
+limit : LIMIT INTEGER ;
 
 column : columnName=name type=name ;
 
@@ -54,8 +70,8 @@ value
     | TIMESTAMP STRING                                                # timestampLiteral
     | interval                                                        # intervalLiteral
     | CAST '(' condition AS name ')'                                  # cast
-    | CASE subject=condition? branch+ (ELSE otherwise=condition)? END # choice
-    | IDENTIFIER '(' (star='*' | condition (',' condition)*)? ')'     # call
+    | CASE compared=condition? branch+ (ELSE otherwise=condition)? END # choice
+    | (IDENTIFIER | REPLACE) '(' (star='*' | condition (',' condition)*)? ')'     # call
     | (qualifier=name '.')? columnName=name                           # reference
     | '(' condition ')'                                               # parenthesized
     | sign=('-' | '+') value                                          # signed
@@ -69,6 +85,7 @@ branch : WHEN when=condition THEN then=condition ;
 name
     : IDENTIFIER | QUOTED_NAME
     | BY | CAST | CREATE | DESCRIPTOR | DROP | END | ESCAPE | INTERVAL | QUERY | STREAM | TABLE | TIMESTAMP | UNIT
+    | ADD | ALL | ALTER | CASCADE | COLUMN | DESC | DESCRIBE | EXPLAIN | LIMIT | REPLACE | SHOW
     ;
 
 // Reserved words.
@@ -96,15 +113,26 @@ WHERE : 'WHERE' ;
 WITH : 'WITH' ;
 
 // Words that also work as names.
+ADD : 'ADD' ;
+ALL : 'ALL' ;
+ALTER : 'ALTER' ;
 BY : 'BY' ;
+CASCADE : 'CASCADE' ;
 CAST : 'CAST' ;
+COLUMN : 'COLUMN' ;
 CREATE : 'CREATE' ;
+DESC : 'DESC' ;
+DESCRIBE : 'DESCRIBE' ;
 DESCRIPTOR : 'DESCRIPTOR' ;
 DROP : 'DROP' ;
 END : 'END' ;
 ESCAPE : 'ESCAPE' ;
+EXPLAIN : 'EXPLAIN' ;
 INTERVAL : 'INTERVAL' ;
+LIMIT : 'LIMIT' ;
 QUERY : 'QUERY' ;
+REPLACE : 'REPLACE' ;
+SHOW : 'SHOW' ;
 STREAM : 'STREAM' ;
 TABLE : 'TABLE' ;
 TIMESTAMP : 'TIMESTAMP' ;

@@ -137,7 +137,7 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
 
     @Override
     public Expr visitChoice(SqlParser.ChoiceContext choice) {
-        Expr subject = choice.subject == null ? null : bind(choice.subject);
+        Expr subject = choice.compared == null ? null : bind(choice.compared);
         List<Expr> conditions = new ArrayList<>();
         List<Expr> values = new ArrayList<>();
         for (SqlParser.BranchContext branch : choice.branch()) {

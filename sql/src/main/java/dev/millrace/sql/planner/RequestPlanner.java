@@ -5,40 +5,66 @@ import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
+import dev.millrace.sql.Inquiry;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.syntax.SqlErrors;
+import dev.millrace.sql.syntax.SqlParser.AlterStreamContext;
+import dev.millrace.sql.syntax.SqlParser.AskContext;
 import dev.millrace.sql.syntax.SqlParser.ColumnContext;
 import dev.millrace.sql.syntax.SqlParser.CreateQueryContext;
 import dev.millrace.sql.syntax.SqlParser.CreateStreamContext;
 import dev.millrace.sql.syntax.SqlParser.DropQueryContext;
+import dev.millrace.sql.syntax.SqlParser.DropStreamContext;
 import dev.millrace.sql.syntax.SqlParser.NameContext;
+import dev.millrace.sql.syntax.SqlParser.SelectContext;
 import dev.millrace.sql.syntax.SqlParser.SourceContext;
 import dev.millrace.sql.syntax.SqlParser.StatementContext;
 import dev.millrace.sql.syntax.Tokens;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 
-/** Plans one request's statements in order, each seeing the streams that earlier ones create. */
+/** Plans one request's statements in order, each seeing the streams as earlier ones leave them. */
 public final class RequestPlanner {
     private final Function<Name, @Nullable Schema> existingStreams;
     private final Map<String, StreamColumns> streamsByKey = new HashMap<>();
+    private final Set<String> droppedStreams = new HashSet<>();
     private final PlanBudget budget = new PlanBudget();
     private int streamsCreated;
     private int queriesCreated;
     private int queriesDropped;
+    private int streamsChanged;
+    private int inquiries;
+    private int statements;
 
     public RequestPlanner(Function<Name, @Nullable Schema> existingStreams) {
         this.existingStreams = existingStreams;
     }
 
     public Statement plan(StatementContext statement, String text) {
-        if (statement instanceof CreateStreamContext create) {
+        inquiries += statement instanceof AskContext ? 1 : 0;
+        if (++statements > inquiries && inquiries > 0) {
+            throw SqlErrors.bad(
+                    statement.start,
+                    "SHOW, DESCRIBE and EXPLAIN cannot share a request with a change; send them by themselves");
+        }
+        if (statement instanceof AskContext ask) {
+            checkCount(inquiries, Limits.INQUIRIES, "SHOW, DESCRIBE and EXPLAIN statements", ask.start);
+            return new Statement.Ask(ask.start.getLine(), Inquiries.read(ask.inquiry(), this::explain));
+        } else if (statement instanceof AlterStreamContext alter) {
+            checkCount(++streamsChanged, Limits.STREAMS, "changes to streams", alter.start);
+            return alterStream(alter);
+        } else if (statement instanceof DropStreamContext drop) {
+            checkCount(++streamsChanged, Limits.STREAMS, "changes to streams", drop.start);
+            return dropStream(drop);
+        } else if (statement instanceof CreateStreamContext create) {
             checkCount(++streamsCreated, Limits.STREAMS, "streams", create.start);
             return createStream(create, text);
         } else if (statement instanceof CreateQueryContext create) {
@@ -61,45 +87,94 @@ public final class RequestPlanner {
         DistinctNames names = new DistinctNames();
         for (ColumnContext column : create.column()) {
             checkCount(columns.size() + 1, Limits.COLUMNS, "columns", column.start);
-            Name columnName = Tokens.name(column.columnName);
-            if (StreamColumns.BUILT_IN_NAMES.contains(columnName.key())) {
-                throw SqlErrors.bad(column.start, columnName.key() + " is built in, so a stream cannot declare it");
-            }
-            names.add(columnName, column.start);
-            columns.add(new Column(columnName, Tokens.type(column.type)));
+            Column declared = StreamColumns.declare(column);
+            names.add(declared.name(), column.start);
+            columns.add(declared);
         }
         Settings settings = new Settings(
                 create.settings() == null ? List.of() : List.of(create.settings()),
                 List.of(Settings.RETENTION, Settings.UNKNOWN_FIELDS));
         Schema schema = new Schema(List.copyOf(columns), settings.ignoresUnknownFields());
-        streamsByKey.put(name.key(), new StreamColumns(schema));
+        StreamColumns existing = find(name);
+        // A repeated CREATE leaves the stream the columns that it has been given since.
+        if (existing == null || !existing.schema().asOf(0).equals(schema)) {
+            streamsByKey.put(name.key(), new StreamColumns(schema));
+        }
         return new Statement.CreateStream(name, create.start.getLine(), text, schema, settings.retentionMs());
+    }
+
+    private Statement alterStream(AlterStreamContext context) {
+        Statement.AlterStream alter =
+                StreamChanges.alter(context, columnsOf(context.name()).schema());
+        streamsByKey.put(alter.name().key(), new StreamColumns(alter.after()));
+        return alter;
+    }
+
+    private Statement dropStream(DropStreamContext drop) {
+        Name name = Tokens.name(drop.name());
+        streamsByKey.remove(name.key());
+        droppedStreams.add(name.key());
+        return new Statement.DropStream(name, drop.start.getLine(), drop.CASCADE() != null);
     }
 
     private Statement createQuery(CreateQueryContext create, String text) {
         Name name = Tokens.name(create.name());
         long retentionMs = new Settings(create.settings(), List.of(Settings.RETENTION)).retentionMs();
-        SourceContext source = create.select().source();
-        NameContext streamName = source.window() != null ? source.window().stream : source.name();
-        Name stream = Tokens.name(streamName);
-        budget.startStatement();
-        QueryPlanner planner = new QueryPlanner(create.select(), stream, columnsOf(stream, streamName.start), budget);
+        NameContext stream = streamOf(create.select());
+        QueryPlanner planner = plannerOf(create.select());
         QueryPlan plan = planner.plan();
         return new Statement.CreateQuery(
-                name, create.start.getLine(), text, stream, plan, planner.columnNames(), retentionMs);
+                name,
+                create.start.getLine(),
+                withoutOrReplace(create, text),
+                Tokens.name(stream),
+                columnsOf(stream).schema(),
+                plan,
+                planner.columnNames(),
+                retentionMs,
+                create.REPLACE() != null);
     }
 
-    private StreamColumns columnsOf(Name stream, Token place) {
-        StreamColumns columns = streamsByKey.get(stream.key());
+    private static String withoutOrReplace(CreateQueryContext create, String text) {
+        return create.REPLACE() == null
+                ? text
+                : create.start.getText() + " "
+                        + text.substring(create.QUERY().getSymbol().getStartIndex() - create.start.getStartIndex());
+    }
+
+    private Inquiry explain(SelectContext select) {
+        NameContext stream = streamOf(select);
+        return new Inquiry.ExplainPlan(
+                Tokens.name(stream),
+                columnsOf(stream).schema().version(),
+                plannerOf(select).plan());
+    }
+
+    private QueryPlanner plannerOf(SelectContext select) {
+        NameContext stream = streamOf(select);
+        budget.startStatement();
+        return new QueryPlanner(select, Tokens.name(stream), columnsOf(stream), budget);
+    }
+
+    private static NameContext streamOf(SelectContext select) {
+        SourceContext source = select.source();
+        return source.window() != null ? source.window().stream : source.name();
+    }
+
+    private StreamColumns columnsOf(NameContext streamName) {
+        Name stream = Tokens.name(streamName);
+        StreamColumns columns = find(stream);
         if (columns == null) {
-            Schema schema = existingStreams.apply(stream);
-            if (schema == null) {
-                throw SqlErrors.at(
-                        place, ErrorCode.UNKNOWN_STREAM, "unknown stream " + SqlErrors.quote(stream.written()));
-            }
-            columns = new StreamColumns(schema);
-            streamsByKey.put(stream.key(), columns);
+            throw SqlErrors.at(
+                    streamName.start, ErrorCode.UNKNOWN_STREAM, "unknown stream " + SqlErrors.quote(stream.written()));
         }
         return columns;
+    }
+
+    private @Nullable StreamColumns find(Name stream) {
+        return streamsByKey.computeIfAbsent(stream.key(), key -> {
+            Schema schema = droppedStreams.contains(key) ? null : existingStreams.apply(stream);
+            return schema == null ? null : new StreamColumns(schema);
+        });
     }
 }

@@ -5,6 +5,9 @@ import dev.millrace.records.ColumnType;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
 import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.syntax.SqlErrors;
+import dev.millrace.sql.syntax.SqlParser.ColumnContext;
+import dev.millrace.sql.syntax.Tokens;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,16 +22,30 @@ import org.jspecify.annotations.Nullable;
 final class StreamColumns {
     static final String ACCEPTED_AT = "accepted_at";
     private static final List<String> IMPLICIT = List.of(ACCEPTED_AT, "window_start", "window_end");
-    static final Set<String> BUILT_IN_NAMES = Set.of(ACCEPTED_AT, "window_start", "window_end", "_offset");
+    private static final Set<String> BUILT_IN_NAMES = Set.of(ACCEPTED_AT, "window_start", "window_end", "_offset");
 
+    private final Schema schema;
     private final List<Column> declared;
     private final List<Name> names = new ArrayList<>();
     private final Map<String, Expr.Input> byKey = new HashMap<>();
 
     StreamColumns(Schema schema) {
+        this.schema = schema;
         declared = schema.columns();
         declared.forEach(column -> add(column.name(), column.type()));
         IMPLICIT.forEach(name -> add(Name.unquoted(name), ColumnType.TIMESTAMP));
+    }
+
+    static Column declare(ColumnContext column) {
+        Name name = Tokens.name(column.columnName);
+        if (BUILT_IN_NAMES.contains(name.key())) {
+            throw SqlErrors.bad(column.start, name.key() + " is built in, so a stream cannot declare it");
+        }
+        return new Column(name, Tokens.type(column.type));
+    }
+
+    Schema schema() {
+        return schema;
     }
 
     private void add(Name name, ColumnType type) {

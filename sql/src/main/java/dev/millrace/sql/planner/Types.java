@@ -5,6 +5,7 @@ import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.Operator;
 import dev.millrace.sql.syntax.SqlErrors;
+import dev.millrace.sql.syntax.SqlParser;
 import java.util.ArrayList;
 import java.util.List;
 import org.antlr.v4.runtime.Token;
@@ -56,6 +57,13 @@ final class Types {
             throw SqlErrors.bad(place, SqlErrors.quote(text) + " is not a value that " + type + " can hold");
         }
         return literal;
+    }
+
+    /** The number after LIMIT, or the largest there is. */
+    static long limit(SqlParser.@Nullable LimitContext limit) {
+        return limit == null
+                ? Long.MAX_VALUE
+                : ((Expr.LongLiteral) parse(limit.stop.getText(), ColumnType.BIGINT, limit.stop)).value();
     }
 
     static Expr cast(Expr expr, ColumnType type) {

@@ -38,7 +38,9 @@ final class SyntaxErrors {
     static MillraceException unexpected(RecognitionException error, TokenStream tokens) {
         Token found = error.getOffendingToken();
         if (found.getTokenIndex() <= 1 && error.getCtx() instanceof SqlParser.StatementContext) {
-            return SqlErrors.bad(found, "a statement starts with CREATE STREAM, CREATE QUERY or DROP QUERY");
+            return SqlErrors.bad(
+                    found,
+                    "a statement starts with CREATE STREAM, CREATE QUERY, ALTER STREAM, DROP STREAM, DROP QUERY, SHOW, DESCRIBE or EXPLAIN");
         }
         Token previous = tokens.get(found.getTokenIndex() - 1);
         for (Token suspect : List.of(found, previous)) {

@@ -1,0 +1,69 @@
+package dev.millrace.cluster.definitions;
+
+import dev.millrace.cluster.view.Catalog;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.Name;
+import dev.millrace.sql.Inquiry;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the catalog held at one tick, in a form that another thread may read.
+ *
+ * @param streams the live ones, by id
+ * @param queries the newest definition under each live name, oldest first. One that is still an understudy is waiting to
+ *     replace another.
+ */
+record Inventory(NavigableMap<Integer, StreamInfo> streams, long[] nextOffsets, List<QueryInfo> queries) {
+    static Inventory of(ClusterView view) {
+        Catalog catalog = view.catalog();
+        NavigableMap<Integer, StreamInfo> streams = new TreeMap<>();
+        catalog.liveStreams().forEach(stream -> streams.put(stream.id(), stream));
+        long[] nextOffsets = new long[catalog.streams().size()];
+        Arrays.setAll(nextOffsets, view::nextOffset);
+        List<QueryInfo> queries =
+                catalog.queries().stream().filter(catalog::isNewestDefinition).toList();
+        return new Inventory(streams, nextOffsets, queries);
+    }
+
+    StreamInfo streamOf(QueryInfo query) {
+        return Objects.requireNonNull(streams.get(query.registration().streamId()));
+    }
+
+    /** Null if the subject can only be a query. */
+    @Nullable
+    StreamInfo stream(Inquiry.Subject subject) {
+        StreamInfo found = streams.values().stream()
+                .filter(stream -> subject.mayBe(Inquiry.Kind.STREAM) && isNamed(stream.name(), subject.name()))
+                .findAny()
+                .orElse(null);
+        if (found == null && !subject.mayBe(Inquiry.Kind.QUERY)) {
+            throw new MillraceException(
+                    ErrorCode.UNKNOWN_STREAM,
+                    "no such stream: " + subject.name().written());
+        }
+        return found;
+    }
+
+    QueryInfo query(Inquiry.Subject subject) {
+        String sought = subject.kind() == null ? "stream or query" : "query";
+        return queries.stream()
+                .filter(query -> isNamed(query.name(), subject.name()))
+                .findAny()
+                .orElseThrow(() -> new MillraceException(
+                        ErrorCode.UNKNOWN_QUERY,
+                        "no such " + sought + ": " + subject.name().written()));
+    }
+
+    private static boolean isNamed(Name name, Name sought) {
+        return name.key().equals(sought.key());
+    }
+}

@@ -1,0 +1,106 @@
+package dev.millrace.cluster.definitions;
+
+import static dev.millrace.records.ColumnType.BIGINT;
+import static dev.millrace.records.ColumnType.BOOLEAN;
+import static dev.millrace.records.ColumnType.TIMESTAMP;
+import static dev.millrace.records.ColumnType.VARCHAR;
+
+import dev.millrace.cluster.view.Listing;
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.engine.expression.Like;
+import dev.millrace.engine.expression.TextOrder;
+import dev.millrace.records.Name;
+import dev.millrace.sql.Inquiry;
+import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.QueryPlan;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+
+/** The answers to SHOW and DESCRIBE. */
+final class Listings {
+    private Listings() {}
+
+    static Listing show(Inquiry.Show show, Inventory inventory) {
+        return switch (show.kind()) {
+            case STREAM -> streams(chosen(inventory.streams().values(), StreamInfo::name, show), inventory);
+            case QUERY -> queries(chosen(inventory.queries(), QueryInfo::name, show), inventory);
+        };
+    }
+
+    static Listing describe(Inquiry.Subject subject, Inventory inventory) {
+        Listing.Builder listing =
+                new Listing.Builder().columns(VARCHAR, "name", "type").columns(BOOLEAN, "built_in");
+        StreamInfo stream = inventory.stream(subject);
+        if (stream != null) {
+            stream.schema()
+                    .columns()
+                    .forEach(column ->
+                            listing.add(column.name().written(), column.type().name(), false));
+            listing.add("accepted_at", TIMESTAMP.name(), true);
+        } else {
+            QueryInfo query = inventory.query(subject);
+            List<Expr> outputs = query.registration().plan().outputs();
+            for (int i = 0; i < outputs.size(); i++) {
+                listing.add(query.columnNames().get(i), outputs.get(i).type().name(), false);
+            }
+        }
+        return listing.build();
+    }
+
+    private static Listing streams(List<StreamInfo> streams, Inventory inventory) {
+        int[] readers = new int[inventory.nextOffsets().length];
+        inventory.queries().forEach(query -> readers[query.registration().streamId()]++);
+        Listing.Builder listing = new Listing.Builder()
+                .columns(VARCHAR, "name")
+                .columns(BIGINT, "columns", "records", "queries", "retention_ms")
+                .columns(TIMESTAMP, "created_at");
+        for (StreamInfo stream : streams) {
+            listing.add(
+                    stream.name().written(),
+                    stream.schema().columns().size(),
+                    inventory.nextOffsets()[stream.id()],
+                    readers[stream.id()],
+                    stream.retentionMs(),
+                    stream.createdAt());
+        }
+        return listing.build();
+    }
+
+    private static Listing queries(List<QueryInfo> queries, Inventory inventory) {
+        Listing.Builder listing = new Listing.Builder()
+                .columns(VARCHAR, "name", "stream", "kind")
+                .columns(BIGINT, "slide_ms", "size_ms", "retention_ms")
+                .columns(TIMESTAMP, "starts_at")
+                .columns(BOOLEAN, "heavy", "replacing");
+        for (QueryInfo query : queries) {
+            QueryPlan.Windowed windowed = query.registration().plan() instanceof QueryPlan.Windowed plan ? plan : null;
+            listing.add(
+                    query.name().written(),
+                    inventory.streamOf(query).name().written(),
+                    windowed == null ? "alert" : "window",
+                    windowed == null ? null : windowed.slideMs(),
+                    windowed == null ? null : windowed.sizeMs(),
+                    query.retentionMs(),
+                    query.startsAt(),
+                    query.registration().lane().isHeavy(),
+                    query.isUnderstudy());
+        }
+        return listing.build();
+    }
+
+    /** The pattern ignores case, as most names do. */
+    private static <T> List<T> chosen(Collection<T> all, Function<T, Name> nameOf, Inquiry.Show show) {
+        String pattern = show.pattern().toLowerCase(Locale.ROOT);
+        return all.stream()
+                .map(each -> Map.entry(nameOf.apply(each).written().toLowerCase(Locale.ROOT), each))
+                .filter(named -> Like.matches(named.getKey(), pattern, '\\'))
+                .sorted(Map.Entry.comparingByKey(TextOrder::compare))
+                .limit(show.limit())
+                .map(Map.Entry::getValue)
+                .toList();
+    }
+}

@@ -1,0 +1,191 @@
+package dev.millrace.cluster.sequencer;
+
+import dev.millrace.cluster.sequencer.Draft.Step;
+import dev.millrace.cluster.sequencer.Draft.Written;
+import dev.millrace.cluster.view.Catalog;
+import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Definition;
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.engine.Lane;
+import dev.millrace.engine.RegisteredQuery;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.Limits;
+import dev.millrace.records.Name;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The queries as they would be after a {@link Draft}'s statements so far. */
+final class QueryDrafts {
+    /** A name's newest life, and the registration that waits to take over from it. */
+    private record Standing(
+            Written<QueryInfo> life, @Nullable Written<QueryInfo> understudy) {
+        boolean isLive() {
+            return !life.definition().isDropped();
+        }
+
+        Written<QueryInfo> newestDefinition() {
+            return understudy != null && understudy.definition().isReplacement() ? understudy : life;
+        }
+
+        boolean reads(StreamInfo stream) {
+            return isLive()
+                    && (life.definition().registration().streamId() == stream.id()
+                            || newestDefinition().definition().registration().streamId() == stream.id());
+        }
+    }
+
+    private final Catalog catalog;
+    private final Registry registry;
+    private final StreamDrafts streams;
+    private final long time;
+    private final Consumer<Step> steps;
+    private final Map<String, Standing> touched = new LinkedHashMap<>();
+    private long nextId;
+    private int liveCount;
+    private int suspects;
+
+    QueryDrafts(Catalog catalog, Registry registry, StreamDrafts streams, long time, Consumer<Step> steps) {
+        this.catalog = catalog;
+        this.registry = registry;
+        this.streams = streams;
+        this.time = time;
+        this.steps = steps;
+        nextId = registry.nextQueryId();
+        liveCount = catalog.liveQueryCount();
+    }
+
+    QueryInfo create(Definition.OfQuery create) {
+        String what = "query " + create.name().written();
+        Standing existing = find(create.name());
+        if (existing != null && existing.isLive()) {
+            return create.replaces()
+                    ? replace(existing, create)
+                    : existing.newestDefinition().repeatedBy(create.text(), create.line(), what);
+        }
+        if (existing != null && existing.life().definition().startsAt() == time) {
+            throw Draft.refusal(
+                    ErrorCode.BAD_SQL, create.line(), what + " is created twice at once; send this in a later request");
+        }
+        QueryInfo query = define(create, streamOf(create));
+        if (++liveCount > Limits.QUERIES) {
+            throw Draft.refusal(
+                    ErrorCode.LIMIT_EXCEEDED, create.line(), "past the limit of " + Limits.QUERIES + " queries");
+        }
+        touched.put(create.name().key(), new Standing(new Written<>(query, create.text()), null));
+        steps.accept(new Step(new Change.QueryCreated(query), create.text()));
+        return query;
+    }
+
+    QueryInfo drop(Name name, int line) {
+        Standing existing = find(name);
+        if (existing == null) {
+            throw Draft.refusal(ErrorCode.UNKNOWN_QUERY, line, "no such query: " + name.written());
+        }
+        if (!existing.isLive()) {
+            return existing.life().definition();
+        }
+        QueryInfo dropped = existing.life().definition().endingAt(time);
+        liveCount--;
+        touched.put(name.key(), new Standing(new Written<>(dropped, ""), null));
+        end(existing.life());
+        end(existing.understudy());
+        return dropped;
+    }
+
+    /** The live queries that read the stream, or whose replacements do. */
+    List<Name> readersOf(StreamInfo stream) {
+        Stream<Standing> untouched = catalog.queries().stream()
+                .filter(query -> query.registration().streamId() == stream.id())
+                .map(QueryInfo::name)
+                .filter(name -> !touched.containsKey(name.key()))
+                .flatMap(name -> Stream.ofNullable(find(name)));
+        return Stream.concat(untouched, touched.values().stream())
+                .filter(standing -> standing.reads(stream))
+                .map(standing -> standing.life().definition().name())
+                .distinct()
+                .toList();
+    }
+
+    /** The new definition starts as an understudy, in place of any other. See {@link Succession} for the rest. */
+    private QueryInfo replace(Standing existing, Definition.OfQuery create) {
+        StreamInfo stream = streamOf(create);
+        if (isSame(existing.newestDefinition(), create, stream)) {
+            return existing.newestDefinition().definition();
+        }
+        end(existing.understudy());
+        if (isSame(existing.life(), create, stream)) {
+            touched.put(create.name().key(), new Standing(existing.life(), null));
+            return existing.life().definition();
+        }
+        QueryInfo heir = define(create, stream).asReplacement();
+        String obstacle = Succession.of(existing.life().definition(), heir).obstacle();
+        if (obstacle != null) {
+            throw Draft.refusal(ErrorCode.BAD_SQL, create.line(), obstacle + "; use DROP and CREATE");
+        }
+        touched.put(create.name().key(), new Standing(existing.life(), new Written<>(heir, create.text())));
+        steps.accept(new Step(new Change.QueryCreated(heir), create.text()));
+        return heir;
+    }
+
+    /** The same text can mean more once the stream has another column. */
+    private static boolean isSame(Written<QueryInfo> query, Definition.OfQuery create, StreamInfo stream) {
+        return query.text().equals(create.text())
+                && query.definition().registration().schemaVersion()
+                        == stream.schema().version();
+    }
+
+    private StreamInfo streamOf(Definition.OfQuery create) {
+        return streams.asPlanned(create.stream(), create.schemaChecksum(), create.line());
+    }
+
+    private QueryInfo define(Definition.OfQuery create, StreamInfo stream) {
+        RegisteredQuery registration = register(create, stream, new ShardId(create.lane(), create.partition()));
+        if (registry.heavy().suspects(registration)) {
+            Lane lane = create.lane().heavyTwin();
+            int partition = (registry.heavy().emptiestShard(lane).partition() + suspects++) % ClusterView.PARTITIONS;
+            registration = register(create, stream, new ShardId(lane, partition));
+        }
+        nextId++;
+        return new QueryInfo(
+                create.name(),
+                registration,
+                create.columnNames(),
+                create.sizeMs(),
+                create.retentionMs(),
+                QueryInfo.NOT_DROPPED);
+    }
+
+    private RegisteredQuery register(Definition.OfQuery create, StreamInfo stream, ShardId shard) {
+        int version = stream.schema().version();
+        return new RegisteredQuery(
+                nextId, stream.id(), version, shard.lane(), shard.partition(), time, create.encodedPlan(), false);
+    }
+
+    private void end(@Nullable Written<QueryInfo> registration) {
+        if (registration != null) {
+            QueryInfo query = registration.definition();
+            steps.accept(new Step(new Change.QueryDropped(query.id(), query.shard(), time), ""));
+        }
+    }
+
+    private @Nullable Standing find(Name name) {
+        Standing drafted = touched.get(name.key());
+        List<QueryInfo> lives = catalog.lives(name);
+        if (drafted != null || lives.isEmpty()) {
+            return drafted;
+        }
+        QueryInfo understudy = catalog.understudy(name);
+        return new Standing(written(lives.get(lives.size() - 1)), understudy == null ? null : written(understudy));
+    }
+
+    private Written<QueryInfo> written(QueryInfo query) {
+        return new Written<>(query, query.isDropped() ? "" : registry.queryText(query.id()));
+    }
+}

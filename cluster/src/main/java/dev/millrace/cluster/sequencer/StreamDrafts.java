@@ -1,0 +1,111 @@
+package dev.millrace.cluster.sequencer;
+
+import dev.millrace.cluster.sequencer.Draft.Step;
+import dev.millrace.cluster.sequencer.Draft.Written;
+import dev.millrace.cluster.view.Catalog;
+import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.Definition;
+import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.Limits;
+import dev.millrace.records.Name;
+import dev.millrace.sql.Statement;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The streams as they would be after a {@link Draft}'s statements so far. */
+final class StreamDrafts {
+    private final Catalog catalog;
+    private final Registry registry;
+    private final long time;
+    private final Consumer<Step> steps;
+
+    /** Empty for one that the draft drops. */
+    private final Map<String, Optional<Written<StreamInfo>>> touched = new HashMap<>();
+
+    private int nextId;
+    private int liveCount;
+
+    StreamDrafts(Catalog catalog, Registry registry, long time, Consumer<Step> steps) {
+        this.catalog = catalog;
+        this.registry = registry;
+        this.time = time;
+        this.steps = steps;
+        nextId = catalog.streams().size();
+        liveCount = catalog.liveStreams().size();
+    }
+
+    StreamInfo create(Statement.CreateStream create) {
+        Written<StreamInfo> existing = find(create.name());
+        if (existing != null) {
+            return existing.repeatedBy(
+                    create.text(), create.line(), "stream " + create.name().written());
+        }
+        if (++liveCount > Limits.STREAMS) {
+            throw Draft.refusal(
+                    ErrorCode.LIMIT_EXCEEDED, create.line(), "past the limit of " + Limits.STREAMS + " streams");
+        }
+        if (nextId >= Limits.STREAMS_EVER) {
+            throw Draft.refusal(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    create.line(),
+                    "past the limit of " + Limits.STREAMS_EVER + " streams ever created");
+        }
+        StreamInfo stream = new StreamInfo(nextId++, create.name(), create.schema(), time, create.retentionMs());
+        touched.put(create.name().key(), Optional.of(new Written<>(stream, create.text())));
+        steps.accept(new Step(new Change.StreamCreated(stream), create.text()));
+        return stream;
+    }
+
+    StreamInfo alter(Statement.AlterStream alter) {
+        StreamInfo stream = asPlanned(alter.name(), Definition.checksumOf(alter.before()), alter.line());
+        if (!alter.after().equals(alter.before())) {
+            String text = Objects.requireNonNull(find(alter.name())).text();
+            touched.put(alter.name().key(), Optional.of(new Written<>(stream.withSchema(alter.after()), text)));
+            steps.accept(new Step(new Change.StreamAltered(stream.id(), alter.after()), ""));
+        }
+        return stream;
+    }
+
+    void drop(StreamInfo stream) {
+        liveCount--;
+        touched.put(stream.name().key(), Optional.empty());
+        steps.accept(new Step(new Change.StreamDropped(stream.id()), ""));
+    }
+
+    /** Whether the name's last stream has been dropped. */
+    boolean isDropped(Name name) {
+        return find(name) == null && (touched.containsKey(name.key()) || catalog.hasDroppedStream(name));
+    }
+
+    StreamInfo live(Name name, int line) {
+        Written<StreamInfo> stream = find(name);
+        if (stream == null) {
+            throw Draft.refusal(ErrorCode.UNKNOWN_STREAM, line, "no such stream: " + name.written());
+        }
+        return stream.definition();
+    }
+
+    /** The stream, which must still have the schema that a statement was planned on. If not, it can be planned again. */
+    StreamInfo asPlanned(Name name, int schemaChecksum, int line) {
+        StreamInfo stream = live(name, line);
+        if (Definition.checksumOf(stream.schema()) != schemaChecksum) {
+            throw Draft.refusal(
+                    ErrorCode.UNAVAILABLE, line, name.written() + " changed meanwhile; nothing was applied");
+        }
+        return stream;
+    }
+
+    private @Nullable Written<StreamInfo> find(Name name) {
+        Optional<Written<StreamInfo>> drafted = touched.get(name.key());
+        if (drafted != null) {
+            return drafted.orElse(null);
+        }
+        StreamInfo stream = catalog.stream(name);
+        return stream == null ? null : new Written<>(stream, registry.streamText(stream.id()));
+    }
+}

@@ -1,0 +1,111 @@
+package dev.millrace.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class InquiriesTest {
+    private static final String PER_SECOND = " FROM TUMBLE(s, accepted_at, INTERVAL '1' SECOND) ";
+
+    private final Scene scene = new Scene(5, "SELECT id FROM s WHERE k = 1");
+
+    @Test
+    void anyNodeListsWhatAnotherHasAcknowledged() {
+        scene.sql(
+                0,
+                "CREATE STREAM t (a INT); CREATE QUERY Sag_2 AS SELECT a FROM t; CREATE QUERY sag_1 AS SELECT SUM(v)"
+                        + PER_SECOND + "GROUP BY window_end; CREATE QUERY sagx AS SELECT a FROM t; DROP QUERY q");
+        scene.await(scene.ingest(1, 7, 3));
+
+        assertThat(rows("SHOW STREAMS"))
+                .map(row -> row.subList(0, 4))
+                .containsExactly(List.of("s", 4L, 3L, 1L), List.of("t", 1L, 0L, 2L));
+        assertThat(rows("SHOW QUERIES")).map(row -> row.get(0)).containsExactly("sag_1", "Sag_2", "sagx");
+        assertThat(rows("show queries like 'SAG\\_%'")).map(row -> row.get(0)).containsExactly("sag_1", "Sag_2");
+        assertThat(rows("SHOW QUERIES LIMIT 1"))
+                .map(row -> row.subList(0, 5))
+                .containsExactly(List.of("sag_1", "s", "window", 1000L, 1000L));
+    }
+
+    @Test
+    void describesStreamsAndResults() {
+        scene.sql(0, "CREATE STREAM q (a INT)");
+
+        assertThat(rows("DESCRIBE q"))
+                .containsExactly(List.of("a", "INT", false), List.of("accepted_at", "TIMESTAMP", true));
+        assertThat(rows("DESCRIBE QUERY q")).containsExactly(List.of("id", "BIGINT", false));
+        assertThatThrownBy(() -> rows("DESCRIBE nothing")).hasMessageContaining("no such stream or query: nothing");
+        assertThatThrownBy(() -> rows("DROP QUERY q; SHOW QUERIES")).hasMessageContaining("cannot share a request");
+    }
+
+    @Test
+    void theScriptOfEverythingReplaysOnAnEmptyClusterAndOnItsOwn() {
+        scene.sql(0, """
+                CREATE STREAM "Odd ""name\"\"" (a INT) WITH (retention = '1 hour');
+                CREATE QUERY narrow AS SELECT * FROM "Odd ""name\"\"";
+                ALTER STREAM "Odd ""name\"\"" ADD COLUMN "B" VARCHAR, ADD c DOUBLE;
+                CREATE OR REPLACE QUERY wide AS SELECT * -- all three
+                FROM "Odd ""name\"\"";""");
+        String script = scriptOf(scene);
+
+        Scene copy = new Scene(1, "SELECT id FROM s WHERE k = 1");
+        copy.sql(0, script);
+        scene.sql(1, script);
+
+        assertThat(scriptOf(copy)).isEqualTo(scriptOf(scene)).isEqualTo(script);
+        assertThat(copy.rows(0, "DESCRIBE narrow")).hasSize(1);
+        assertThat(copy.rows(0, "DESCRIBE wide")).hasSize(3);
+        assertThat(rows("SHOW CREATE q")).containsExactly(List.of("CREATE QUERY q AS SELECT id FROM s WHERE k = 1;"));
+    }
+
+    @Test
+    void aScriptOfManyPagesIsWhole() {
+        scene.sql(
+                0,
+                IntStream.range(0, 5000)
+                        .mapToObj(i -> "CREATE QUERY q" + i + " AS SELECT id FROM s WHERE k = " + i)
+                        .collect(Collectors.joining(";")));
+
+        assertThat(rows("SHOW CREATE ALL"))
+                .hasSize(5002)
+                .last()
+                .isEqualTo(List.of("CREATE QUERY q4999 AS SELECT id FROM s WHERE k = 4999;"));
+    }
+
+    @Test
+    void explainsWhatIsSharedAndWhatIsScanned() {
+        scene.sql(
+                0,
+                "CREATE QUERY total AS SELECT SUM(v)" + PER_SECOND + "WHERE k = 1 GROUP BY window_end;"
+                        + "CREATE QUERY other AS SELECT SUM(v)" + PER_SECOND + "WHERE k = 2 GROUP BY window_end");
+
+        assertThat(
+                        explain(
+                                "SELECT AVG(v) FROM HOP(s, accepted_at, INTERVAL '2' SECOND, INTERVAL '1' MINUTE) WHERE k = 1 GROUP BY window_end"))
+                .containsAllEntriesOf(
+                        Map.of("filter", "by_value", "shares_state", "1", "shares_pass", "2", "panes", "30"));
+        assertThat(explain("total")).containsAllEntriesOf(Map.of("shares_state", "0", "shares_pass", "1"));
+        assertThat(explain("CREATE QUERY x AS SELECT id FROM s WHERE v * 2 > id"))
+                .containsEntry("filter", "scan");
+        assertThat(rows("SHOW QUERIES")).hasSize(3);
+    }
+
+    private Map<Object, Object> explain(String what) {
+        return rows("EXPLAIN " + what).stream().collect(Collectors.toMap(row -> row.get(0), row -> row.get(1)));
+    }
+
+    private List<List<Object>> rows(String inquiry) {
+        return scene.rows(4, inquiry);
+    }
+
+    private static String scriptOf(Scene scene) {
+        return scene.rows(0, "SHOW CREATE ALL").stream()
+                .map(row -> (String) row.get(0))
+                .collect(Collectors.joining("\n"));
+    }
+}

@@ -1,0 +1,45 @@
+package dev.millrace.sql.planner;
+
+import dev.millrace.sql.Inquiry;
+import dev.millrace.sql.syntax.SqlErrors;
+import dev.millrace.sql.syntax.SqlParser;
+import dev.millrace.sql.syntax.SqlParser.InquiryContext;
+import dev.millrace.sql.syntax.SqlParser.SelectContext;
+import dev.millrace.sql.syntax.SqlParser.SubjectContext;
+import dev.millrace.sql.syntax.Tokens;
+import java.util.function.Function;
+import org.antlr.v4.runtime.Token;
+
+/** Reads SHOW, DESCRIBE and EXPLAIN. Whether a name exists is left to whoever answers. */
+final class Inquiries {
+    private Inquiries() {}
+
+    static Inquiry read(InquiryContext inquiry, Function<SelectContext, Inquiry> explain) {
+        if (inquiry instanceof SqlParser.ShowContext show) {
+            String pattern = show.pattern == null ? "%" : Tokens.unquote(show.pattern);
+            return new Inquiry.Show(listed(show.name().start), pattern, Types.limit(show.limit()));
+        } else if (inquiry instanceof SqlParser.ShowCreateContext show) {
+            return new Inquiry.ShowCreate(subject(show.subject()));
+        } else if (inquiry instanceof SqlParser.DescribeContext describe) {
+            return new Inquiry.Describe(subject(describe.subject()));
+        } else if (inquiry instanceof SqlParser.ExplainQueryContext named) {
+            return new Inquiry.ExplainQuery(Tokens.name(named.name()));
+        } else if (inquiry instanceof SqlParser.ExplainSelectContext written) {
+            return explain.apply(written.select());
+        }
+        return new Inquiry.ShowCreateAll();
+    }
+
+    private static Inquiry.Kind listed(Token plural) {
+        return switch (Tokens.keyword(plural)) {
+            case "STREAMS" -> Inquiry.Kind.STREAM;
+            case "QUERIES" -> Inquiry.Kind.QUERY;
+            default -> throw SqlErrors.bad(plural, "SHOW takes STREAMS, QUERIES, CREATE name or CREATE ALL");
+        };
+    }
+
+    private static Inquiry.Subject subject(SubjectContext subject) {
+        Inquiry.Kind kind = subject.kind == null ? null : Inquiry.Kind.valueOf(Tokens.keyword(subject.kind));
+        return new Inquiry.Subject(kind, Tokens.name(subject.name()));
+    }
+}

@@ -1,0 +1,39 @@
+package dev.millrace.sql.planner;
+
+import dev.millrace.records.Column;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.Limits;
+import dev.millrace.records.Schema;
+import dev.millrace.sql.Statement;
+import dev.millrace.sql.syntax.SqlErrors;
+import dev.millrace.sql.syntax.SqlParser.AlterStreamContext;
+import dev.millrace.sql.syntax.SqlParser.ColumnContext;
+import dev.millrace.sql.syntax.Tokens;
+
+/** Plans ALTER STREAM. */
+final class StreamChanges {
+    private StreamChanges() {}
+
+    /** Adding a column that is there already changes nothing, so that a script can be run again. */
+    static Statement.AlterStream alter(AlterStreamContext alter, Schema before) {
+        Schema schema = before;
+        for (ColumnContext declaration : alter.column()) {
+            Column column = StreamColumns.declare(declaration);
+            Column namesake = schema.columns().stream()
+                    .filter(other -> other.name().key().equals(column.name().key())
+                            || other.name().written().equals(column.name().written()))
+                    .findAny()
+                    .orElse(null);
+            if (namesake == null) {
+                RequestPlanner.checkCount(schema.columns().size() + 1, Limits.COLUMNS, "columns", declaration.start);
+                schema = schema.plus(column);
+            } else if (!namesake.equals(column)) {
+                throw SqlErrors.at(
+                        declaration.start,
+                        ErrorCode.NAME_IN_USE,
+                        "the stream already has the column " + namesake.name().sql() + " " + namesake.type());
+            }
+        }
+        return new Statement.AlterStream(Tokens.name(alter.name()), alter.start.getLine(), before, schema);
+    }
+}
