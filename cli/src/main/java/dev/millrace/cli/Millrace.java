@@ -1,6 +1,7 @@
 package dev.millrace.cli;
 
 import dev.millrace.cli.client.AcceptLossCommand;
+import dev.millrace.cli.client.AlarmsCommand;
 import dev.millrace.cli.client.IngestCommand;
 import dev.millrace.cli.client.SqlCommand;
 import dev.millrace.cli.client.StandingCommand;
@@ -48,6 +49,7 @@ public final class Millrace {
             SqlCommand.class,
             IngestCommand.class,
             TailCommand.class,
+            AlarmsCommand.class,
             StatusCommand.class,
             StandingCommand.Drain.class,
             StandingCommand.DeclareLost.class,

@@ -13,6 +13,7 @@ import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
 import dev.millrace.records.wire.Bytes;
+import io.netty.handler.codec.http.QueryStringEncoder;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -99,6 +100,13 @@ public final class MillraceClient implements AutoCloseable {
     /** Returns at once. An unknown query fails {@link Subscription#done}. */
     public Subscription subscribe(List<Cursor> cursors, SubscriptionListener listener) {
         return new Subscription(transport.feedRoute(), cursors, listener);
+    }
+
+    /** What these alarms have raised now. With no names, it tells of every alarm. */
+    public List<Raised> raised(List<String> alarms) {
+        QueryStringEncoder url = new QueryStringEncoder("/v1/alarms");
+        alarms.forEach(alarm -> url.addParam("query", alarm));
+        return Raised.parseAll(read(url.toString()));
     }
 
     /**

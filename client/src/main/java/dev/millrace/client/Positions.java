@@ -18,6 +18,7 @@ final class Positions {
     private final Map<String, Integer> indexByName = new HashMap<>();
     private final long[] after;
     private final BitSet live = new BitSet();
+    private final BitSet awaitingRaised = new BitSet();
     private long progress = UNKNOWN;
 
     Positions(List<Cursor> cursors) {
@@ -27,6 +28,7 @@ final class Positions {
                 .toArray();
         live.set(0, names.size());
         for (int index = 0; index < names.size(); index++) {
+            awaitingRaised.set(index, cursors.get(index).raised());
             if (indexByName.put(names.get(index), index) != null) {
                 throw new MillraceException(ErrorCode.BAD_REQUEST, "query " + names.get(index) + " is given twice");
             }
@@ -55,6 +57,7 @@ final class Positions {
 
     synchronized void onWindowHandled(int index, long windowEnd) {
         after[index] = windowEnd;
+        awaitingRaised.clear(index);
     }
 
     synchronized long progress() {
@@ -84,6 +87,9 @@ final class Positions {
     }
 
     private Cursor cursor(int index) {
+        if (awaitingRaised.get(index)) {
+            return Cursor.fromRaised(names.get(index));
+        }
         long position = Math.max(after[index], progress);
         return position == UNKNOWN ? Cursor.fromNow(names.get(index)) : Cursor.after(names.get(index), position);
     }

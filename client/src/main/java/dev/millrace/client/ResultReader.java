@@ -5,15 +5,12 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.millrace.client.transport.Json;
 import dev.millrace.client.transport.LineFeed;
-import dev.millrace.client.transport.Refusal;
 import dev.millrace.client.transport.Request;
 import dev.millrace.client.transport.Route;
 import dev.millrace.records.wire.Bytes;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** Reads a subscription's lines, keeps its positions, and calls its listener. */
 final class ResultReader implements LineFeed.Reader {
@@ -25,25 +22,6 @@ final class ResultReader implements LineFeed.Reader {
     private final LineFeed feed;
     private final Window window = new Window();
     private volatile boolean stale;
-
-    /** The fields of any kind of line. */
-    private static final class Line {
-        static final long ABSENT = Long.MIN_VALUE;
-
-        @Nullable
-        String query;
-
-        @Nullable
-        Refusal error;
-
-        long windowStart = ABSENT;
-        long windowEnd = ABSENT;
-        long progress = ABSENT;
-        long endsAt = ABSENT;
-        boolean partial;
-        boolean gap;
-        boolean hasRows;
-    }
 
     ResultReader(Route route, Positions positions, SubscriptionListener listener) {
         this.positions = positions;
@@ -68,7 +46,9 @@ final class ResultReader implements LineFeed.Reader {
             for (Cursor cursor : positions.cursors()) {
                 json.writeStartObject();
                 json.writeStringField("name", cursor.query());
-                if (cursor.after().isPresent()) {
+                if (cursor.raised()) {
+                    json.writeBooleanField("raised", true);
+                } else if (cursor.after().isPresent()) {
                     json.writeNumberField("after", cursor.after().getAsLong());
                 }
                 json.writeEndObject();
@@ -86,10 +66,10 @@ final class ResultReader implements LineFeed.Reader {
         boolean news = false;
         try (JsonParser parser = Json.FACTORY.createParser(lines.array(), lines.offset(), lines.length())) {
             while (!feed.done().isDone() && parser.nextToken() == JsonToken.START_OBJECT) {
-                Line line = read(parser);
+                ResultLine line = ResultLine.read(parser, window);
                 if (line.query != null) {
                     news |= onQueryLine(positions.indexOf(line.query), line);
-                } else if (line.progress != Line.ABSENT) {
+                } else if (line.progress != ResultLine.ABSENT) {
                     news |= onProgress(line.progress);
                 } else if (line.error != null) {
                     feed.onRefused(line.error);
@@ -100,35 +80,14 @@ final class ResultReader implements LineFeed.Reader {
         return news;
     }
 
-    private Line read(JsonParser parser) throws IOException {
-        Line line = new Line();
-        for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
-            JsonToken value = parser.nextToken();
-            switch (field) {
-                case "query" -> line.query = parser.getText();
-                case "window_start" -> line.windowStart = parser.getLongValue();
-                case "window_end" -> line.windowEnd = parser.getLongValue();
-                case "partial" -> line.partial = value == JsonToken.VALUE_TRUE;
-                case "gap" -> line.gap = value == JsonToken.VALUE_TRUE;
-                case "progress" -> line.progress = parser.getLongValue();
-                case "ends_at" -> line.endsAt = parser.getLongValue();
-                case "error" ->
-                    line.error = Refusal.of(
-                            value == JsonToken.VALUE_STRING
-                                    ? Map.of("message", parser.getText())
-                                    : Json.readObject(parser));
-                case "rows" -> {
-                    window.readRows(parser);
-                    line.hasRows = true;
-                }
-                default -> parser.skipChildren();
-            }
-        }
-        return line;
-    }
-
-    private boolean onQueryLine(int index, Line line) {
+    private boolean onQueryLine(int index, ResultLine line) {
         String query = positions.name(index);
+        if (line.asOf != ResultLine.ABSENT) {
+            markLive();
+            listener.onRaised(new Raised(query, line.asOf, window.rows()));
+            positions.onWindowHandled(index, line.asOf);
+            return true;
+        }
         if (line.hasRows) {
             if (!positions.isNew(index, line.windowEnd)) {
                 listener.onRepeatedWindow(query, line.windowEnd);
@@ -140,7 +99,7 @@ final class ResultReader implements LineFeed.Reader {
             positions.onWindowHandled(index, line.windowEnd);
             return true;
         }
-        if ((line.error == null && line.endsAt == Line.ABSENT) || !positions.end(index)) {
+        if ((line.error == null && line.endsAt == ResultLine.ABSENT) || !positions.end(index)) {
             return false;
         }
         if (line.error != null) {

@@ -10,6 +10,12 @@ public interface SubscriptionListener {
     /** Each query's windows come once, in order of their ends. The object is reused after the call. */
     void onWindow(Window window);
 
+    /** Called once for each {@link Cursor#fromRaised}, before any of that alarm's windows, so its user must override it. */
+    default void onRaised(Raised raised) {
+        throw new IllegalStateException(
+                "a listener that asks what " + raised.query() + " has raised must override onRaised");
+    }
+
     /** A node broke its promise of order by sending a window that had already been passed. It was left out. */
     default void onRepeatedWindow(String query, long end) {}
 
@@ -21,7 +27,7 @@ public interface SubscriptionListener {
 
     /** The query has stopped. Unless this is overridden, so does the subscription, so that it cannot go unnoticed. */
     default void onQueryError(String query, MillraceException error) {
-        throw new MillraceException(error.code(), "query " + query + " has stopped: " + error.getMessage());
+        throw ResultLine.stopped(query, error);
     }
 
     /** Results are not getting through, so silence means nothing until {@link #onLive}. The client keeps trying. */

@@ -8,11 +8,13 @@ import dev.millrace.cluster.access.Token;
 import dev.millrace.cluster.access.TokenGate;
 import dev.millrace.cluster.admission.Admission;
 import dev.millrace.cluster.admission.StrainMeter;
+import dev.millrace.cluster.alarms.RaisedAlarms;
 import dev.millrace.cluster.consensus.Consensus;
 import dev.millrace.cluster.consensus.RaftConsensus;
 import dev.millrace.cluster.definitions.SqlRequests;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.Delivery;
+import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.delivery.Subscription;
 import dev.millrace.cluster.fold.Combiner;
@@ -23,6 +25,7 @@ import dev.millrace.cluster.fold.RerunService;
 import dev.millrace.cluster.fold.ShardMail;
 import dev.millrace.cluster.log.Log;
 import dev.millrace.cluster.log.LogPage;
+import dev.millrace.cluster.log.TickHistory;
 import dev.millrace.cluster.reserve.Reserve;
 import dev.millrace.cluster.routing.Dispatcher;
 import dev.millrace.cluster.routing.Entrance;
@@ -77,6 +80,7 @@ public final class Node implements Backend {
     private final RerunService reruns;
     private final Delivery delivery;
     private final ShardHost shards;
+    private final RaisedAlarms alarms;
     private final SqlRequests sql;
     private final StatusService status;
     private final StandingChanges standings;
@@ -113,6 +117,7 @@ public final class Node implements Backend {
                 environment.loop(), messenger, ticks, log.batches(), folds, heavyFolds, dispatcher::isRouting, memory);
         delivery = new Delivery(environment, messenger, ticks, memory / 4);
         shards = new ShardHost(environment, messenger, ticks, log, delivery, memory, options.shardBudget());
+        alarms = new RaisedAlarms(environment.loop(), messenger, ticks, delivery);
         strain = new StrainMeter(shards::forEachLag);
         sql = new SqlRequests(environment, ticks, new DefinitionTexts(messenger, ticks, sequencer));
         administration = new Administration(environment.loop(), messenger, ticks, sequencer);
@@ -169,7 +174,12 @@ public final class Node implements Backend {
 
     @Override
     public CompletableFuture<Subscription> subscribe(List<Cursor> cursors, Subscriber subscriber) {
-        return onLoop(reply -> delivery.subscribe(cursors, subscriber, reply));
+        return onLoop(reply -> alarms.subscribe(cursors, subscriber, reply));
+    }
+
+    @Override
+    public CompletableFuture<List<ResultLine>> raised(List<String> names) {
+        return onLoop(reply -> alarms.read(names, reply));
     }
 
     @Override
@@ -225,6 +235,11 @@ public final class Node implements Backend {
     /** A reserve that dozed would not hear that a token is revoked. */
     private boolean needsEveryTick() {
         return needsTokens || delivery.hasSubscribers();
+    }
+
+    /** This node's copy of the log's ticks. Use it on the loop. */
+    public TickHistory tickHistory() {
+        return log.history();
     }
 
     private double measureWaitMs() {

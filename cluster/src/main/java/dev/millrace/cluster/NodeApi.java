@@ -1,6 +1,7 @@
 package dev.millrace.cluster;
 
 import dev.millrace.cluster.delivery.Cursor;
+import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.delivery.Subscription;
 import dev.millrace.cluster.log.LogPage;
@@ -32,6 +33,12 @@ public interface NodeApi {
     CompletableFuture<LogPage> read(StreamInfo stream, long fromOffset);
 
     CompletableFuture<Subscription> subscribe(List<Cursor> cursors, Subscriber subscriber);
+
+    /**
+     * What these alarms have raised now, or with no names every live one: a {@link ResultLine.Raised} each, or a {@link
+     * ResultLine.Stopped}. It reflects every record that was acknowledged before the call, once its window has ended.
+     */
+    CompletableFuture<List<ResultLine>> raised(List<String> alarms);
 
     CompletableFuture<ClusterStatus> status();
 

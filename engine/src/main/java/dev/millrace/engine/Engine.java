@@ -21,6 +21,6 @@ public final class Engine {
 
     /** The same in every JVM. Queries that can share state go together. */
     public static int partitionOf(QueryPlan plan, int partitions) {
-        return Math.floorMod(FoldShape.of(plan).hashWith(plan.filter()), partitions);
+        return Math.floorMod(FoldShape.of(plan.source()).hashWith(plan.filter()), partitions);
     }
 }

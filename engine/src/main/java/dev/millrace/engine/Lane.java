@@ -37,7 +37,7 @@ public enum Lane {
     }
 
     public static Lane of(QueryPlan plan) {
-        if (plan instanceof QueryPlan.Windowed windowed) {
+        if (plan.source() instanceof QueryPlan.Windowed windowed) {
             return WHOLE_SECONDS.fits(windowed) ? WHOLE_SECONDS : LONG_PANES.fits(windowed) ? LONG_PANES : SHORT_PANES;
         }
         return ALERTS;

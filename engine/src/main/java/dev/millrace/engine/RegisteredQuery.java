@@ -3,6 +3,7 @@ package dev.millrace.engine;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
 import dev.millrace.sql.plan.QueryPlan;
+import java.util.List;
 
 /**
  * A query as the log registered it. Every node holds all of them, so the plan stays encoded.
@@ -22,6 +23,9 @@ public record RegisteredQuery(
         long startsAt,
         byte[] encodedPlan,
         boolean takesOver) {
+    private static final int ALARM_CASE =
+            List.of(QueryPlan.class.getPermittedSubclasses()).indexOf(QueryPlan.Alarm.class);
+
     /** A query where it is created, on a stream as it was created. */
     public RegisteredQuery(long id, int streamId, Lane lane, int partition, long startsAt, byte[] encodedPlan) {
         this(id, streamId, 0, lane, partition, startsAt, encodedPlan, false);
@@ -32,7 +36,17 @@ public record RegisteredQuery(
         return streamId == other.streamId && schemaVersion == other.schemaVersion;
     }
 
+    /** What is matched, folded and windowed: for an alarm, its source. */
     public QueryPlan plan() {
+        return wholePlan().source();
+    }
+
+    /** Cheap, since an encoded plan begins with the position of its case. */
+    public boolean isAlarm() {
+        return encodedPlan[0] == ALARM_CASE;
+    }
+
+    public QueryPlan wholePlan() {
         return Codec.of(QueryPlan.class).decode(Bytes.of(encodedPlan));
     }
 }

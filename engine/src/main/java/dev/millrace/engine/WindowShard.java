@@ -4,6 +4,7 @@ import dev.millrace.engine.time.Gap;
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The window step for the queries of one lane and partition. One thread uses it at a time. Its results are a pure
@@ -44,6 +45,10 @@ public interface WindowShard {
 
     /** Until the next change or merge, advancing to any time before this one would do nothing. */
     long nextWindowEnd();
+
+    /** What an alarm has raised, as of the last advance. Null for any other query, and for one that has ended or stopped. */
+    @Nullable
+    RaisedNow raised(long queryId);
 
     /** The live queries that outgrew a limit. */
     List<QueryStop> stops();

@@ -17,9 +17,10 @@ record TestStream(int id, Schema schema) {
         return new TestStream(id, ((Statement.CreateStream) statement).schema());
     }
 
-    /** The SELECT reads from {@code s}. */
+    /** The SELECT, or the alarm from its ON, reads from {@code s}. */
     RegisteredQuery query(long queryId, long startsAt, int partitions, String select) {
-        Statement statement = SqlCompiler.compile("CREATE QUERY q AS " + select, name -> schema)
+        Statement statement = SqlCompiler.compile(
+                        (select.startsWith("ON ") ? "CREATE ALARM q " : "CREATE QUERY q AS ") + select, name -> schema)
                 .get(0);
         QueryPlan plan = ((Statement.CreateQuery) statement).plan();
         byte[] encoded = Codec.of(QueryPlan.class).encode(plan).toArray();

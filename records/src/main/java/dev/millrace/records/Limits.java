@@ -45,6 +45,9 @@ public final class Limits {
     /** Pairs of a group and a slide in which it has records, in one window. This bounds a query's memory. */
     public static final int WINDOW_GROUP_SLIDES = 16_000_000;
 
+    /** The changes of one alarm in one result, and also the raised rows that one shard gives for one request. */
+    public static final int ALARM_RESULT_BYTES = 128 << 20;
+
     public static final long MAX_RETENTION_MS = 36_500L * 24 * 3_600_000;
     public static final long DEFAULT_RETENTION_MS = 24L * 3_600_000;
 

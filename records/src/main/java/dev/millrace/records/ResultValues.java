@@ -35,6 +35,19 @@ public final class ResultValues {
         }
     }
 
+    /** Sets a row to the next value, which is of the column's type. */
+    public static void read(ByteReader in, ColumnVector into, int row) {
+        int tag = in.getByte();
+        switch (tag) {
+            case NULL -> into.setNull(row);
+            case FALSE, TRUE -> into.longs[row] = tag == TRUE ? 1 : 0;
+            case INTEGER -> into.longs[row] = in.getSigned();
+            case DOUBLE -> into.doubles[row] = in.getDouble();
+            case TEXT -> into.texts[row] = in.getText();
+            default -> throw new MalformedBytesException("unknown value tag " + tag);
+        }
+    }
+
     /** The next value, as a Boolean, Long, Double or String. */
     public static @Nullable Object read(ByteReader in) {
         int tag = in.getByte();

@@ -2,6 +2,7 @@ package dev.millrace.cli.client;
 
 import dev.millrace.client.Cursor;
 import dev.millrace.client.MillraceClient;
+import dev.millrace.client.Raised;
 import dev.millrace.client.Subscription;
 import dev.millrace.client.SubscriptionListener;
 import dev.millrace.client.Window;
@@ -28,6 +29,9 @@ public final class TailCommand extends ClientCommand {
     @Option(names = "--from-start", description = "Begin with each query's first stored window.")
     private boolean fromStart;
 
+    @Option(names = "--raised", description = "For alarms: begin with what is raised now.")
+    private boolean fromRaised;
+
     @Option(names = "--after", paramLabel = "EPOCH_MS", description = "Begin after this window end.")
     private @Nullable Long after;
 
@@ -45,6 +49,9 @@ public final class TailCommand extends ClientCommand {
         if (fromStart && after != null) {
             throw misuse("give --from-start or --after, not both");
         }
+        if (fromRaised && (fromStart || after != null)) {
+            throw misuse("--raised begins now, so it cannot go with --from-start or --after");
+        }
         if (count < 1) {
             throw misuse("--count must be at least 1");
         }
@@ -58,6 +65,9 @@ public final class TailCommand extends ClientCommand {
     }
 
     private Cursor cursorOf(String query) {
+        if (fromRaised) {
+            return Cursor.fromRaised(query);
+        }
         if (after != null) {
             return Cursor.after(query, after);
         }
@@ -79,6 +89,14 @@ public final class TailCommand extends ClientCommand {
             if (out().checkError() || ++printed == count) {
                 enough.complete(null);
             }
+        }
+
+        @Override
+        public void onRaised(Raised raised) {
+            out().print(json ? WindowText.asJson(raised) : WindowText.forPeople(raised));
+            out().flush();
+            note(raised.query() + ": keys raised as of " + Terminal.time(raised.asOf()) + ": "
+                    + raised.rows().size());
         }
 
         @Override

@@ -1,12 +1,14 @@
 package dev.millrace.cli.client;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.millrace.client.Raised;
 import dev.millrace.client.Window;
 import dev.millrace.records.text.JsonValues;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +20,16 @@ final class WindowText {
     static String forPeople(Window window) {
         String head = Terminal.time(window.end()) + "  " + window.query() + (window.partial() ? "  [partial]" : "")
                 + (window.gap() ? "  [gap]" : "");
+        return forPeople(head, window.rows());
+    }
+
+    static String forPeople(Raised raised) {
+        return forPeople(Terminal.time(raised.asOf()) + "  " + raised.query() + "  [raised now]", raised.rows());
+    }
+
+    private static String forPeople(String head, List<Map<String, @Nullable Object>> rows) {
         StringBuilder text = new StringBuilder();
-        for (Map<String, @Nullable Object> row : window.rows()) {
+        for (Map<String, @Nullable Object> row : rows) {
             StringBuilder line = new StringBuilder(head);
             row.forEach((column, value) ->
                     line.append("  ").append(column).append('=').append(json(out -> out.writeObject(value))));
@@ -41,18 +51,32 @@ final class WindowText {
             if (window.gap()) {
                 out.writeBooleanField("gap", true);
             }
-            out.writeArrayFieldStart("rows");
-            for (Map<String, @Nullable Object> row : window.rows()) {
-                out.writeStartObject();
-                for (Map.Entry<String, @Nullable Object> field : row.entrySet()) {
-                    out.writeObjectField(field.getKey(), field.getValue());
-                }
-                out.writeEndObject();
-            }
-            out.writeEndArray();
-            out.writeEndObject();
-            out.writeRaw('\n');
+            endWithRows("rows", window.rows(), out);
         });
+    }
+
+    static String asJson(Raised raised) {
+        return json(out -> {
+            out.writeStartObject();
+            out.writeStringField("query", raised.query());
+            out.writeNumberField("as_of", raised.asOf());
+            endWithRows("raised", raised.rows(), out);
+        });
+    }
+
+    private static void endWithRows(String name, List<Map<String, @Nullable Object>> rows, JsonGenerator out)
+            throws IOException {
+        out.writeArrayFieldStart(name);
+        for (Map<String, @Nullable Object> row : rows) {
+            out.writeStartObject();
+            for (Map.Entry<String, @Nullable Object> field : row.entrySet()) {
+                out.writeObjectField(field.getKey(), field.getValue());
+            }
+            out.writeEndObject();
+        }
+        out.writeEndArray();
+        out.writeEndObject();
+        out.writeRaw('\n');
     }
 
     private interface Writing {

@@ -2,6 +2,7 @@ package dev.millrace.cluster.access;
 
 import dev.millrace.cluster.NodeApi;
 import dev.millrace.cluster.delivery.Cursor;
+import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.delivery.Subscription;
 import dev.millrace.cluster.log.LogPage;
@@ -66,6 +67,11 @@ final class CheckedSession implements Session {
     public CompletableFuture<Subscription> subscribe(List<Cursor> cursors, Subscriber subscriber) {
         RevocableSubscriber revocable = new RevocableSubscriber(pass, node.metered(subscriber));
         return checked(() -> node.subscribe(cursors, revocable).thenApply(revocable::attach), Role.READ);
+    }
+
+    @Override
+    public CompletableFuture<List<ResultLine>> raised(List<String> alarms) {
+        return checked(() -> node.raised(alarms), Role.READ);
     }
 
     @Override

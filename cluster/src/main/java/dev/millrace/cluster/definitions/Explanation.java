@@ -72,6 +72,12 @@ final class Explanation {
         if (plan instanceof QueryPlan.Windowed windowed) {
             addCosts(windowed);
         }
+        if (query.isAlarm()) {
+            listing.add(
+                    "alarm",
+                    "by key",
+                    "the shard judges each of those rows, and gives only the changes; it never moves to a heavy lane");
+        }
         return listing.build();
     }
 

@@ -10,9 +10,9 @@ import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.engine.expression.Like;
 import dev.millrace.engine.expression.TextOrder;
+import dev.millrace.records.ColumnType;
 import dev.millrace.records.Name;
 import dev.millrace.sql.Inquiry;
-import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.QueryPlan;
 import java.util.Collection;
 import java.util.List;
@@ -43,9 +43,9 @@ final class Listings {
             listing.add("accepted_at", TIMESTAMP.name(), true);
         } else {
             QueryInfo query = inventory.query(subject);
-            List<Expr> outputs = query.registration().plan().outputs();
-            for (int i = 0; i < outputs.size(); i++) {
-                listing.add(query.columnNames().get(i), outputs.get(i).type().name(), false);
+            List<ColumnType> types = query.registration().wholePlan().resultTypes();
+            for (int i = 0; i < types.size(); i++) {
+                listing.add(query.columnNames().get(i), types.get(i).name(), false);
             }
         }
         return listing.build();
@@ -81,7 +81,7 @@ final class Listings {
             listing.add(
                     query.name().written(),
                     inventory.streamOf(query).name().written(),
-                    windowed == null ? "alert" : "window",
+                    query.registration().isAlarm() ? "alarm" : windowed == null ? "alert" : "window",
                     windowed == null ? null : windowed.slideMs(),
                     windowed == null ? null : windowed.sizeMs(),
                     query.retentionMs(),

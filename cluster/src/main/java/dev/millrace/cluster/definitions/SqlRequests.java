@@ -23,6 +23,7 @@ import dev.millrace.records.wire.Codec;
 import dev.millrace.sql.Inquiry;
 import dev.millrace.sql.SqlCompiler;
 import dev.millrace.sql.Statement;
+import dev.millrace.sql.plan.Notices;
 import dev.millrace.sql.plan.QueryPlan;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -112,13 +114,14 @@ public final class SqlRequests {
             return () -> inquiries.answer(asked, request.reply());
         }
         Submission submission = submissionOf(request, statements);
+        Map<Integer, String> notices = noticesFor(statements);
         return () -> ticks.submit(submission, outcome -> {
             if (!viewIsFresh
                     && outcome instanceof Outcome.Refused refused
                     && refused.code().retryable()) {
                 compile(request, true);
             } else {
-                reply(request, outcome);
+                reply(request, outcome, notices);
             }
         });
     }
@@ -170,14 +173,28 @@ public final class SqlRequests {
                 Engine.partitionOf(plan, ClusterView.PARTITIONS),
                 Codec.of(QueryPlan.class).encode(plan).toArray(),
                 query.columnNames(),
-                plan instanceof QueryPlan.Windowed windowed ? windowed.sizeMs() : 1,
+                plan.source() instanceof QueryPlan.Windowed windowed ? windowed.sizeMs() : 1,
                 query.retentionMs(),
                 query.replaces());
     }
 
-    private static void reply(Request request, Outcome outcome) {
+    /** By the statement's position. They follow from the text alone, so they need not go through the log. */
+    private static Map<Integer, String> noticesFor(List<Statement> statements) {
+        Map<Integer, String> notices = new TreeMap<>();
+        for (int position = 0; position < statements.size(); position++) {
+            if (statements.get(position) instanceof Statement.CreateQuery query) {
+                notices.computeIfAbsent(position, absent -> Notices.about(query.plan()));
+            }
+        }
+        return notices;
+    }
+
+    private static void reply(Request request, Outcome outcome, Map<Integer, String> notices) {
         if (outcome instanceof Outcome.Defined defined) {
-            request.reply().complete(defined.results());
+            List<StatementResult> results = new ArrayList<>(defined.results());
+            notices.forEach((position, notice) ->
+                    results.set(position, results.get(position).withNotice(notice)));
+            request.reply().complete(results);
         } else if (outcome instanceof Outcome.Refused refused) {
             request.reply().completeExceptionally(refused.toException());
         } else {

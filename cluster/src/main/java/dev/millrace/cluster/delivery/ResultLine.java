@@ -1,6 +1,7 @@
 package dev.millrace.cluster.delivery;
 
 import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.engine.RaisedNow;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.Bytes;
@@ -18,6 +19,9 @@ public sealed interface ResultLine {
             return start < query.startsAt();
         }
     }
+
+    /** What an alarm had raised after its result that ends at {@code asOf}. */
+    record Raised(QueryInfo query, long asOf, RaisedNow keys) implements ResultLine {}
 
     record Progress(long time) implements ResultLine {}
 

@@ -119,6 +119,12 @@ final class QueryDrafts {
         if (isSame(existing.newestDefinition(), create, stream)) {
             return existing.newestDefinition().definition();
         }
+        if (existing.life().definition().registration().isAlarm()) {
+            throw Draft.refusal(
+                    ErrorCode.BAD_SQL,
+                    create.line(),
+                    "an alarm cannot be replaced, since its raised keys would vanish unseen; use DROP and CREATE");
+        }
         end(existing.understudy());
         if (isSame(existing.life(), create, stream)) {
             touched.put(create.name().key(), new Standing(existing.life(), null));

@@ -123,6 +123,11 @@ final class Replica {
         });
     }
 
+    @Nullable
+    ShardRun run() {
+        return run;
+    }
+
     long lagMs() {
         return Math.max(0, shard.lane().epochStart(view.time()) - resultsThrough);
     }

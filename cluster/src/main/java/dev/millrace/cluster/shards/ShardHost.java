@@ -1,5 +1,6 @@
 package dev.millrace.cluster.shards;
 
+import dev.millrace.cluster.alarms.AskRaised;
 import dev.millrace.cluster.coverage.LanePartial;
 import dev.millrace.cluster.coverage.RerunRequests;
 import dev.millrace.cluster.delivery.Delivery;
@@ -18,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +60,7 @@ public final class ShardHost implements Ticks.Listener {
         CheckpointTransfer transfer = new CheckpointTransfer(environment, messenger, this::freshCheckpoint);
         context = new Replica.Context(environment, ticks, log.history(), transfer, memoryBytes / 64, shardBudget);
         messenger.on(LanePartial.class, (from, partial) -> offer(partial));
+        messenger.answer(AskRaised.class, AskRaised.Reply.class, (from, request, reply) -> answer(request, reply));
     }
 
     @Override
@@ -121,6 +124,12 @@ public final class ShardHost implements Ticks.Listener {
                 replica.offer(partial);
             }
         }
+    }
+
+    private void answer(AskRaised request, Consumer<AskRaised.Reply> reply) {
+        Optional.ofNullable(replicas.get(request.shard()))
+                .map(Replica::run)
+                .ifPresentOrElse(run -> run.answer(request, reply), () -> reply.accept(new AskRaised.NotNow()));
     }
 
     private void freshCheckpoint(ShardId shard, long laterThan, Consumer<@Nullable Bytes> then) {

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.shards;
 
+import dev.millrace.cluster.alarms.AskRaised;
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.coverage.Epoch;
 import dev.millrace.cluster.coverage.RerunRequests;
@@ -18,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * A shard going forward from one checkpoint. It reads ticks to learn which batches each epoch has, closes the epochs in
@@ -113,6 +115,15 @@ final class ShardRun {
 
     List<Long> stoppedQueryIds() {
         return windows.stoppedQueryIds();
+    }
+
+    void answer(AskRaised request, Consumer<AskRaised.Reply> reply) {
+        long asOf = advancedTo;
+        if (asOf < request.notBefore() || !windows.hasRoom()) {
+            reply.accept(new AskRaised.NotNow());
+        } else {
+            windows.read(state -> request.answerFrom(state, asOf), reply);
+        }
     }
 
     void checkpointSoon() {

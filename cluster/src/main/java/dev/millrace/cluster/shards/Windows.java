@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link WindowShard} behind its own queue. Steps are gathered on the loop, and handed over together. */
@@ -123,6 +125,15 @@ final class Windows {
                 onRoom.run();
             });
         }
+    }
+
+    /** Reads the shard as it stands after the steps so far. */
+    <T> void read(Function<WindowShard, T> reading, Consumer<T> then) {
+        flush();
+        queue.submit(() -> reading.apply(shard), value -> {
+            then.accept(value);
+            onRoom.run();
+        });
     }
 
     /** Uses a lull inside an epoch to shorten its close. It acts once for each. */

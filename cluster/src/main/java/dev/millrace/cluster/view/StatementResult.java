@@ -31,6 +31,7 @@ public record StatementResult(
     }
 
     public StatementResult withNotice(@Nullable String text) {
-        return new StatementResult(name, startsAt, endsAt, text, droppedQueries, listing);
+        String all = notice == null ? text : text == null ? notice : notice + "; " + text;
+        return new StatementResult(name, startsAt, endsAt, all, droppedQueries, listing);
     }
 }

@@ -54,7 +54,7 @@ public final class GroupKeys {
     }
 
     /** Sets a row to the value that starts at {@code from}, and returns where the next one starts. */
-    static int read(byte[] key, int from, ColumnVector into, int row) {
+    public static int read(byte[] key, int from, ColumnVector into, int row) {
         int tag = key[from] & 0xFF;
         int at = from + 1;
         if (tag == NULL) {
@@ -88,7 +88,7 @@ public final class GroupKeys {
     }
 
     /** The first eight bytes, padded with zeros. It sorts as the key does, and is all of a short key. */
-    static long prefixOf(Bytes key) {
+    public static long prefixOf(Bytes key) {
         if (key.length() > 0 && key.offset() + Long.BYTES <= key.array().length) {
             long kept = -1L << (Math.max(0, Long.BYTES - key.length()) * Byte.SIZE);
             return (long) PREFIX.get(key.array(), key.offset()) & kept;

@@ -15,6 +15,7 @@ final class AlertState extends FoldState {
 
     private final int rowLimit;
     private List<Row> rows = new ArrayList<>();
+    private boolean fedAlarms;
 
     AlertState(FoldIdentity identity, WindowLimits limits) {
         super(identity);
@@ -24,7 +25,8 @@ final class AlertState extends FoldState {
     @Override
     boolean merge(PartialEntry entry, long time) {
         // One row past the limit is enough to stop the query when its window closes.
-        for (ByteReader in = new ByteReader(entry.body()); in.remaining() > 0 && rows.size() <= rowLimit; ) {
+        for (ByteReader in = new ByteReader(entry.body());
+                in.remaining() > 0 && (rows.size() <= rowLimit || feedsAlarms); ) {
             rows.add(new Row(in.getUnsigned(), in.getBytes()));
         }
         return false;
@@ -35,7 +37,16 @@ final class AlertState extends FoldState {
 
     @Override
     boolean closeWindow(StandingQuery query, Results results) {
+        if (query.alarm != null && fedAlarms) {
+            return false;
+        }
         rows.sort((one, other) -> Long.compare(one.offset, other.offset));
+        if (query.alarm != null) {
+            fedAlarms = true;
+            results.alarms.takeRecords(
+                    queries, query.nextEnd, rows.stream().map(Row::values).iterator());
+            return false;
+        }
         for (Row row : rows) {
             results.rows().putRaw(row.values);
         }
@@ -45,6 +56,7 @@ final class AlertState extends FoldState {
 
     @Override
     void clear() {
+        fedAlarms = false;
         rows = new ArrayList<>();
     }
 

@@ -3,6 +3,7 @@ package dev.millrace.engine.window;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.ResultBlock;
 import dev.millrace.engine.WindowNote;
+import dev.millrace.engine.alarm.Changes;
 import dev.millrace.engine.time.Gaps;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
@@ -18,6 +19,7 @@ import java.util.TreeMap;
 final class Results {
     final WindowLimits limits;
     final WorkMeter work = new WorkMeter();
+    final Alarms alarms = new Alarms(this);
     final Gaps gaps = new Gaps();
     private final Long2LongOpenHashMap faults = new Long2LongOpenHashMap();
     private final NavigableMap<Long, QueryStop> stops = new TreeMap<>();
@@ -39,18 +41,34 @@ final class Results {
     /** Ends the query's oldest open window. With too many rows it is withheld, and the query stops. */
     void endWindow(StandingQuery query, int rowCount) {
         work.charge(query, rowCount);
-        if (rowCount > limits.rows()) {
+        if (query.alarm != null) {
+            if (!hasGap(query)) {
+                alarms.takeWindow(query.alarm, rows.view().slice(windowStart(), rows.size() - windowStart()));
+            }
+            rows.truncate(windowStart());
+        } else if (rowCount > limits.rows()) {
             rows.truncate(windowStart());
             stop(query, query.nextEnd, limits.tooManyRows());
         } else if (rowCount > 0) {
             if (hasGap(query)) {
                 putNote(new WindowNote(query.nextEnd - query.sizeMs, query.nextEnd, true));
             }
-            queryIds.add(query.id);
-            windowEnds.add(query.nextEnd);
-            rowCounts.add(rowCount);
-            rowsEnds.add(rows.size());
+            addWindow(query, query.nextEnd, rowCount);
         }
+    }
+
+    void addChanges(StandingQuery alarm, long end, Changes changes) {
+        if (changes.count() > 0) {
+            rows.putRaw(changes.rows());
+            addWindow(alarm, end, changes.count());
+        }
+    }
+
+    private void addWindow(StandingQuery query, long end, int rowCount) {
+        queryIds.add(query.id);
+        windowEnds.add(end);
+        rowCounts.add(rowCount);
+        rowsEnds.add(rows.size());
     }
 
     /** Whether a gap distorts the query's oldest open window. An alert's rows are what they are. */

@@ -2,6 +2,7 @@ package dev.millrace.engine.window;
 
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.QueryStop;
+import dev.millrace.engine.RaisedNow;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.ResultBlock;
 import dev.millrace.engine.WindowShard;
@@ -25,6 +26,7 @@ import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link WindowShard}. */
 public final class Shard implements WindowShard {
@@ -55,7 +57,8 @@ public final class Shard implements WindowShard {
 
     @Override
     public void add(RegisteredQuery registered) {
-        QueryPlan plan = registered.plan();
+        QueryPlan whole = registered.wholePlan();
+        QueryPlan plan = whole.source();
         FoldShape shape = FoldShape.of(plan);
         Projection projection =
                 plan instanceof QueryPlan.Windowed windowed ? writer.projectionOf(windowed, shape) : null;
@@ -67,6 +70,10 @@ public final class Shard implements WindowShard {
         StandingQuery query = new StandingQuery(registered, plan, fold, projection);
         Invariants.check(queries.put(query.id, query) == null, "a query is added once");
         fold.queries.add(query);
+        if (whole instanceof QueryPlan.Alarm alarm) {
+            results.alarms.add(query, alarm);
+            fold.feedsAlarms = true;
+        }
     }
 
     @Override
@@ -81,6 +88,7 @@ public final class Shard implements WindowShard {
     @Override
     public void gap(Gap gap) {
         results.gaps.add(gap);
+        results.alarms.outages.add(gap);
     }
 
     @Override
@@ -128,7 +136,12 @@ public final class Shard implements WindowShard {
         if (results.hasWindows() || !crowded.isEmpty()) {
             return closedThrough;
         }
-        return Math.min(schedule.firstEnd(), ending.isEmpty() ? Long.MAX_VALUE : ending.element().endsAt);
+        return Math.min(nextDue(), ending.isEmpty() ? Long.MAX_VALUE : ending.element().endsAt);
+    }
+
+    @Override
+    public @Nullable RaisedNow raised(long queryId) {
+        return results.alarms.raised(queryId);
     }
 
     @Override
@@ -174,6 +187,7 @@ public final class Shard implements WindowShard {
                 results.stops(),
                 unbox(faults.keySet()),
                 unbox(faults.values()),
+                results.alarms.checkpoint(closedThrough),
                 out.view()));
     }
 
@@ -191,6 +205,7 @@ public final class Shard implements WindowShard {
         for (ByteReader in = new ByteReader(checkpoint.folds()); in.remaining() > 0; ) {
             restoreFold(in, checkpoint.time());
         }
+        results.alarms.restore(checkpoint.alarms());
         closeThrough(checkpoint.time());
     }
 
@@ -245,9 +260,17 @@ public final class Shard implements WindowShard {
         return fold.scheduledCount > 0;
     }
 
+    private long nextDue() {
+        return Math.min(schedule.firstEnd(), results.alarms.nextEnd());
+    }
+
     private void closeThrough(long time) {
-        while (schedule.firstEnd() <= time && schedule.firstEnd() != StandingQuery.IDLE) {
-            QueryRun.forEachWarmed(schedule.takeFirst(), this::closeWindow);
+        for (long end = nextDue(); end <= time && end != StandingQuery.IDLE; end = nextDue()) {
+            results.alarms.outages.passTime(end);
+            if (schedule.firstEnd() == end) {
+                QueryRun.forEachWarmed(schedule.takeFirst(), this::closeWindow);
+            }
+            results.alarms.close(end, this::unschedule);
         }
         while (!ending.isEmpty() && ending.element().endsAt <= time) {
             free(ending.remove());
@@ -276,6 +299,7 @@ public final class Shard implements WindowShard {
         unschedule(query);
         queries.remove(query.id);
         results.forget(query);
+        results.alarms.remove(query);
         query.fold.queries.remove(query);
         if (query.fold.queries.isEmpty()) {
             folds.remove(query.fold.identity);

@@ -12,6 +12,12 @@ import java.util.List;
  * @param faults the count for each of {@code faultedQueryIds}
  */
 record ShardCheckpoint(
-        long time, List<Gap> gaps, List<QueryStop> stops, long[] faultedQueryIds, long[] faults, Bytes folds) {
+        long time,
+        List<Gap> gaps,
+        List<QueryStop> stops,
+        long[] faultedQueryIds,
+        long[] faults,
+        Alarms.Saved alarms,
+        Bytes folds) {
     static final Codec<ShardCheckpoint> CODEC = Codec.of(ShardCheckpoint.class);
 }

@@ -18,6 +18,10 @@ final class StandingQuery {
     /** Null for an alert, whose rows arrive finished. */
     final @Nullable Projection projection;
 
+    /** The alarm that takes this query's rows, until it stops. */
+    @Nullable
+    StandingAlarm alarm;
+
     long endsAt = Long.MAX_VALUE;
     boolean stopped;
 

@@ -18,6 +18,14 @@ public record WindowLimits(int rows, int groups, int groupSlides) {
         return "a window has more than the limit of " + rows + " rows";
     }
 
+    String tooManyKeys() {
+        return "an alarm has more than the limit of " + groups + " keys";
+    }
+
+    static String tooManyChanges() {
+        return "an alarm's changes at one instant are over the limit of " + Limits.ALARM_RESULT_BYTES + " bytes";
+    }
+
     String tooManyGroups() {
         return "a window has more than the limit of " + groups + " groups";
     }

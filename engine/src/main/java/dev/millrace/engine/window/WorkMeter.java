@@ -13,15 +13,18 @@ final class WorkMeter {
         leastUnits = Math.max(1, newLeastUnits);
     }
 
+    /** An alarm is not counted, so that it never moves: no understudy could rebuild its keys. */
     void charge(StandingQuery query, long units) {
-        if (units >= leastUnits) {
+        if (units >= leastUnits && query.alarm == null) {
             unitsByQuery.addTo(query.id, units);
         }
     }
 
     void share(FoldState fold, long units) {
         if (units >= leastUnits) {
-            fold.queries.forEach(query -> unitsByQuery.addTo(query.id, units / fold.queries.size()));
+            fold.queries.stream()
+                    .filter(query -> query.alarm == null)
+                    .forEach(query -> unitsByQuery.addTo(query.id, units / fold.queries.size()));
         }
     }
 

@@ -17,6 +17,7 @@ final class Endpoints {
             get("/v1/streams/{stream}", StreamEndpoints::describe, READ, INGEST, DEFINE),
             post("/v1/sql", QueryEndpoints::sql, READ, DEFINE),
             post("/v1/subscribe", QueryEndpoints::subscribe, READ),
+            get("/v1/alarms", QueryEndpoints::raised, READ),
             get("/v1/status", NodeEndpoints::status, READ),
             get("/v1/health", NodeEndpoints::health),
             get("/v1/ready", NodeEndpoints::ready),

@@ -2,6 +2,7 @@ package dev.millrace.server.http;
 
 import dev.millrace.records.Limits;
 import dev.millrace.records.ProducerNumber;
+import java.util.List;
 
 /** Defining queries, and following their results. */
 final class QueryEndpoints {
@@ -20,5 +21,10 @@ final class QueryEndpoints {
                 Limits.SQL_REQUEST_BYTES,
                 body -> SubscriptionReply.open(
                         request.node(), SubscribeBody.parse(Requests.utf8(body)), request.thread()));
+    }
+
+    static Call raised(Request request) {
+        List<String> alarms = Requests.values(request.url(), "query");
+        return Call.withoutBody(() -> request.node().raised(alarms).thenApply(RaisedReply::new));
     }
 }

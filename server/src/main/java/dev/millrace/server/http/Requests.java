@@ -71,17 +71,32 @@ final class Requests {
     /** The URL's parameters, each of which must be one of {@code names}, given once, and a count. */
     static Map<String, Long> counts(QueryStringDecoder url, List<String> names) {
         Map<String, Long> counts = new HashMap<>();
+        parametersOf(url).forEach((name, values) -> {
+            if (!names.contains(name) || values.size() > 1) {
+                throw bad("unexpected parameter '" + name + "': give each of " + names + " at most once");
+            }
+            counts.put(name, count(name, values.get(0)));
+        });
+        return counts;
+    }
+
+    /** Every value of the only parameter that the URL may have. */
+    static List<String> values(QueryStringDecoder url, String name) {
+        Map<String, List<String>> parameters = parametersOf(url);
+        for (String given : parameters.keySet()) {
+            if (!given.equals(name)) {
+                throw bad("unexpected parameter '" + given + "': the only one is '" + name + "'");
+            }
+        }
+        return parameters.getOrDefault(name, List.of());
+    }
+
+    private static Map<String, List<String>> parametersOf(QueryStringDecoder url) {
         try {
-            url.parameters().forEach((name, values) -> {
-                if (!names.contains(name) || values.size() > 1) {
-                    throw bad("unexpected parameter '" + name + "': give each of " + names + " at most once");
-                }
-                counts.put(name, count(name, values.get(0)));
-            });
+            return url.parameters();
         } catch (IllegalArgumentException e) {
             throw bad("the URL's parameters have a broken percent escape");
         }
-        return counts;
     }
 
     static String utf8(Bytes body) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.SerializableString;
 import com.fasterxml.jackson.core.io.SerializedString;
 import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.text.JsonValues;
@@ -46,11 +47,14 @@ final class ResultText implements LineStream.Source {
             return false;
         } else {
             ResultLine line = lines.next();
-            if (!(line instanceof ResultLine.Window window)) {
+            if (line instanceof ResultLine.Window window) {
+                beginWindow(window, out);
+            } else if (line instanceof ResultLine.Raised raised) {
+                beginRaised(raised, out);
+            } else {
                 Json.writeLine(documentOf(line), out);
                 return true;
             }
-            beginWindow(window, out);
         }
         if (rowsLeft == 0) {
             out.writeEndArray();
@@ -75,10 +79,22 @@ final class ResultText implements LineStream.Source {
             out.writeBooleanField("gap", true);
         }
         out.writeFieldName(ROWS);
+        beginRows(window.query(), window.rowCount(), window.rows(), out);
+    }
+
+    private void beginRaised(ResultLine.Raised raised, JsonGenerator out) throws IOException {
+        out.writeStartObject();
+        out.writeStringField("query", raised.query().name().written());
+        out.writeNumberField("as_of", raised.asOf());
+        out.writeFieldName("raised");
+        beginRows(raised.query(), raised.keys().rowCount(), raised.keys().rows(), out);
+    }
+
+    private void beginRows(QueryInfo query, int rowCount, Bytes rows, JsonGenerator out) throws IOException {
         out.writeStartArray();
-        columns = escapedNames.computeIfAbsent(window.query().columnNames(), JsonValues::fieldNames);
-        values = new ByteReader(window.rows());
-        rowsLeft = window.rowCount();
+        columns = escapedNames.computeIfAbsent(query.columnNames(), JsonValues::fieldNames);
+        values = new ByteReader(rows);
+        rowsLeft = rowCount;
     }
 
     private static Record documentOf(ResultLine line) {

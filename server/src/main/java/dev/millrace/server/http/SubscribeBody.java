@@ -16,7 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reads {@code {"queries": [{"name", "after"}]}}. An unknown field is refused, since it may be a misspelt "after". */
+/** Reads {@code {"queries": [{"name", "after", "raised"}]}}. An unknown field is refused, since it may be a misspelt "after". */
 final class SubscribeBody {
     private static final JsonFactory JSON = JsonFactory.builder()
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
@@ -59,12 +59,18 @@ final class SubscribeBody {
         expect(in.currentToken() == JsonToken.START_OBJECT, "an object with \"name\"");
         String name = "";
         Long after = null;
+        boolean raised = false;
         for (String field = in.nextFieldName(); field != null; field = in.nextFieldName()) {
-            expect(field.equals("name") || field.equals("after"), "\"name\" or \"after\", not \"" + field + "\"");
+            expect(
+                    List.of("name", "after", "raised").contains(field),
+                    "\"raised\", \"name\" or \"after\", not \"" + field + "\"");
             JsonToken value = in.nextToken();
             if (field.equals("name")) {
                 expect(value == JsonToken.VALUE_STRING, "text for \"name\"");
                 name = in.getText();
+            } else if (field.equals("raised")) {
+                expect(value.isBoolean(), "true or false for \"raised\"");
+                raised = in.getBooleanValue();
             } else if (value != JsonToken.VALUE_NULL) {
                 expect(
                         value == JsonToken.VALUE_NUMBER_INT && in.getLongValue() >= 0,
@@ -73,7 +79,8 @@ final class SubscribeBody {
             }
         }
         expect(!name.isEmpty(), "the field \"name\"");
-        return new Cursor(name, after);
+        expect(!raised || after == null, "\"raised\" or \"after\", not both");
+        return new Cursor(name, after, raised);
     }
 
     private void expect(boolean found, String what) {

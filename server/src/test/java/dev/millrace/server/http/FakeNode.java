@@ -9,6 +9,7 @@ import dev.millrace.cluster.access.Gate;
 import dev.millrace.cluster.access.Session;
 import dev.millrace.cluster.access.Token;
 import dev.millrace.cluster.delivery.Cursor;
+import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.delivery.Subscription;
 import dev.millrace.cluster.log.LogPage;
@@ -108,6 +109,11 @@ final class FakeNode implements Session, Gate {
         Feed feed = new Feed(cursors, subscriber, new CountDownLatch(1), new CountDownLatch(1));
         feeds.add(feed);
         return completedFuture(feed);
+    }
+
+    @Override
+    public CompletableFuture<List<ResultLine>> raised(List<String> alarms) {
+        return CompletableFuture.completedFuture(List.of());
     }
 
     @Override

@@ -7,7 +7,8 @@ options { caseInsensitive = true; }
 statement
     : CREATE STREAM name '(' column (',' column)* ')' settings? EOF       # createStream
     | CREATE (OR REPLACE)? QUERY name before=settings? AS select after=settings? EOF # createQuery
-    | DROP QUERY name EOF                                                 # dropQuery
+    | CREATE ALARM name before=settings? alarm after=settings? EOF        # createAlarm
+    | DROP (QUERY | ALARM) name EOF                                       # dropQuery
     | DROP STREAM name CASCADE? EOF                                       # dropStream
     | ALTER STREAM name ADD COLUMN? column (',' ADD COLUMN? column)* EOF  # alterStream
     | inquiry EOF                                                         # ask
@@ -48,6 +49,21 @@ window
     : function=IDENTIFIER '(' TABLE? stream=name ',' (DESCRIPTOR '(' time=name ')' | time=name) (',' interval)+ ')'
     ;
 
+alarm
+    : ON source
+      (PER keys+=alarmKey (',' keys+=alarmKey)*)?
+      (WHERE where=condition)?
+      RAISE WHEN (SILENT silence=hold | raise=trigger)
+      (CLEAR WHEN clear=trigger)?
+      (REPORT item (',' item)*)?
+    ;
+
+alarmKey : value (AS name)? ;
+
+trigger : condition hold? ;
+
+hold : FOR (interval | amount=(INTEGER | DECIMAL) UNIT) ;
+
 interval : INTERVAL amount=(STRING | INTEGER | DECIMAL) UNIT? ;
 
 condition
@@ -84,6 +100,7 @@ branch : WHEN when=condition THEN then=condition ;
 
 name
     : IDENTIFIER | QUOTED_NAME
+    | ALARM | CLEAR | FOR | ON | PER | RAISE | REPORT | SILENT
     | BY | CAST | CREATE | DESCRIPTOR | DROP | END | ESCAPE | INTERVAL | QUERY | STREAM | TABLE | TIMESTAMP | UNIT
     | ADD | ALL | ALTER | CASCADE | COLUMN | DESC | DESCRIBE | EXPLAIN | LIMIT | REPLACE | SHOW
     ;
@@ -137,6 +154,16 @@ STREAM : 'STREAM' ;
 TABLE : 'TABLE' ;
 TIMESTAMP : 'TIMESTAMP' ;
 UNIT : ('MILLISECOND' | 'SECOND' | 'MINUTE' | 'HOUR' | 'DAY' | 'WEEK') 'S'? ;
+
+// Words of alarms, which work as names too.
+ALARM : 'ALARM' ;
+CLEAR : 'CLEAR' ;
+FOR : 'FOR' ;
+ON : 'ON' ;
+PER : 'PER' ;
+RAISE : 'RAISE' ;
+REPORT : 'REPORT' ;
+SILENT : 'SILENT' ;
 
 OPEN : '(' ;
 CLOSE : ')' ;

@@ -1,5 +1,7 @@
 package dev.millrace.sql.plan;
 
+import dev.millrace.records.ColumnType;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -12,6 +14,16 @@ public sealed interface QueryPlan {
 
     /** The result's columns. */
     List<Expr> outputs();
+
+    /** The types of the columns that subscribers get. */
+    default List<ColumnType> resultTypes() {
+        return outputs().stream().map(Expr::type).toList();
+    }
+
+    /** The query that is matched, folded and windowed. */
+    default QueryPlan source() {
+        return this;
+    }
 
     /** A query with no window. Its outputs are over a record row. */
     record Alert(Expr filter, List<Expr> outputs) implements QueryPlan {}
@@ -30,4 +42,28 @@ public sealed interface QueryPlan {
             Expr having,
             List<Expr> outputs)
             implements QueryPlan {}
+
+    /** A rule over the rows of another query. The filter and outputs are that query's, and only the rule's changes are results. */
+    record Alarm(QueryPlan source, AlarmRule rule) implements QueryPlan {
+        @Override
+        public Expr filter() {
+            return source.filter();
+        }
+
+        @Override
+        public List<Expr> outputs() {
+            return source.outputs();
+        }
+
+        /** The key, whether it was raised or cleared, when, since when, and what the rule reports. */
+        @Override
+        public List<ColumnType> resultTypes() {
+            List<ColumnType> types = new ArrayList<>(source.resultTypes().subList(0, rule.keyCount()));
+            types.addAll(List.of(ColumnType.VARCHAR, ColumnType.TIMESTAMP, ColumnType.TIMESTAMP));
+            if (rule instanceof AlarmRule.OnCondition conditions) {
+                conditions.report().forEach(reported -> types.add(reported.type()));
+            }
+            return types;
+        }
+    }
 }

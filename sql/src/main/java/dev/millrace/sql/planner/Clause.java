@@ -7,6 +7,7 @@ enum Clause {
     WHERE("WHERE"),
     GROUP_BY("GROUP BY"),
     HAVING("HAVING"),
+    PER("PER"),
     AGGREGATE_ARGUMENT("an aggregate's argument");
 
     final String description;

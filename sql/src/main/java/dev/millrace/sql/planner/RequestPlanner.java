@@ -12,6 +12,7 @@ import dev.millrace.sql.syntax.SqlErrors;
 import dev.millrace.sql.syntax.SqlParser.AlterStreamContext;
 import dev.millrace.sql.syntax.SqlParser.AskContext;
 import dev.millrace.sql.syntax.SqlParser.ColumnContext;
+import dev.millrace.sql.syntax.SqlParser.CreateAlarmContext;
 import dev.millrace.sql.syntax.SqlParser.CreateQueryContext;
 import dev.millrace.sql.syntax.SqlParser.CreateStreamContext;
 import dev.millrace.sql.syntax.SqlParser.DropQueryContext;
@@ -70,6 +71,9 @@ public final class RequestPlanner {
         } else if (statement instanceof CreateQueryContext create) {
             checkCount(++queriesCreated, Limits.QUERIES, "queries", create.start);
             return createQuery(create, text);
+        } else if (statement instanceof CreateAlarmContext create) {
+            checkCount(++queriesCreated, Limits.QUERIES, "queries", create.start);
+            return createAlarm(create, text);
         }
         checkCount(++queriesDropped, Limits.QUERIES, "queries", statement.start);
         return new Statement.DropQuery(Tokens.name(((DropQueryContext) statement).name()), statement.start.getLine());
@@ -135,6 +139,25 @@ public final class RequestPlanner {
                 create.REPLACE() != null);
     }
 
+    private Statement createAlarm(CreateAlarmContext create, String text) {
+        Name name = Tokens.name(create.name());
+        long retentionMs = new Settings(create.settings(), List.of(Settings.RETENTION)).retentionMs();
+        NameContext stream = streamOf(create.alarm().source());
+        budget.startStatement();
+        AlarmPlanner planner = new AlarmPlanner(create.alarm(), Tokens.name(stream), columnsOf(stream), budget);
+        QueryPlan plan = planner.plan();
+        return new Statement.CreateQuery(
+                name,
+                create.start.getLine(),
+                text,
+                Tokens.name(stream),
+                columnsOf(stream).schema(),
+                plan,
+                planner.columnNames(),
+                retentionMs,
+                false);
+    }
+
     private static String withoutOrReplace(CreateQueryContext create, String text) {
         return create.REPLACE() == null
                 ? text
@@ -157,7 +180,10 @@ public final class RequestPlanner {
     }
 
     private static NameContext streamOf(SelectContext select) {
-        SourceContext source = select.source();
+        return streamOf(select.source());
+    }
+
+    private static NameContext streamOf(SourceContext source) {
         return source.window() != null ? source.window().stream : source.name();
     }
 

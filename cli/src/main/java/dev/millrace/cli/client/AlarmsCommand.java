@@ -1,0 +1,37 @@
+package dev.millrace.cli.client;
+
+import dev.millrace.client.MillraceClient;
+import dev.millrace.client.Raised;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "alarms",
+        description = "Shows what alarms have raised now. To go on following them, use tail --raised.",
+        footerHeading = ClientCommand.EXAMPLES,
+        footer = {"  millrace alarms", "  millrace alarms sag dead_meters --json"})
+public final class AlarmsCommand extends ClientCommand {
+    @Parameters(paramLabel = "ALARM", description = "The alarms' names. Default: all.")
+    private List<String> alarms = new ArrayList<>();
+
+    @Option(names = "--json", description = "Print one JSON line for each alarm, as the HTTP API does.")
+    private boolean json;
+
+    @Override
+    int run(MillraceClient client) {
+        List<Raised> all = client.raised(alarms);
+        for (Raised raised : all) {
+            out().print(json ? WindowText.asJson(raised) : WindowText.forPeople(raised));
+        }
+        if (!json) {
+            out().flush();
+            err().println("-- alarms: " + all.size() + "; keys raised: "
+                    + all.stream().mapToLong(raised -> raised.rows().size()).sum());
+        }
+        return CommandLine.ExitCode.OK;
+    }
+}

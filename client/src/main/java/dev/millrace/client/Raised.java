@@ -1,0 +1,37 @@
+package dev.millrace.client;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import dev.millrace.client.transport.Json;
+import dev.millrace.records.wire.Bytes;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keys that an alarm has raised. Following it after {@code asOf} gives every change since.
+ *
+ * @param rows for each key, in order, the row that raised it
+ */
+public record Raised(String query, long asOf, List<Map<String, @Nullable Object>> rows) {
+    /** Reads the reply of {@code GET /v1/alarms}. An alarm that has stopped fails it, so that it is not taken for quiet. */
+    static List<Raised> parseAll(Bytes lines) {
+        List<Raised> all = new ArrayList<>();
+        Window window = new Window();
+        try (JsonParser parser = Json.FACTORY.createParser(lines.array(), lines.offset(), lines.length())) {
+            while (parser.nextToken() == JsonToken.START_OBJECT) {
+                ResultLine line = ResultLine.read(parser, window);
+                if (line.error != null) {
+                    throw ResultLine.stopped(String.valueOf(line.query), line.error.error());
+                }
+                all.add(new Raised(Objects.requireNonNull(line.query), line.asOf, window.rows()));
+            }
+        } catch (IOException e) {
+            throw Json.malformed(String.valueOf(e.getMessage()));
+        }
+        return all;
+    }
+}

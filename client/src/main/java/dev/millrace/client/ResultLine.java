@@ -1,0 +1,63 @@
+package dev.millrace.client;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import dev.millrace.client.transport.Json;
+import dev.millrace.client.transport.Refusal;
+import dev.millrace.records.MillraceException;
+import java.io.IOException;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The fields of any kind of line of a subscription. */
+final class ResultLine {
+    static final long ABSENT = Long.MIN_VALUE;
+
+    @Nullable
+    String query;
+
+    @Nullable
+    Refusal error;
+
+    long windowStart = ABSENT;
+    long windowEnd = ABSENT;
+    long asOf = ABSENT;
+    long progress = ABSENT;
+    long endsAt = ABSENT;
+    boolean partial;
+    boolean gap;
+    boolean hasRows;
+
+    /** Reads the object at which the parser stands. Its rows, if any, go to the window. */
+    static ResultLine read(JsonParser parser, Window window) throws IOException {
+        ResultLine line = new ResultLine();
+        for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
+            JsonToken value = parser.nextToken();
+            switch (field) {
+                case "query" -> line.query = parser.getText();
+                case "window_start" -> line.windowStart = parser.getLongValue();
+                case "window_end" -> line.windowEnd = parser.getLongValue();
+                case "partial" -> line.partial = value == JsonToken.VALUE_TRUE;
+                case "gap" -> line.gap = value == JsonToken.VALUE_TRUE;
+                case "as_of" -> line.asOf = parser.getLongValue();
+                case "progress" -> line.progress = parser.getLongValue();
+                case "ends_at" -> line.endsAt = parser.getLongValue();
+                case "error" ->
+                    line.error = Refusal.of(
+                            value == JsonToken.VALUE_STRING
+                                    ? Map.of("message", parser.getText())
+                                    : Json.readObject(parser));
+                case "rows", "raised" -> {
+                    window.readRows(parser);
+                    line.hasRows = true;
+                }
+                default -> parser.skipChildren();
+            }
+        }
+        return line;
+    }
+
+    static MillraceException stopped(String query, MillraceException cause) {
+        return new MillraceException(cause.code(), "query " + query + " has stopped: " + cause.getMessage());
+    }
+}

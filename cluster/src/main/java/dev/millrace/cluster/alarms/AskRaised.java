@@ -1,0 +1,41 @@
+package dev.millrace.cluster.alarms;
+
+import dev.millrace.cluster.view.ShardId;
+import dev.millrace.engine.QueryStop;
+import dev.millrace.engine.RaisedNow;
+import dev.millrace.engine.WindowShard;
+import dev.millrace.records.Limits;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Asks a replica what some of a shard's alarms have raised, at this time or a later one. */
+public record AskRaised(ShardId shard, long[] queryIds, long notBefore) {
+    public sealed interface Reply {}
+
+    /** It leaves out the alarms that the shard is not running. */
+    public record Answer(long asOf, List<OfAlarm> alarms, List<QueryStop> stops) implements Reply {}
+
+    public record OfAlarm(long queryId, RaisedNow raised) {}
+
+    /** The replica is behind, or busy with other askers. */
+    public record NotNow() implements Reply {}
+
+    public record TooLarge() implements Reply {}
+
+    /** Reads the answer from a shard that has just advanced to this time. */
+    public Reply answerFrom(WindowShard windows, long asOf) {
+        List<OfAlarm> alarms = new ArrayList<>();
+        long bytes = 0;
+        for (long queryId : queryIds) {
+            RaisedNow raised = windows.raised(queryId);
+            if (raised != null) {
+                bytes += raised.rows().length();
+                if (bytes > Limits.ALARM_RESULT_BYTES) {
+                    return new TooLarge();
+                }
+                alarms.add(new OfAlarm(queryId, raised));
+            }
+        }
+        return new Answer(asOf, alarms, windows.stops());
+    }
+}

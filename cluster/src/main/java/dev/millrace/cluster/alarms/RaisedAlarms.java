@@ -1,0 +1,141 @@
+package dev.millrace.cluster.alarms;
+
+import dev.millrace.cluster.delivery.Cursor;
+import dev.millrace.cluster.delivery.Delivery;
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.delivery.Subscriber;
+import dev.millrace.cluster.delivery.Subscription;
+import dev.millrace.cluster.runtime.Loop;
+import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.Catalog;
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Answers what is raised now, and begins subscriptions with it. Every method is called on the loop. */
+public final class RaisedAlarms {
+    private static final int MOST_UNDER_WAY = 64;
+    private static final long RETRY_AFTER_MS = 500;
+
+    private final Loop loop;
+    private final Messenger messenger;
+    private final Ticks ticks;
+    private final Delivery delivery;
+    private int underWay;
+
+    public RaisedAlarms(Loop loop, Messenger messenger, Ticks ticks, Delivery delivery) {
+        this.loop = loop;
+        this.messenger = messenger;
+        this.ticks = ticks;
+        this.delivery = delivery;
+    }
+
+    /**
+     * Gives a {@link ResultLine.Raised} for each name, or with no names for every live alarm. An alarm that has outgrown a limit
+     * gives its {@link ResultLine.Stopped} instead.
+     */
+    public void read(List<String> names, CompletableFuture<List<ResultLine>> reply) {
+        read(names, reply::complete, reply::completeExceptionally);
+    }
+
+    /** As {@link Delivery#subscribe}, where a cursor may ask to begin with what is raised. */
+    public void subscribe(List<Cursor> cursors, Subscriber subscriber, CompletableFuture<Subscription> reply) {
+        List<String> names =
+                cursors.stream().filter(Cursor::raised).map(Cursor::name).toList();
+        if (names.isEmpty()) {
+            delivery.subscribe(cursors, subscriber, reply);
+        } else {
+            read(names, lines -> follow(cursors, lines, subscriber, reply), reply::completeExceptionally);
+        }
+    }
+
+    /** A stopped alarm is followed from now, where its subscription tells of the stop. */
+    private void follow(
+            List<Cursor> cursors,
+            List<ResultLine> lines,
+            Subscriber subscriber,
+            CompletableFuture<Subscription> reply) {
+        List<Cursor> placed = new ArrayList<>();
+        List<ResultLine> opening = new ArrayList<>();
+        Iterator<ResultLine> next = lines.iterator();
+        for (Cursor cursor : cursors) {
+            if (cursor.raised() && next.next() instanceof ResultLine.Raised raised) {
+                opening.add(raised);
+                placed.add(new Cursor(cursor.name(), raised.asOf()));
+            } else {
+                placed.add(new Cursor(cursor.name(), cursor.after()));
+            }
+        }
+        delivery.subscribe(placed, (more, sent) -> subscriber.deliver(openWith(opening, more), sent), reply);
+    }
+
+    private static List<ResultLine> openWith(List<ResultLine> opening, List<ResultLine> lines) {
+        if (opening.isEmpty()) {
+            return lines;
+        }
+        List<ResultLine> all = new ArrayList<>(opening);
+        all.addAll(lines);
+        opening.clear();
+        return all;
+    }
+
+    private void read(List<String> names, Consumer<List<ResultLine>> then, Consumer<MillraceException> otherwise) {
+        if (underWay == MOST_UNDER_WAY) {
+            otherwise.accept(new MillraceException(
+                    ErrorCode.OVERLOADED,
+                    "this node is reading " + MOST_UNDER_WAY + " sets of raised alarms already",
+                    RETRY_AFTER_MS));
+            return;
+        }
+        underWay++;
+        Consumer<List<ResultLine>> succeed = counted(then);
+        Consumer<MillraceException> fail = counted(otherwise);
+        ticks.afterFreshTick(
+                () -> {
+                    List<QueryInfo> alarms;
+                    try {
+                        alarms = find(names);
+                    } catch (MillraceException refusal) {
+                        fail.accept(refusal);
+                        return;
+                    }
+                    new RaisedRead(loop, messenger, ticks.view(), alarms, succeed, fail).start();
+                },
+                fail);
+    }
+
+    private <T> Consumer<T> counted(Consumer<T> outcome) {
+        return value -> {
+            underWay--;
+            outcome.accept(value);
+        };
+    }
+
+    private List<QueryInfo> find(List<String> names) {
+        Catalog catalog = ticks.view().catalog();
+        if (names.isEmpty()) {
+            return catalog.queries().stream()
+                    .filter(query -> !query.isDropped() && query.registration().isAlarm())
+                    .toList();
+        }
+        return names.stream().map(name -> newest(catalog.findLives(name), name)).toList();
+    }
+
+    private static QueryInfo newest(List<QueryInfo> lives, String name) {
+        if (lives.isEmpty()) {
+            throw new MillraceException(ErrorCode.UNKNOWN_QUERY, "there is no query named " + name);
+        }
+        QueryInfo newest = lives.get(lives.size() - 1);
+        if (!newest.registration().isAlarm()) {
+            throw new MillraceException(
+                    ErrorCode.BAD_REQUEST, "query " + name + " is not an alarm, so it has nothing raised");
+        }
+        return newest;
+    }
+}

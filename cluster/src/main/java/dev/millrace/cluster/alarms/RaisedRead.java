@@ -1,0 +1,149 @@
+package dev.millrace.cluster.alarms;
+
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.results.ReplicaReader;
+import dev.millrace.cluster.runtime.Loop;
+import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.ShardId;
+import dev.millrace.engine.QueryStop;
+import dev.millrace.engine.RaisedNow;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.Limits;
+import dev.millrace.records.MillraceException;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/** One reading of some alarms. It asks each shard's replicas in turn, until one has got as far as this node's view had. */
+final class RaisedRead {
+    private static final long RETRY_MS = 10;
+    private static final long FIRST_TIMEOUT_MS = 250;
+    private static final long PATIENCE_MS = 3_000;
+
+    private final Loop loop;
+    private final Messenger messenger;
+    private final ClusterView view;
+    private final List<QueryInfo> alarms;
+    private final Consumer<List<ResultLine>> then;
+    private final Consumer<MillraceException> otherwise;
+    private final Map<Long, ResultLine> linesById = new HashMap<>();
+    private int shardsLeft;
+    private boolean failed;
+
+    RaisedRead(
+            Loop loop,
+            Messenger messenger,
+            ClusterView view,
+            List<QueryInfo> alarms,
+            Consumer<List<ResultLine>> then,
+            Consumer<MillraceException> otherwise) {
+        this.loop = loop;
+        this.messenger = messenger;
+        this.view = view;
+        this.alarms = alarms;
+        this.then = then;
+        this.otherwise = otherwise;
+    }
+
+    void start() {
+        Map<ShardId, List<QueryInfo>> byShard = alarms.stream()
+                .collect(Collectors.groupingBy(QueryInfo::shard, LinkedHashMap::new, Collectors.toList()));
+        shardsLeft = byShard.size();
+        byShard.forEach((shard, members) -> new ShardRead(shard, members).ask());
+        finishIfDone();
+    }
+
+    private void finishIfDone() {
+        if (shardsLeft == 0 && !failed) {
+            then.accept(alarms.stream()
+                    .map(alarm -> Objects.requireNonNull(linesById.get(alarm.id())))
+                    .toList());
+        }
+    }
+
+    private void fail(ErrorCode code, String message) {
+        if (!failed) {
+            failed = true;
+            otherwise.accept(new MillraceException(code, message));
+        }
+    }
+
+    private final class ShardRead {
+        private final List<QueryInfo> members;
+        private final AskRaised request;
+        private int turn;
+        private long timeoutMs = FIRST_TIMEOUT_MS;
+        private long waitedMs;
+
+        ShardRead(ShardId shard, List<QueryInfo> members) {
+            this.members = members;
+            long[] ids = members.stream().mapToLong(QueryInfo::id).distinct().toArray();
+            request = new AskRaised(shard, ids, shard.lane().epochStart(view.time()));
+            turn = Math.max(0, ReplicaReader.replicasOf(shard, view).indexOf(messenger.address()));
+        }
+
+        void ask() {
+            List<String> replicas = ReplicaReader.replicasOf(request.shard(), view);
+            if (failed || waitedMs >= PATIENCE_MS || replicas.isEmpty()) {
+                fail(
+                        ErrorCode.UNAVAILABLE,
+                        "no replica of alarm " + members.get(0).name().written() + " is up to date");
+                return;
+            }
+            messenger.ask(
+                    replicas.get(turn++ % replicas.size()),
+                    request,
+                    AskRaised.Reply.class,
+                    timeoutMs,
+                    this::onReply,
+                    this::onSilence);
+        }
+
+        /** The replica may be writing out millions of keys, so the next gets longer. */
+        private void onSilence() {
+            waitedMs += timeoutMs;
+            timeoutMs *= 2;
+            ask();
+        }
+
+        private void onReply(AskRaised.Reply reply) {
+            if (reply instanceof AskRaised.Answer answer) {
+                take(answer);
+                shardsLeft--;
+                finishIfDone();
+            } else if (reply instanceof AskRaised.TooLarge) {
+                fail(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        "the raised rows of one shard are over the limit of " + Limits.ALARM_RESULT_BYTES
+                                + " bytes; ask about fewer alarms");
+            } else {
+                waitedMs += RETRY_MS;
+                loop.schedule(RETRY_MS, this::ask);
+            }
+        }
+
+        /** An alarm that the shard is not running has yet to start or has been dropped, and has nothing raised. */
+        private void take(AskRaised.Answer answer) {
+            Map<Long, RaisedNow> raised = new HashMap<>();
+            answer.alarms().forEach(alarm -> raised.put(alarm.queryId(), alarm.raised()));
+            Map<Long, QueryStop> stops = new HashMap<>();
+            answer.stops().forEach(stop -> stops.put(stop.queryId(), stop));
+            for (QueryInfo alarm : members) {
+                QueryStop stop = stops.get(alarm.id());
+                long asOf = Math.max(answer.asOf(), alarm.isDropped() ? alarm.endsAt() : alarm.startsAt());
+                RaisedNow rows = alarm.isDropped() ? RaisedNow.NONE : raised.getOrDefault(alarm.id(), RaisedNow.NONE);
+                linesById.put(
+                        alarm.id(),
+                        stop != null
+                                ? new ResultLine.Stopped(alarm, stop.message())
+                                : new ResultLine.Raised(alarm, asOf, rows));
+            }
+        }
+    }
+}

@@ -1,0 +1,31 @@
+package dev.millrace.engine.alarm;
+
+import dev.millrace.engine.RaisedNow;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
+
+/**
+ * One alarm's keys. For each result time in turn, its shard calls {@link #take} with every reading in order, and then {@link
+ * #close}. It may leave out the times that have no reading and are before {@link #nextEnd}.
+ */
+public interface Alarm {
+    long NEVER = Long.MAX_VALUE;
+
+    void take(Readings readings);
+
+    /** Runs the timers, and returns all that changed in the result that ends here. */
+    Changes close(long end);
+
+    /** No timer changes anything in a result that ends before this. */
+    long nextEnd();
+
+    /** How many keys it keeps something for. */
+    int keyCount();
+
+    RaisedNow raised();
+
+    /** Called after a close. */
+    void write(ByteWriter out);
+
+    void read(ByteReader in);
+}

@@ -1,0 +1,32 @@
+package dev.millrace.engine.alarm;
+
+import dev.millrace.engine.group.GroupKeys;
+import dev.millrace.records.wire.Bytes;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** The values of an alarm's key, as {@link GroupKeys} encodes them. Keys sort as a window's rows do. */
+final class Key implements Comparable<Key> {
+    final byte[] bytes;
+    private final int hash;
+
+    Key(byte[] bytes) {
+        this.bytes = bytes;
+        hash = Bytes.of(bytes).hashCode();
+    }
+
+    @Override
+    public int compareTo(Key other) {
+        return Arrays.compareUnsigned(bytes, other.bytes);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Key that && Arrays.equals(bytes, that.bytes);
+    }
+
+    @Override
+    public int hashCode() {
+        return hash;
+    }
+}

@@ -1,0 +1,46 @@
+package dev.millrace.engine.alarm;
+
+import dev.millrace.engine.aggregate.OrderedLongs;
+import dev.millrace.engine.group.GroupKeys;
+import dev.millrace.records.ColumnBatch;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.ColumnVector;
+import dev.millrace.records.ResultValues;
+import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
+import java.util.List;
+
+/** Takes keys of some types from rows to bytes, and from bytes to a result's values. */
+final class KeyFormat {
+    private final ColumnBatch decoded;
+    private final ByteWriter encoded = new ByteWriter();
+
+    KeyFormat(List<ColumnType> types) {
+        decoded = new ColumnBatch(types, 1);
+    }
+
+    /** The key in a row's first columns. It lasts until the next call. */
+    Bytes encode(ColumnBatch batch, int row) {
+        encoded.truncate(0);
+        for (int column = 0; column < decoded.columnCount(); column++) {
+            ColumnVector values = batch.column(column);
+            if (values.isNull(row)) {
+                GroupKeys.putNull(encoded);
+            } else if (values.type == ColumnType.VARCHAR) {
+                GroupKeys.putText(values.texts[row], encoded);
+            } else {
+                GroupKeys.putNumber(
+                        values.type.heldAsLong() ? values.longs[row] : OrderedLongs.of(values.doubles[row]), encoded);
+            }
+        }
+        return encoded.view();
+    }
+
+    void writeValues(byte[] key, ByteWriter out) {
+        decoded.clear();
+        for (int column = 0, at = 0; column < decoded.columnCount(); column++) {
+            at = GroupKeys.read(key, at, decoded.column(column), 0);
+            ResultValues.write(decoded.column(column), 0, out);
+        }
+    }
+}

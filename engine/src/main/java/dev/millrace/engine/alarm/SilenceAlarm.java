@@ -1,0 +1,180 @@
+package dev.millrace.engine.alarm;
+
+import dev.millrace.engine.RaisedNow;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.sql.plan.AlarmRule;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMaps;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+/**
+ * Raises a key that has sent nothing for a time, and clears it at its next record.
+ *
+ * <p>A record only notes when its key was heard. Each key that is not raised has one timer, which is not moved by records. When
+ * it runs out, the key is either raised or given a new timer from when it was last heard.
+ */
+final class SilenceAlarm implements Alarm {
+    private static final long UNKNOWN = Long.MIN_VALUE;
+
+    private final long holdMs;
+    private final KeyFormat keys;
+    private final HoldClock clock;
+    private final KeyCodes codes = new KeyCodes();
+    private final Long2LongOpenHashMap heardAt = new Long2LongOpenHashMap(0);
+    private final Long2LongOpenHashMap raisedAt = new Long2LongOpenHashMap(0);
+
+    /** The keys that are not raised, each under a time at or before the one at which it was last heard. */
+    private final Long2ObjectSortedMap<LongArrayList> timers = new Long2ObjectRBTreeMap<>();
+
+    private Changes changes;
+
+    SilenceAlarm(AlarmRule.OnSilence rule, KeyFormat keys, HoldClock clock, long startsAt) {
+        holdMs = rule.holdMs();
+        this.keys = keys;
+        this.clock = clock;
+        changes = new Changes(keys);
+        heardAt.defaultReturnValue(UNKNOWN);
+        if (rule.keyCount() == 0) {
+            hear(codes.codeOf(Bytes.EMPTY), startsAt);
+        }
+    }
+
+    @Override
+    public void take(Readings readings) {
+        for (int row = 0; row < readings.count(); row++) {
+            hear(codes.codeOf(keys.encode(readings.batch, row)), clock.timeOf(readings, row));
+        }
+    }
+
+    @Override
+    public Changes close(long end) {
+        long reached = clock.reached(end);
+        if (firstDueAt() < reached) {
+            runTimers(reached);
+        }
+        Changes closed = changes;
+        changes = closed.next();
+        return closed;
+    }
+
+    @Override
+    public long nextEnd() {
+        return timers.isEmpty() ? NEVER : clock.endThatPasses(firstDueAt());
+    }
+
+    @Override
+    public int keyCount() {
+        return heardAt.size();
+    }
+
+    @Override
+    public RaisedNow raised() {
+        LongArrayList raised = new LongArrayList(raisedAt.keySet());
+        codes.sort(raised);
+        Changes rows = new Changes(keys);
+        raised.forEach(code -> rows.add(codes.keyOf(code), true, raisedAt.get(code), heardAt.get(code), Bytes.EMPTY));
+        return rows.asRaised();
+    }
+
+    /**
+     * The number of keys, then for each: its bytes, when it was heard as a difference from the key before, and how long after
+     * that it was raised, or 0.
+     */
+    @Override
+    public void write(ByteWriter out) {
+        out.putUnsigned(heardAt.size());
+        long previous = 0;
+        for (Long2LongMap.Entry entry : Long2LongMaps.fastIterable(heardAt)) {
+            long heard = entry.getLongValue();
+            codes.write(entry.getLongKey(), out);
+            out.putSigned(heard - previous).putUnsigned(raisedAt.getOrDefault(entry.getLongKey(), heard) - heard);
+            previous = heard;
+        }
+    }
+
+    @Override
+    public void read(ByteReader in) {
+        heardAt.clear();
+        timers.clear();
+        // Keys come in the order of a table's slots, which would crowd one end of a table that grew as they came.
+        heardAt.ensureCapacity(in.getCount());
+        LongArrayList raised = new LongArrayList();
+        for (long heard = 0; in.remaining() > 0; ) {
+            long code = codes.read(in);
+            heard += in.getSigned();
+            heardAt.put(code, heard);
+            long raisedAfterMs = in.getUnsigned();
+            if (raisedAfterMs == 0) {
+                setTimer(code, heard);
+            } else {
+                raised.add(code);
+                raised.add(heard + raisedAfterMs);
+            }
+        }
+        raisedAt.ensureCapacity(raised.size() / 2);
+        for (int i = 0; i < raised.size(); i += 2) {
+            raisedAt.put(raised.getLong(i), raised.getLong(i + 1));
+        }
+    }
+
+    private void hear(long code, long time) {
+        long before = heardAt.put(code, time);
+        if (before == UNKNOWN) {
+            setTimer(code, time);
+        } else if (time < before) {
+            heardAt.put(code, before);
+        } else if (time - before >= holdMs) {
+            endSilence(code, before, time);
+        }
+    }
+
+    /** A record can be the first to show a silence, if the timers wait for a watermark. */
+    private void endSilence(long code, long since, long time) {
+        if (raisedAt.containsKey(code)) {
+            raisedAt.remove(code);
+            setTimer(code, time);
+        } else if (clock.dueAt(since, holdMs) < time) {
+            changes.add(codes.keyOf(code), true, clock.dueAt(since, holdMs), since, Bytes.EMPTY);
+        } else {
+            return;
+        }
+        changes.add(codes.keyOf(code), false, time, since, Bytes.EMPTY);
+    }
+
+    private void setTimer(long code, long since) {
+        timers.computeIfAbsent(since, absent -> new LongArrayList(1)).add(code);
+    }
+
+    private long firstDueAt() {
+        return timers.isEmpty() ? NEVER : clock.dueAt(timers.firstLongKey(), holdMs);
+    }
+
+    /** Raises the keys that are due at each instant together, in order. */
+    private void runTimers(long reached) {
+        for (long dueAt = firstDueAt(); dueAt < reached; dueAt = firstDueAt()) {
+            LongArrayList silent = new LongArrayList();
+            while (firstDueAt() == dueAt) {
+                long since = timers.firstLongKey();
+                timers.remove(since).forEach(code -> {
+                    long heard = heardAt.get(code);
+                    if (heard == since) {
+                        silent.add(code);
+                    } else {
+                        setTimer(code, heard);
+                    }
+                });
+            }
+            codes.sort(silent);
+            for (int i = 0; i < silent.size(); i++) {
+                long code = silent.getLong(i);
+                raisedAt.put(code, dueAt);
+                changes.add(codes.keyOf(code), true, dueAt, heardAt.get(code), Bytes.EMPTY);
+            }
+        }
+    }
+}

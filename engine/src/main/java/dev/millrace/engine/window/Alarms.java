@@ -1,0 +1,194 @@
+package dev.millrace.engine.window;
+
+import dev.millrace.engine.RaisedNow;
+import dev.millrace.engine.alarm.Alarm;
+import dev.millrace.engine.alarm.AlarmMaker;
+import dev.millrace.engine.alarm.Changes;
+import dev.millrace.engine.alarm.Outages;
+import dev.millrace.engine.alarm.Readings;
+import dev.millrace.engine.time.Gap;
+import dev.millrace.records.Limits;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.sql.plan.QueryPlan;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A shard's alarms. It feeds them their sources' rows, wakes them for their timers, and gives out their changes. */
+final class Alarms {
+    /** The states are, for each alarm that has keys: its id, then the length and bytes of its state */
+    record Saved(List<Gap> outages, Bytes states) {}
+
+    final Outages outages = new Outages();
+    private final Results results;
+    private final Map<Long, StandingAlarm> byId = new TreeMap<>();
+    private final TreeSet<StandingAlarm> byTimer =
+            new TreeSet<>(Comparator.<StandingAlarm>comparingLong(alarm -> alarm.timerEnd)
+                    .thenComparingLong(alarm -> alarm.query.id));
+    private final List<StandingAlarm> toClose = new ArrayList<>();
+
+    /** Made for the first alarm, since most shards never have one. */
+    private @Nullable AlarmMaker maker;
+
+    Alarms(Results results) {
+        this.results = results;
+    }
+
+    void add(StandingQuery query, QueryPlan.Alarm plan) {
+        StandingAlarm alarm = new StandingAlarm(query, maker().make(plan, query.startsAt), maker().readingsFor(plan));
+        query.alarm = alarm;
+        byId.put(query.id, alarm);
+        resetTimer(alarm);
+    }
+
+    /** Frees the query's keys, if it is an alarm. */
+    void remove(StandingQuery query) {
+        StandingAlarm alarm = query.alarm;
+        if (alarm != null) {
+            byTimer.remove(alarm);
+            byId.remove(query.id);
+            query.alarm = null;
+        }
+    }
+
+    /** Gives a tick's records, in order, to each alarm among a fold's queries that sees them. */
+    void takeRecords(List<StandingQuery> queries, long end, Iterator<Bytes> rows) {
+        List<StandingAlarm> readers = new ArrayList<>(1);
+        for (StandingQuery query : queries) {
+            if (query.alarm != null && query.nextEnd == end && end <= query.endsAt) {
+                readers.add(query.alarm);
+            }
+        }
+        feed(readers, end, () -> new ByteReader(rows.next()), rows::hasNext);
+    }
+
+    /** Gives the alarm the rows of its oldest open window, unless that began before the alarm did. */
+    void takeWindow(StandingAlarm alarm, Bytes rows) {
+        StandingQuery query = alarm.query;
+        if (query.nextEnd - query.sizeMs >= query.startsAt) {
+            ByteReader in = new ByteReader(rows);
+            feed(List.of(alarm), query.nextEnd, () -> in, () -> in.remaining() > 0);
+        }
+    }
+
+    /** No timer needs a result that ends before this. */
+    long nextEnd() {
+        return byTimer.isEmpty() ? Alarm.NEVER : byTimer.first().timerEnd;
+    }
+
+    /** Gives the changes of the results that end here, once every source has given its rows. */
+    void close(long end, Consumer<StandingQuery> onStop) {
+        while (nextEnd() <= end) {
+            StandingAlarm alarm = byTimer.pollFirst();
+            alarm.timerEnd = Alarm.NEVER;
+            closeSoon(alarm);
+        }
+        for (StandingAlarm alarm : toClose) {
+            alarm.awaitsClose = false;
+            if (end <= alarm.query.endsAt && !give(alarm, end)) {
+                remove(alarm.query);
+                onStop.accept(alarm.query);
+            }
+        }
+        toClose.clear();
+    }
+
+    @Nullable
+    RaisedNow raised(long queryId) {
+        StandingAlarm alarm = byId.get(queryId);
+        return alarm == null || alarm.query.stopped ? null : alarm.keys.raised();
+    }
+
+    Saved checkpoint(long time) {
+        outages.passTime(time);
+        ByteWriter out = new ByteWriter(0);
+        ByteWriter state = new ByteWriter(0);
+        for (StandingAlarm alarm : byId.values()) {
+            if (alarm.keys.keyCount() > 0) {
+                state.truncate(0);
+                alarm.keys.write(state);
+                out.putUnsigned(alarm.query.id).putBytes(state.view());
+            }
+        }
+        return new Saved(outages.begun(), out.view());
+    }
+
+    /** Called once the checkpoint's stops are known. */
+    void restore(Saved saved) {
+        saved.outages().forEach(outages::add);
+        List.copyOf(byId.values()).stream().filter(alarm -> alarm.query.stopped).forEach(alarm -> remove(alarm.query));
+        for (ByteReader in = new ByteReader(saved.states()); in.remaining() > 0; ) {
+            StandingAlarm alarm = byId.get(in.getUnsigned());
+            Bytes state = in.getBytes();
+            if (alarm != null) {
+                alarm.keys.read(new ByteReader(state));
+                resetTimer(alarm);
+            }
+        }
+    }
+
+    private void feed(List<StandingAlarm> readers, long end, Supplier<ByteReader> nextRow, BooleanSupplier hasRow) {
+        Readings readings = readers.get(0).readings;
+        while (hasRow.getAsBoolean()) {
+            readings.begin(end);
+            boolean full = false;
+            while (!full && hasRow.getAsBoolean()) {
+                full = readings.add(nextRow.get());
+            }
+            for (StandingAlarm alarm : readers) {
+                alarm.keys.take(readings);
+                results.addFaults(alarm.query, maker().takeFaults());
+                closeSoon(alarm);
+            }
+        }
+    }
+
+    private void closeSoon(StandingAlarm alarm) {
+        if (!alarm.awaitsClose) {
+            alarm.awaitsClose = true;
+            toClose.add(alarm);
+        }
+    }
+
+    /** Returns whether the alarm is within its limits. */
+    private boolean give(StandingAlarm alarm, long end) {
+        Changes changes = alarm.keys.close(end);
+        if (alarm.keys.keyCount() > results.limits.groups()) {
+            results.stop(alarm.query, end, results.limits.tooManyKeys());
+        } else if (changes.rows().length() > Limits.ALARM_RESULT_BYTES) {
+            results.stop(alarm.query, end, WindowLimits.tooManyChanges());
+        } else {
+            results.addChanges(alarm.query, end, changes);
+            resetTimer(alarm);
+        }
+        return !alarm.query.stopped;
+    }
+
+    private void resetTimer(StandingAlarm alarm) {
+        long end = alarm.keys.nextEnd();
+        if (end != alarm.timerEnd) {
+            byTimer.remove(alarm);
+            alarm.timerEnd = end;
+            if (end != Alarm.NEVER) {
+                byTimer.add(alarm);
+            }
+        }
+    }
+
+    private AlarmMaker maker() {
+        if (maker == null) {
+            maker = new AlarmMaker(outages);
+        }
+        return maker;
+    }
+}

@@ -1,0 +1,28 @@
+package dev.millrace.sql.plan;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * When an alarm raises and clears. Its expressions are over a <em>reading</em>: a result row of the alarm's source, whose
+ * first {@link #keyCount} columns are the key.
+ */
+public sealed interface AlarmRule {
+    int keyCount();
+
+    /** The measurement time that the timers follow, or null for the time at which the reading is given. */
+    @Nullable
+    Measured measured();
+
+    /** Names the reading's column that holds the stream's measurement time. */
+    record Measured(int column) {}
+
+    /** A condition, and how long it must stay TRUE. */
+    record Trigger(Expr condition, long holdMs) {}
+
+    /** A reading that meets both triggers counts only towards raising. */
+    record OnCondition(int keyCount, @Nullable Measured measured, Trigger raise, Trigger clear, List<Expr> report)
+            implements AlarmRule {}
+
+    record OnSilence(int keyCount, @Nullable Measured measured, long holdMs) implements AlarmRule {}
+}

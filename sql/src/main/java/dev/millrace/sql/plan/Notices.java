@@ -1,0 +1,68 @@
+package dev.millrace.sql.plan;
+
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Advice for whoever creates a query that is valid, but is unlikely to do what was meant. */
+public final class Notices {
+    private static final String EMPTY_WINDOWS =
+            "a window with no records gives no row, so this test for a low COUNT never"
+                    + " fires for a key that has gone silent; for that, use CREATE ALARM ... RAISE WHEN SILENT FOR ...";
+
+    private Notices() {}
+
+    public static @Nullable String about(QueryPlan plan) {
+        if (!(plan.source() instanceof QueryPlan.Windowed windows)) {
+            return null;
+        }
+        boolean trapped = (plan instanceof QueryPlan.Alarm alarm && alarm.rule() instanceof AlarmRule.OnCondition rule)
+                ? wantsNone(
+                        rule.raise().condition(),
+                        true,
+                        input -> isCount(windows.outputs().get(input.index()), windows))
+                : wantsNone(windows.having(), true, input -> isCount(input, windows));
+        return trapped ? EMPTY_WINDOWS : null;
+    }
+
+    /** Whether the condition needs a comparison of a count with a constant to come out as it would for a count of 0. */
+    private static boolean wantsNone(Expr condition, boolean wanted, Predicate<Expr.Input> isCount) {
+        if (!(condition instanceof Expr.Call call)) {
+            return false;
+        }
+        List<Expr> operands = call.operands();
+        if (call.operator() == Operator.AND || call.operator() == Operator.OR || call.operator() == Operator.NOT) {
+            boolean operandWanted = wanted != (call.operator() == Operator.NOT);
+            boolean found = false;
+            for (Expr operand : operands) {
+                found |= wantsNone(operand, operandWanted, isCount);
+            }
+            // COUNT(*) BETWEEN 3 AND 9 rules out an empty window itself.
+            boolean needsAll = call.operator() == (wanted ? Operator.AND : Operator.OR);
+            return found && !(needsAll && operands.stream().anyMatch(operand -> isForNone(operand, !wanted, isCount)));
+        }
+        return isForNone(call, wanted, isCount);
+    }
+
+    private static boolean isForNone(Expr condition, boolean outcome, Predicate<Expr.Input> isCount) {
+        if (!(condition instanceof Expr.Call call
+                && call.operator().isComparison()
+                && call.operands().get(0) instanceof Expr.Input input
+                && isCount.test(input))) {
+            return false;
+        }
+        Expr bound = call.operands().get(1);
+        if (bound instanceof Expr.LongLiteral literal) {
+            return call.operator().holdsFor(Long.compare(0, literal.value())) == outcome;
+        }
+        return bound instanceof Expr.DoubleLiteral literal
+                && call.operator().holdsFor(Double.compare(0, literal.value())) == outcome;
+    }
+
+    private static boolean isCount(Expr ofGroupRow, QueryPlan.Windowed windows) {
+        int aggregate = ofGroupRow instanceof Expr.Input input
+                ? input.index() - 2 - windows.keys().size()
+                : -1;
+        return aggregate >= 0 && windows.aggregates().get(aggregate).kind() == Aggregate.Kind.COUNT;
+    }
+}

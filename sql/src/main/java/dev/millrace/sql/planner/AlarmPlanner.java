@@ -1,0 +1,250 @@
+package dev.millrace.sql.planner;
+
+import dev.millrace.records.Column;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.Limits;
+import dev.millrace.records.Name;
+import dev.millrace.sql.plan.AlarmRule;
+import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Literals;
+import dev.millrace.sql.plan.QueryPlan;
+import dev.millrace.sql.syntax.SqlErrors;
+import dev.millrace.sql.syntax.SqlParser.AlarmContext;
+import dev.millrace.sql.syntax.SqlParser.AlarmKeyContext;
+import dev.millrace.sql.syntax.SqlParser.CallContext;
+import dev.millrace.sql.syntax.SqlParser.HoldContext;
+import dev.millrace.sql.syntax.SqlParser.ItemContext;
+import dev.millrace.sql.syntax.SqlParser.ReferenceContext;
+import dev.millrace.sql.syntax.SqlParser.TriggerContext;
+import dev.millrace.sql.syntax.Tokens;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.Token;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans one CREATE ALARM as an ordinary query, its source, and a rule over that query's rows. The source gives only the keys
+ * and the bare values that the rule reads, so alarms that differ in their thresholds share it.
+ */
+final class AlarmPlanner {
+    /** The columns that every change has, after its key. */
+    private static final List<String> CHANGE_COLUMNS = List.of("alarm", "at", "since");
+
+    private final AlarmContext alarm;
+    private final StreamColumns columns;
+    private final PlanBudget budget;
+    private final Grouping grouping;
+    private final Scope scope;
+    private final boolean windowed;
+    private final DistinctNames names = new DistinctNames();
+    private final List<Expr> keys = new ArrayList<>();
+    private final List<Expr> report = new ArrayList<>();
+
+    /** The source's outputs. */
+    private final List<Expr> reading = new ArrayList<>();
+
+    AlarmPlanner(AlarmContext alarm, Name stream, StreamColumns columns, PlanBudget budget) {
+        this.alarm = alarm;
+        this.columns = columns;
+        this.budget = budget;
+        grouping = new Grouping(columns);
+        scope = new Scope(stream, columns, grouping, budget);
+        windowed = alarm.source().window() != null;
+    }
+
+    QueryPlan.Alarm plan() {
+        CHANGE_COLUMNS.forEach(
+                name -> names.reserve(name, "is a column of every alarm; give this one another with AS"));
+        alarm.keys.forEach(this::addKey);
+        CHANGE_COLUMNS.forEach(names::addReserved);
+        Expr filter = alarm.where == null ? Literals.TRUE : bindCondition(alarm.where, Clause.WHERE);
+        AlarmRule rule = alarm.silence != null ? planSilence() : planConditions();
+        return new QueryPlan.Alarm(
+                windowed ? windowsOf(filter) : new QueryPlan.Alert(filter, List.copyOf(reading)), rule);
+    }
+
+    /** Known once the alarm is planned. */
+    List<String> columnNames() {
+        return names.spellings();
+    }
+
+    private QueryPlan windowsOf(Expr filter) {
+        Window window = Window.of(alarm.source().window());
+        return new QueryPlan.Windowed(
+                filter,
+                window.slideMs(),
+                window.sizeMs(),
+                grouping.keys(),
+                grouping.aggregates(),
+                Literals.TRUE,
+                List.copyOf(reading));
+    }
+
+    private void addKey(AlarmKeyContext key) {
+        Expr expr = bind(key.value(), Clause.PER);
+        if (keys.contains(expr)) {
+            throw SqlErrors.bad(key.start, "PER has this key twice");
+        }
+        addName(key.name() != null ? Tokens.name(key.name()) : impliedName(key.value()), key.start);
+        keys.add(expr);
+        grouping.addKey(expr, key.start);
+        reading.add(toSourceRow(expr, key.start));
+    }
+
+    private AlarmRule planSilence() {
+        if (windowed) {
+            throw SqlErrors.bad(
+                    alarm.source().start, "a silence alarm is ON a stream, since an empty window has no rows");
+        }
+        if (alarm.clear != null || !alarm.item().isEmpty()) {
+            Token place = alarm.clear != null ? alarm.clear.start : alarm.item(0).start;
+            throw SqlErrors.bad(place, "a silence alarm takes no CLEAR or REPORT: it clears at the key's next record");
+        }
+        long holdMs = holdMs(alarm.silence);
+        if (holdMs == 0) {
+            throw SqlErrors.bad(alarm.silence.start, "a silence must be longer than zero");
+        }
+        return new AlarmRule.OnSilence(keys.size(), measured(), holdMs);
+    }
+
+    private AlarmRule planConditions() {
+        alarm.item().forEach(this::addReported);
+        AlarmRule.Trigger raise = trigger(alarm.raise);
+        AlarmRule.Trigger clear = alarm.clear != null
+                ? trigger(alarm.clear)
+                : new AlarmRule.Trigger(Calls.not(raise.condition(), alarm.raise.start), 0);
+        if (alarm.item().isEmpty()) {
+            Stream.of(alarm.raise, alarm.clear).filter(Objects::nonNull).forEach(this::reportWhatIsRead);
+        }
+        List<Expr> reported =
+                report.stream().map(expr -> toReading(expr, alarm.start)).toList();
+        return new AlarmRule.OnCondition(keys.size(), measured(), raise, clear, reported);
+    }
+
+    private AlarmRule.@Nullable Measured measured() {
+        return null;
+    }
+
+    private AlarmRule.Trigger trigger(TriggerContext trigger) {
+        Expr condition = bindCondition(trigger.condition(), windowed ? Clause.HAVING : Clause.ALERT_SELECT);
+        return new AlarmRule.Trigger(
+                toReading(condition, trigger.start), trigger.hold() == null ? 0 : holdMs(trigger.hold()));
+    }
+
+    private static long holdMs(HoldContext hold) {
+        long millis = hold.interval() != null
+                ? Durations.millis(hold.interval())
+                : Durations.millis(hold.amount.getText() + " " + hold.UNIT().getText(), hold.amount);
+        if (millis < 0) {
+            throw SqlErrors.bad(hold.start, "a hold time cannot be negative");
+        }
+        if (millis > Limits.MAX_SIZE_MS) {
+            throw SqlErrors.pastLimit(
+                    hold.start, TimeUnit.MILLISECONDS.toDays(Limits.MAX_SIZE_MS), "days in a hold time");
+        }
+        return millis;
+    }
+
+    private void addReported(ItemContext item) {
+        if (item.condition() == null) {
+            for (Column column : columns.declared()) {
+                reportOnce(column.name(), Objects.requireNonNull(columns.find(column.name())), item.start);
+            }
+            return;
+        }
+        Expr expr = bind(item.condition(), reportClause());
+        Name name = item.name() != null ? Tokens.name(item.name()) : impliedName(item.condition());
+        report(name, expr, item.start);
+        if (item.name() != null) {
+            scope.addAlias(name, expr);
+        }
+    }
+
+    /** With no REPORT, a change shows the columns or aggregates that the conditions read. */
+    private void reportWhatIsRead(ParserRuleContext part) {
+        if (part instanceof ReferenceContext || (windowed && part instanceof CallContext)) {
+            Expr expr = bind(part, reportClause());
+            if (expr instanceof Expr.Input) {
+                Name name = impliedName(part);
+                if (!CHANGE_COLUMNS.contains(name.key())) {
+                    reportOnce(name, expr, part.start);
+                }
+                return;
+            }
+        }
+        part.getRuleContexts(ParserRuleContext.class).forEach(this::reportWhatIsRead);
+    }
+
+    private void reportOnce(Name name, Expr expr, Token place) {
+        if (!keys.contains(expr) && !report.contains(expr)) {
+            report(name, expr, place);
+        }
+    }
+
+    private void report(Name name, Expr expr, Token place) {
+        addName(name, place);
+        toReading(expr, place);
+        report.add(expr);
+    }
+
+    private Clause reportClause() {
+        return windowed ? Clause.WINDOWED_SELECT : Clause.ALERT_SELECT;
+    }
+
+    private void addName(Name name, Token place) {
+        RequestPlanner.checkCount(
+                keys.size() + CHANGE_COLUMNS.size() + report.size() + 1, Limits.COLUMNS, "columns", place);
+        names.add(name, place);
+    }
+
+    private static Name impliedName(ParserRuleContext expression) {
+        ParserRuleContext inner =
+                expression.getChildCount() == 1 ? expression.getChild(ParserRuleContext.class, 0) : null;
+        if (expression instanceof ReferenceContext reference) {
+            return Tokens.name(reference.columnName);
+        }
+        return inner != null ? impliedName(inner) : new Name(Tokens.source(expression), true);
+    }
+
+    private Expr toSourceRow(Expr expr, Token place) {
+        return windowed ? grouping.toGroupRow(expr, place) : expr;
+    }
+
+    /** Rewrites an expression over the reading, to which it adds the inputs that are not there yet. */
+    private Expr toReading(Expr expr, Token place) {
+        return readInputs(toSourceRow(expr, place));
+    }
+
+    private Expr readInputs(Expr expr) {
+        if (expr instanceof Expr.Call call) {
+            List<Expr> operands = new ArrayList<>();
+            for (Expr operand : call.operands()) {
+                operands.add(readInputs(operand));
+            }
+            return new Expr.Call(call.operator(), List.copyOf(operands), call.type());
+        }
+        if (!(expr instanceof Expr.Input)) {
+            return expr;
+        }
+        if (!reading.contains(expr)) {
+            reading.add(expr);
+        }
+        return new Expr.Input(reading.indexOf(expr), expr.type());
+    }
+
+    private Expr bindCondition(ParserRuleContext condition, Clause clause) {
+        return Types.require(
+                bind(condition, clause),
+                ColumnType.BOOLEAN,
+                clause == Clause.WHERE ? "WHERE" : "WHEN",
+                condition.start);
+    }
+
+    private Expr bind(ParserRuleContext expression, Clause clause) {
+        return budget.charge(new ExpressionBinder(scope, clause).bind(expression), expression.start);
+    }
+}
