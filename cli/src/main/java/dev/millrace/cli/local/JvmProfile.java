@@ -40,7 +40,7 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
     }
 
     static JvmProfile forReserve(List<String> userFlags) {
-        return small(128 * MIB, 4).with(userFlags);
+        return small(128 * MIB, 8).with(userFlags);
     }
 
     /** The user's own flags go last, so that they win. */
@@ -59,7 +59,7 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
         long plannedBytes = Math.max(64 * MIB, Math.min(shareBytes, 256 * MIB));
         List<String> flags = new ArrayList<>(List.of(
                 "-XX:+UseSerialGC",
-                "-Xms" + (44 + 4 * youngMib) + "m",
+                "-Xms" + (youngMib + (plannedBytes >> 20)) + "m",
                 "-Xmn" + youngMib + "m",
                 "-Xmx768m",
                 "-D" + NodeProcess.PLANNED_MEMORY + "=" + plannedBytes,

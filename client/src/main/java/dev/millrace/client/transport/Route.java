@@ -21,11 +21,11 @@ public final class Route {
     private Node home;
     private long nextMoveAtMs = Dispatcher.nowMs();
 
-    Route(Dispatcher dispatcher, List<Node> nodes, int turn) {
+    Route(Dispatcher dispatcher, List<Node> nodes, int turn, int standInTurn) {
         this.dispatcher = dispatcher;
         this.nodes = nodes;
         home = nodes.get(Math.floorMod(turn, nodes.size()));
-        standIn = ThreadLocalRandom.current().nextInt(nodes.size());
+        standIn = Math.floorMod(standInTurn, nodes.size());
     }
 
     /** The thread on which this route is used. */

@@ -110,7 +110,9 @@ public final class Transport implements AutoCloseable {
             if (nextThread == started.size()) {
                 started.add(new Dispatcher(name, connections / count));
             }
-            Route route = new Route(started.get(nextThread), nodes, firstHome + turn);
+            // The stand-in is among the homes too, or one stall would scatter the feeds over the whole cluster.
+            int standIn = ThreadLocalRandom.current().nextInt(Math.min(mostHomes, nodes.size()));
+            Route route = new Route(started.get(nextThread), nodes, firstHome + turn, firstHome + standIn);
             turn = (turn + 1) % mostHomes;
             nextThread = (nextThread + 1) % count;
             return route;

@@ -114,7 +114,7 @@ final class Auditor {
         }
         if (layoutVersion != view.layoutVersion()) {
             layoutVersion = view.layoutVersion();
-            // A reserve has no duties, so its walk says nothing of those that it gains when it is called up.
+            // A reserve has no duties, and starts its walk when it is called up.
             int fingerprint = Placement.fingerprint(view) + (self.isReserve() ? 1 : 0);
             if (placement != fingerprint) {
                 placement = fingerprint;
@@ -141,7 +141,7 @@ final class Auditor {
 
     private void step() {
         walkedThrough = Math.max(walkedThrough, view.cut().firstKeptTick() - 1);
-        if (stepping || walkedThrough >= settledThrough || repairs.isFull()) {
+        if (stepping || walkedThrough >= settledThrough || repairs.isFull() || isReserve()) {
             return;
         }
         stepping = true;
@@ -165,6 +165,11 @@ final class Auditor {
                 step();
             });
         });
+    }
+
+    private boolean isReserve() {
+        Member self = ticks.self();
+        return self != null && self.isReserve();
     }
 
     private List<Duty> dutiesIn(List<Tick> page, Member self) {

@@ -36,6 +36,7 @@ final class History implements TickHistory {
 
     private long syncedThrough;
     private boolean saving;
+    private boolean searched;
     private int failuresInARow;
 
     History(Environment environment, Messenger messenger, Ticks ticks) {
@@ -74,6 +75,7 @@ final class History implements TickHistory {
 
     /** Gives a tick to start from, in search of the stream's first kept batch that ends after the offset. */
     void findTick(StreamInfo stream, long offset, Consumer<Long> then) {
+        searched = true;
         Horizon horizon = Horizon.of(view);
         long firstKeptTick = view.cut().firstKeptTick();
         io.submit(() -> archive.findTick(stream, offset, horizon, firstKeptTick), then);
@@ -81,7 +83,7 @@ final class History implements TickHistory {
 
     /** Starts to bring the disk up to the view, unless that is under way. */
     void save() {
-        if (!saving && view.tickIndex() > 0) {
+        if (!saving && view.tickIndex() > 0 && isWanted()) {
             saving = true;
             storeThenContinue(List.of(), view.tickIndex());
         }
@@ -108,6 +110,12 @@ final class History implements TickHistory {
         return failuresInARow < FAILURES_TO_REPORT
                 ? List.of()
                 : List.of("no node that answers has tick " + (syncedThrough + 1) + " of the log");
+    }
+
+    /** A reserve that wakes to serve subscribers would otherwise fetch the whole history from the voters, for nothing. */
+    private boolean isWanted() {
+        Member self = view.member(messenger.address());
+        return searched || self == null || !self.isReserve();
     }
 
     private void storeThenContinue(List<Tick> page, long goal) {

@@ -147,8 +147,8 @@ public final class Reserve {
         Member self = briefing.self();
         if (self != null && !self.isReserve()) {
             goToWork();
-        } else if (state == State.DOZING) {
-            ticks.hintLeader(briefing.leader());
+        } else if (state == State.DOZING && !briefing.contacts().isEmpty()) {
+            ticks.hint(briefing.leader(), briefing.contacts().get(0).address());
         }
     }
 

@@ -23,7 +23,9 @@ final class Children {
     private static final long FORGET_AFTER_MS = 1500;
 
     /** A whole view is large, so one is shared for this long, and no child gets two within it. */
-    private static final long WHOLE_VIEW_GAP_MS = 1000;
+    static final long WHOLE_VIEW_GAP_MS = 1000;
+
+    private static final int LONGEST_FIRST_RUN = 32;
 
     private static final class Child {
         long nextIndex;
@@ -78,6 +80,9 @@ final class Children {
             idlePushAtMs = nowMs + IDLE_PUSH_GAP_MS;
             children.values().removeIf(child -> nowMs - child.heardAtMs > FORGET_AFTER_MS);
         }
+        if (idleToo) {
+            offerWholeView();
+        }
         push(child -> idleToo || child.eager);
     }
 
@@ -87,29 +92,41 @@ final class Children {
             if (!chosen.test(child) || child.nextIndex > view.tickIndex()) {
                 return;
             }
-            if (!recent.has(child.nextIndex)) {
-                offerWholeView(address, child);
-            }
-            if (recent.has(child.nextIndex)) {
+            if (!needsWholeView(child)) {
                 byNextIndex
                         .computeIfAbsent(child.nextIndex, unused -> new ArrayList<>())
                         .add(address);
                 child.nextIndex = view.tickIndex() + 1;
+            } else if (wholeView == null) {
+                encodeWholeView();
             }
         });
         byNextIndex.forEach((from, addresses) ->
                 messenger.sendAll(addresses, new TickRun(from, recent.encodedFrom(from), leader.get())));
     }
 
-    private void offerWholeView(String address, Child child) {
-        long nowMs = environment.clock().steadyMs();
-        if (wholeView == null) {
-            encodeWholeView();
-        } else if (nowMs >= child.wholeViewNotBeforeMs && wholeView.tickIndex() >= child.nextIndex) {
-            messenger.send(address, wholeView);
-            child.nextIndex = wholeView.tickIndex() + 1;
-            child.wholeViewNotBeforeMs = nowMs + WHOLE_VIEW_GAP_MS;
+    /** A node that has just started is not given a long run either, since each would need a copy of its own. */
+    private boolean needsWholeView(Child child) {
+        return child.nextIndex <= view.tickIndex()
+                && (!recent.has(child.nextIndex) || (child.nextIndex == 1 && view.tickIndex() > LONGEST_FIRST_RUN));
+    }
+
+    /** All who are waiting share one frame. A frame each would fill the heap when many nodes start together. */
+    private void offerWholeView() {
+        WholeView whole = wholeView;
+        if (whole == null) {
+            return;
         }
+        long nowMs = environment.clock().steadyMs();
+        List<String> takers = new ArrayList<>();
+        children.forEach((address, child) -> {
+            if (needsWholeView(child) && nowMs >= child.wholeViewNotBeforeMs && whole.tickIndex() >= child.nextIndex) {
+                takers.add(address);
+                child.nextIndex = whole.tickIndex() + 1;
+                child.wholeViewNotBeforeMs = nowMs + WHOLE_VIEW_GAP_MS;
+            }
+        });
+        messenger.sendAll(takers, whole);
     }
 
     private void encodeWholeView() {
@@ -120,7 +137,8 @@ final class Children {
         encoder.submit(() -> Codec.of(ClusterView.Snapshot.class).encode(snapshot), encoded -> {
             wholeView = new WholeView(snapshot.tickIndex(), encoded);
             environment.loop().schedule(WHOLE_VIEW_GAP_MS, () -> wholeView = null);
-            push(child -> !recent.has(child.nextIndex));
+            offerWholeView();
+            push(child -> child.eager);
         });
     }
 }

@@ -26,6 +26,7 @@ final class ParentChoice {
     private List<String> candidates = List.of();
     private @Nullable String candidatesLeader;
     private long candidatesVersion = -1;
+    private @Nullable String sponsor;
     private int detours;
     private long detourEndsAtMs;
 
@@ -57,6 +58,12 @@ final class ParentChoice {
         return candidates.get(detours % candidates.size());
     }
 
+    /** A node that is worth asking first while the view is empty. */
+    void suggest(String address) {
+        sponsor = address;
+        candidatesVersion = -1;
+    }
+
     void endDetour() {
         detours = 0;
     }
@@ -80,6 +87,9 @@ final class ParentChoice {
                     ordered.add(relay.address());
                 }
             }
+        }
+        if (member == null && sponsor != null) {
+            ordered.add(sponsor);
         }
         if (leader != null) {
             ordered.add(leader);

@@ -65,6 +65,7 @@ public final class TickLink implements Ticks {
     private long heartbeatAtMs;
     private long rewoundAtMs;
     private long eagerUntilMs;
+    private long nextWholeViewAtMs = Long.MIN_VALUE;
 
     public TickLink(Environment environment, Messenger messenger, Root root, List<String> seeds, long memoryBytes) {
         this.environment = environment;
@@ -87,11 +88,7 @@ public final class TickLink implements Ticks {
             passUp(follow.report());
         });
         messenger.on(TickRun.class, this::onRun);
-        messenger.on(WholeView.class, (from, whole) -> {
-            if (whole.tickIndex() > view.tickIndex()) {
-                replaceView(Codec.of(ClusterView.Snapshot.class).decode(whole.snapshot()));
-            }
-        });
+        messenger.on(WholeView.class, this::onWholeView);
     }
 
     /** Begins to follow a parent. Call it once every listener has been added. */
@@ -116,9 +113,10 @@ public final class TickLink implements Ticks {
         forwarder.take(new Upward(0, List.of(), List.of(report)));
     }
 
-    /** For a node that is not following, and so hears of the leader in another way. */
-    public void hintLeader(@Nullable String leader) {
+    /** For a node that is not following: the leader, and a node to get its first view from. */
+    public void hint(@Nullable String leader, String firstParent) {
         hintedLeader = leader;
+        parentChoice.suggest(firstParent);
     }
 
     @Override
@@ -204,6 +202,16 @@ public final class TickLink implements Ticks {
             hintedLeader = run.leader();
             List<Bytes> news = run.ticks().subList((int) known, run.ticks().size());
             advance(news.stream().map(TICKS::decode).toList(), news);
+        }
+    }
+
+    /** While it waited for the first, this node may have asked others too. To decode each would keep it behind. */
+    private void onWholeView(String from, WholeView whole) {
+        boolean justReplaced = nowMs() < nextWholeViewAtMs && !from.equals(parent);
+        if (whole.tickIndex() > view.tickIndex() && !justReplaced) {
+            replaceView(Codec.of(ClusterView.Snapshot.class).decode(whole.snapshot()));
+            parentServedAtMs = nowMs();
+            nextWholeViewAtMs = nowMs() + Children.WHOLE_VIEW_GAP_MS;
         }
     }
 
