@@ -150,5 +150,13 @@ class ChecksTest(unittest.TestCase):
                 forge(events)
                 self.assertIn(check, violated(events))
 
+    def test_only_a_moving_log_excuses_a_standstill(self):
+        for times, excused in (([3000, 3000], False), ([3000, 4000], True)):
+            events = sound_history()
+            dict(FORGERIES)["a_cut_off_node_says_so"](events)
+            vars(events["attempt"][4]).update(status=429, sent=2999, got=3000)
+            events["clock"] = [SimpleNamespace(sent=3000 + n, got=3001 + n, time=time) for n, time in enumerate(times)]
+            self.assertEqual("a_cut_off_node_says_so" not in violated(events), excused)
+
     def test_every_check_has_a_forgery(self):
         self.assertEqual({check for check, _ in FORGERIES}, {check.__name__ for check in CHECKS})

@@ -45,17 +45,21 @@ def _standstills(evidence, subscription):
     return spans.items()
 
 
+def _ticked_between(evidence, start, end):
+    """An ack proves a tick, and so does a rise in the log's time between two status calls. A refusal proves nothing."""
+    times = {clock.time for clock in evidence.events["clock"] if start < clock.sent and clock.got < end}
+    return len(times) > 1 or any(a.status == 200 and start < a.got < end for a in evidence.events["attempt"])
+
+
 def a_cut_off_node_says_so(evidence):
     """A subscription that stands still on a running node ends, if ticks have stopped or other nodes are getting on."""
-    # A 429 is as good a sign of ticks as an ack: a node that is cut off gives 503.
-    served = [attempt.got for attempt in evidence.events["attempt"] if attempt.status in (200, 429)]
     heard = [(s.node, time, line.get("progress", 0)) for s in _steady(evidence) for time, line in evidence.lines_of(s)]
     for subscription in _steady(evidence):
         if subscription.lines and "error" in evidence.lines[subscription.lines[-1][1]]:
             yield None
         for progress, (start, end) in _standstills(evidence, subscription):
             if end - start > _CUT_OFF_MS and _was_responsive(evidence, subscription.node, start, end):
-                ticking = any(start + 1000 < got < end for got in served)
+                ticking = _ticked_between(evidence, start + 1000, end)
                 passed = any(time < end - 1000 and other > progress + 2000 for _, time, other in heard)
                 yield unless(
                     ticking and not passed,

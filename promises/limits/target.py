@@ -50,13 +50,13 @@ class Target:
         return next(self._urls)
 
     def call(self, method, path, body=None, headers=None):
-        """Sends again whatever is marked retryable, as any client must."""
+        """Waits out 429s, as any client must. A healthy cluster has no cause for a 503, so that is not sent again."""
         deadline = time.monotonic() + TIMEOUT_S
         while True:
             reply = api.call(self.url(), method, path, body, headers, TIMEOUT_S)
-            if not reply.error.get("retryable") or time.monotonic() > deadline:
+            if reply.status != 429 or time.monotonic() > deadline:
                 return reply
-            time.sleep(max(reply.error["retry_after_ms"], 100) / 1000)
+            time.sleep(reply.error["retry_after_ms"] / 1000)
 
     def sql(self, text):
         return self.call("POST", "/v1/sql", text.encode(), api.SQL)

@@ -108,3 +108,9 @@ def sample_log(run, random):
 def take_pulse(run, url):
     reply = api.call(url, "GET", "/v1/ready", timeout=1)
     run.recorder.write("pulse", node=url, sent=reply.sent, got=reply.got, status=reply.status)
+
+
+def read_clock(run, random):
+    reply = api.call(random.choice(run.urls), "GET", "/v1/status", timeout=1)
+    if reply.status == 200:
+        run.recorder.write("clock", sent=reply.sent, got=reply.got, time=reply.body["time"])

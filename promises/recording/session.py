@@ -44,6 +44,7 @@ def _start_readers(run):
     for url in run.urls:
         run.repeat(readers.steady_subscriber(run, url), 0.1)
         run.repeat(lambda random, url=url: readers.take_pulse(run, url), 0.15)
+    run.repeat(partial(readers.read_clock, run), 0.3)
     for _ in range(2):
         run.repeat(readers.hopping_subscriber(run), 0.1)
         run.repeat(partial(readers.visit, run), 0.3)
