@@ -53,9 +53,9 @@ public record NodeConfig(
     }
 
     NodeOptions toOptions(long memoryBytes) {
-        List<Address> known = join.isEmpty() ? List.of(address) : join;
+
         return new NodeOptions(
-                known.stream().map(Address::toString).toList(),
+                join.stream().map(Address::toString).toList(),
                 rack,
                 router,
                 memoryBytes,

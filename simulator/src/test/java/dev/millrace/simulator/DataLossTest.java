@@ -9,8 +9,12 @@ import dev.millrace.records.Ack;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.simulator.fleet.Host;
+import dev.millrace.simulator.world.FakeDisk;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DataLossTest {
     private final Scene scene = new Scene(3, "SELECT id FROM s");
@@ -88,6 +92,28 @@ class DataLossTest {
         scene.subscribe(1);
         scene.world.runFor(1000);
         assertThat(scene.results()).containsExactly(1L, 3L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 20_000})
+    void aNodeThatHasTicksWhichOldDisksMadeTheVotersForgetStops(long awayMs) {
+        Scene six = new Scene(6, "SELECT id FROM s");
+        List<Host> voters = six.fleet.hosts().subList(0, 5);
+        Host witness = six.fleet.hosts().get(5);
+        List<FakeDisk.Image> old =
+                voters.stream().map(host -> host.machine().disk().copy()).toList();
+        six.await(six.ingest(0, 1, 1));
+        six.world.runFor(3000);
+
+        witness.hold();
+        six.fleet.hosts().forEach(host -> host.machine().kill());
+        IntStream.range(0, 5).forEach(voter -> six.machine(voter).disk().restore(old.get(voter)));
+        six.world.runFor(awayMs);
+        witness.release();
+
+        assertThatThrownBy(() -> six.world.runFor(5000))
+                .hasMessageContaining("n5:7000")
+                .hasMessageContaining("the voters have lost its end");
     }
 
     @Test

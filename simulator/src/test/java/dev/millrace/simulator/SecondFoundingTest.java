@@ -47,14 +47,40 @@ class SecondFoundingTest {
     }
 
     @Test
+    void aNodeToldOfNoOtherIsJoinedOnlyOnceItIsAndThenNeverFoundsAgain() {
+        NodeOptions all = joining("n0:1", "n1:1", "n2:1");
+        AtomicReference<Node> alone = start(founder, ALONE);
+        start(second, joining("n0:1"));
+        start(third, all);
+        world.runFor(5_000);
+        assertThat(statusOf(alone).nodes()).hasSize(1);
+
+        founder.kill();
+        AtomicReference<Node> grown = start(founder, all);
+        world.runFor(10_000);
+        assertThat(statusOf(grown).nodes()).hasSize(3);
+
+        List.of(founder, second, third).forEach(Machine::kill);
+        founder.disk().wipe();
+        AtomicReference<Node> wiped = start(founder, all);
+        world.runFor(10_000);
+        assertThat(founder.disk().paths()).noneMatch(path -> path.startsWith("raft/"));
+
+        start(second, joining("n0:1"));
+        start(third, all);
+        world.runFor(10_000);
+        assertThat(statusOf(wiped).ready()).isTrue();
+    }
+
+    @Test
     void aWipedFounderThatWentOnAloneStopsAndItsClusterLivesOn() {
-        start(founder, ALONE);
+        start(founder, joining("n0:1"));
         start(second, joining("n0:1"));
         start(third, joining("n0:1"));
         world.runFor(10_000);
         List.of(founder, second, third).forEach(Machine::kill);
         founder.disk().wipe();
-        start(founder, ALONE);
+        start(founder, joining("n0:1"));
         world.runFor(3_000);
 
         start(second, joining("n0:1"));
@@ -75,7 +101,7 @@ class SecondFoundingTest {
     @Test
     void aFolderThatLostOnlyItsRaftFilesNeitherFoundsNorJoinsAnotherCluster() {
         start(founder, ALONE);
-        start(second, ALONE);
+        start(second, joining("n1:1"));
         world.runFor(3_000);
         founder.kill();
         founder.disk().deleteAll("raft/");
@@ -87,6 +113,12 @@ class SecondFoundingTest {
         start(founder, joining("n1:1"));
 
         assertThatThrownBy(() -> world.runFor(3_000)).hasStackTraceContaining("another cluster than n1:1");
+    }
+
+    private ClusterStatus statusOf(AtomicReference<Node> node) {
+        CompletableFuture<ClusterStatus> status = node.get().status();
+        assertThat(world.runUntil(status::isDone, 3_000)).isTrue();
+        return status.join();
     }
 
     private static AtomicReference<Node> start(Machine machine, NodeOptions options) {

@@ -20,7 +20,7 @@ import java.util.Optional;
 /**
  * The content of {@code cluster.json}.
  *
- * @param founders how many of the first nodes are on every node's join list. It stays the same as the cluster grows
+ * @param founders how many of the first nodes are on every node's join list. Once it is over 1, it stays the same
  */
 record ClusterFile(int founders, List<LocalNode> nodes) {
     private static final String NAME = "cluster.json";
@@ -37,6 +37,11 @@ record ClusterFile(int founders, List<LocalNode> nodes) {
         } catch (MillraceException e) {
             throw new CommandFailure(file + " is damaged, or was not written by 'cluster start'");
         }
+    }
+
+    /** A lone founder that lost its disk would found again, so its list grows with its cluster. */
+    ClusterFile withFounders(int wanted) {
+        return founders > 1 ? this : new ClusterFile(wanted, nodes);
     }
 
     /** Replaces the file in one step, since other programs read it at any time. */

@@ -132,7 +132,9 @@ public final class LocalCluster {
     }
 
     private void startMissing(Path home, NodeProcesses processes, Readiness readiness) throws IOException {
-        ClusterFile before = ClusterFile.read(home).orElse(new ClusterFile(Math.min(size, MOST_FOUNDERS), List.of()));
+        ClusterFile before = ClusterFile.read(home)
+                .orElse(new ClusterFile(1, List.of()))
+                .withFounders(Math.min(size, MOST_FOUNDERS));
         Map<Integer, ProcessHandle> running = processes.running();
         List<Integer> missing = IntStream.range(0, size)
                 .filter(id -> !running.containsKey(id))

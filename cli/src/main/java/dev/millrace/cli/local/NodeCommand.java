@@ -39,7 +39,7 @@ public final class NodeCommand implements Callable<Integer> {
             paramLabel = "HOST:PORT",
             converter = AddressConverter.class,
             description = "Some nodes of the cluster, spelt as in their --address. Give all nodes of a new cluster the"
-                    + " same list. Without it, the node runs alone.")
+                    + " same list. Unless it names another node, this one runs alone and none can join it.")
     private List<Address> join = new ArrayList<>();
 
     @Option(names = "--rack", paramLabel = "NAME", description = "Its failure domain. Default: one of its own.")
@@ -56,7 +56,9 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
-        NodeProcess.start(new NodeConfig(dataDir, address, join, rack, flags.router(), insecure, reserve));
+        // A list of only itself is no use to a node that has lost its disk, so it counts as none.
+        List<Address> known = join.stream().allMatch(address::equals) ? List.of() : join;
+        NodeProcess.start(new NodeConfig(dataDir, address, known, rack, flags.router(), insecure, reserve));
         new CountDownLatch(1).await();
         return CommandLine.ExitCode.OK;
     }

@@ -36,7 +36,10 @@ final class Founding {
     }
 
     void hear(String from, RaftGreeting greeting) {
-        if (greeting.standing() != null || !greeting.founders().equals(founders)) {
+        if (greeting.runsAlone()) {
+            agreeing.remove(from);
+            warnOfRefusal(from);
+        } else if (greeting.standing() != null || !greeting.founders().equals(founders)) {
             agreeing.remove(from);
             warnOfOtherList(from, greeting);
         } else if (greeting.hasListened() && greeting.yourStart() == peers.ownStart()) {
@@ -46,6 +49,13 @@ final class Founding {
 
     boolean isDue() {
         return founders.indexOf(self) == 0 && peers.hasListened() && agreeing.containsAll(founders);
+    }
+
+    private void warnOfRefusal(String from) {
+        if (!warned) {
+            warned = true;
+            LOG.error("{} runs alone. Restart it with --join {},{} and this node will join it", from, from, self);
+        }
     }
 
     private void warnOfOtherList(String from, RaftGreeting greeting) {

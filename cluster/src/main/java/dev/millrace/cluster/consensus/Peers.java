@@ -65,8 +65,12 @@ final class Peers {
         if (!address.equals(messenger.address())) {
             messenger.send(
                     address,
-                    new RaftGreeting(ownStart, startOf(address), wantsReply, hasListened(), founders, standing));
+                    new RaftGreeting(ownStart, startOf(address), wantsReply, hasListened(), founders, standing, false));
         }
+    }
+
+    void turnAway(String address) {
+        messenger.send(address, new RaftGreeting(ownStart, startOf(address), false, true, List.of(), null, true));
     }
 
     /** In steps, so that a stall does not pass for listening. */

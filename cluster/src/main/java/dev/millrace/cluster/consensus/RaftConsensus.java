@@ -27,6 +27,7 @@ public final class RaftConsensus implements Consensus {
 
     private final Environment environment;
     private final List<String> joinContacts;
+    private final boolean toldOfNobody;
     private final Peers peers;
     private final Founding founding;
     private final Allegiance allegiance;
@@ -38,7 +39,7 @@ public final class RaftConsensus implements Consensus {
     private @Nullable Voter voter;
     private boolean changingSeat;
 
-    /** The first few of {@code join} found the cluster if it is new. With an empty list, this node does so alone. */
+    /** The first few of {@code join} found the cluster if it is new. With an empty list, this node runs alone. */
     public RaftConsensus(Environment environment, Messenger messenger, List<String> join, ReplicatedState state) {
         this(environment, messenger, join, state, Tuning.PRODUCT);
     }
@@ -50,6 +51,7 @@ public final class RaftConsensus implements Consensus {
                 .filter(address -> !address.equals(environment.address()))
                 .limit(MAX_JOIN_CONTACTS)
                 .toList();
+        toldOfNobody = join.isEmpty();
         peers = new Peers(environment, messenger);
         lost = new LostVoters(environment, messenger, this::contacts);
         impasse = new Impasse(environment.clock(), messenger, this::contacts);
@@ -289,8 +291,13 @@ public final class RaftConsensus implements Consensus {
         return charter == null ? null : charter.cluster();
     }
 
+    /** A node that was told of no other lets none join. With an empty disk it would not know to wait for them. */
     private void greet(String address, boolean wantsReply) {
-        peers.greet(address, wantsReply, charter == null ? founding.founders() : List.of(), standing());
+        if (toldOfNobody && voters().equals(List.of(environment.address()))) {
+            peers.turnAway(address);
+        } else {
+            peers.greet(address, wantsReply, charter == null ? founding.founders() : List.of(), standing());
+        }
     }
 
     /** Everybody who may be a voter, or may know who is. */

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param yourStart the receiver's start id as the sender knows it. If it is right, the greeting is no older than that.
  * @param founders those with whom the sender would found a cluster, if it knows of none
+ * @param runsAlone the sender lets nobody join it, and so gives no standing
  */
 record RaftGreeting(
         long start,
@@ -15,4 +16,5 @@ record RaftGreeting(
         boolean wantsReply,
         boolean hasListened,
         List<String> founders,
-        @Nullable ClusterKnowledge standing) {}
+        @Nullable ClusterKnowledge standing,
+        boolean runsAlone) {}

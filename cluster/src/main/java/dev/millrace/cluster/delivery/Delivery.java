@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 /** A node's part in getting results to subscribers. Every method is called on the loop. */
 public final class Delivery {
     /** A subscription ends when its node has been cut off from something that it needs for this long. */
-    static final long CUT_OFF_MS = 2_000;
+    static final long CUT_OFF_MS = Ticks.CUT_OFF_MS;
 
     private static final long MOST_BYTES_PER_SHARD = 8 << 20;
 

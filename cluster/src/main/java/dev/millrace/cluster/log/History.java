@@ -33,6 +33,7 @@ final class History implements TickHistory {
 
     private final Canvass canvass;
     private final Scrubber scrubber;
+    private final Lineage lineage;
 
     private long syncedThrough;
     private boolean saving;
@@ -48,6 +49,12 @@ final class History implements TickHistory {
         this.io = environment.newIoQueue();
         this.canvass = new Canvass(messenger, view);
         this.scrubber = new Scrubber(environment.clock(), io, archive::scrub);
+        Label stored = archive.summary();
+        this.lineage = new Lineage(
+                stored.spans().isEmpty() ? 0 : stored.firstSpan().last(),
+                stored.latestTime(),
+                view,
+                this::readElsewhere);
         messenger.answer(FetchTicks.class, TickPage.class, (from, request, reply) -> {
             if (io.size() < MAX_WAITING_READS) {
                 readHere(request.fromIndex(), found -> reply.accept(new TickPage(found)));
@@ -91,13 +98,20 @@ final class History implements TickHistory {
 
     /** Saves early if large ticks are leaving memory so fast that this node would have to ask the voters for them. */
     void onTick() {
+        lineage.onView();
         if (failuresInARow == 0 && ticks.recent(Math.max(1, syncedThrough - MARGIN_TICKS)) == null) {
             save();
         }
     }
 
+    void onViewReplaced() {
+        lineage.onView();
+        lineage.askIfUnsettled();
+    }
+
     void doChores() {
         scrubber.step();
+        lineage.askIfUnsettled();
         if (io.size() < MAX_WAITING_READS && view.tickIndex() > 0) {
             long firstKeptTick = view.cut().firstKeptTick();
             long time = view.time();

@@ -101,6 +101,13 @@ final class LabelledLog {
         return RecordLog.position(log.activeSegment(), log.activeBytes());
     }
 
+    /** Takes in the labels of all records, and reads nothing. */
+    synchronized Label summary() {
+        return Label.around(Stream.concat(
+                        sealed.stream().map(Summary::label), active.stream().map(Entry::label))
+                .toList());
+    }
+
     /** Lets a segment that fills slowly be deleted in good time. */
     void sealIfFirst(Predicate<Label> isOld) {
         if (!active.isEmpty() && isOld.test(active.get(0).label())) {

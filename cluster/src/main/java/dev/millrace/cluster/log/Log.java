@@ -53,6 +53,7 @@ public final class Log {
 
             @Override
             public void onViewReplaced() {
+                history.onViewReplaced();
                 auditor.catchUp();
             }
         });

@@ -41,6 +41,11 @@ final class TickArchive {
         archive.commit();
     }
 
+    /** Its first span is of the ticks here, and its time is the newest one's. It has no spans if there are none. */
+    Label summary() {
+        return archive.summary();
+    }
+
     /** The end of the unbroken run of ticks that starts at the first kept one. */
     long contiguousThrough(long firstKeptTick) {
         contiguousThrough = Math.max(contiguousThrough, firstKeptTick - 1);

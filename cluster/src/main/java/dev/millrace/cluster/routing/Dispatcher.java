@@ -102,6 +102,7 @@ public final class Dispatcher implements Ticks.Listener {
     @Override
     public void onViewReplaced() {
         stage.onViewReplaced();
+        firstRuns.forgetOwn();
     }
 
     /** How long a new job would wait on this node. The neighbours that are working for it share what is unrouted. */

@@ -4,8 +4,10 @@ import dev.millrace.cluster.admission.Admission;
 import dev.millrace.cluster.log.Log;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.records.Ack;
+import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
@@ -16,6 +18,7 @@ public final class Entrance {
     private static final int SMALLEST_ROUTED_BYTES = 16 << 10;
 
     private final Clock clock;
+    private final Ticks ticks;
     private final Log log;
     private final Admission admission;
     private final Router router;
@@ -31,6 +34,7 @@ public final class Entrance {
         this.admission = admission;
         this.load = load;
         clock = node.environment().clock();
+        ticks = node.ticks();
         router = dispatcher.router();
         neighbourhood = dispatcher.neighbourhood();
         forwarding = new Forwarding(
@@ -42,6 +46,13 @@ public final class Entrance {
 
     /** The reply fails only with a {@link MillraceException}. */
     public void ingest(Ingest request, CompletableFuture<Ack> reply) {
+        if (ticks.silenceMs() >= Ticks.CUT_OFF_MS) {
+            // Before admission, whose 429 would come from an old view, and tell the client to try here again.
+            reply.completeExceptionally(new MillraceException(
+                    ErrorCode.UNAVAILABLE,
+                    "this node has had no tick for 2 s; nothing was applied, so send it to another node"));
+            return;
+        }
         MillraceException refusal = admission.clusterRefusal(request.number());
         if (refusal != null) {
             reply.completeExceptionally(refusal);

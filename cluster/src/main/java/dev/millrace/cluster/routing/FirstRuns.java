@@ -60,6 +60,11 @@ final class FirstRuns {
                 || lane.epochEnd(batch.acceptedAt()) > view.time() - ON_ITS_WAY_MS;
     }
 
+    /** For when this node's open partials are lost, so that nothing is held back for them. */
+    void forgetOwn() {
+        oldestFirst.values().removeIf(run -> run.node.equals(messenger.address()));
+    }
+
     private boolean isForgotten(Run run) {
         return clock.steadyMs() - run.beganAtMs > FORGET_AFTER_MS;
     }

@@ -208,6 +208,9 @@ public final class Sequencer implements Root {
         public void apply(Bytes command) {
             Tick tick = state.apply(Proposal.CODEC.decode(command));
             unapplied.headMap(tick.time(), true).clear();
+            if (consensus != null && !consensus.isLeader()) {
+                agreedClock.observeTick(tick.time());
+            }
             tickLink.offer(tick, state.view());
         }
 

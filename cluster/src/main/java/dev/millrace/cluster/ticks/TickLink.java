@@ -207,8 +207,9 @@ public final class TickLink implements Ticks {
 
     /** While it waited for the first, this node may have asked others too. To decode each would keep it behind. */
     private void onWholeView(String from, WholeView whole) {
-        boolean justReplaced = nowMs() < nextWholeViewAtMs && !from.equals(parent);
-        if (whole.tickIndex() > view.tickIndex() && !justReplaced) {
+        // A former parent may think this node far behind. To jump a tick for that would cost it its open partials.
+        boolean needless = !from.equals(parent) && (nowMs() < nextWholeViewAtMs || silenceMs() <= PARENT_GRACE_MS);
+        if (whole.tickIndex() > view.tickIndex() && !needless) {
             replaceView(Codec.of(ClusterView.Snapshot.class).decode(whole.snapshot()));
             parentServedAtMs = nowMs();
             nextWholeViewAtMs = nowMs() + Children.WHOLE_VIEW_GAP_MS;

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's link to the sequencer: ticks come down it, and submissions go up. */
 public interface Ticks {
+    /** A node that has had no tick for this long counts as cut off. */
+    long CUT_OFF_MS = 2_000;
+
     /** Always the same object. It is empty at first, and may be stale: see {@link #afterFreshTick}. */
     ClusterView view();
 

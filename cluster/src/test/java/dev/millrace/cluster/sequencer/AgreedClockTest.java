@@ -45,11 +45,34 @@ class AgreedClockTest {
     }
 
     @Test
-    void ofTwoClocksItTakesTheEarlier() {
+    void ofTwoClocksItTakesItsOwnIfThatIsTheEarlier() {
         agreed.observe("b", START_MS + 9_000);
-        agreed.observe("c", START_MS - 9_000);
         assertThat(agreed.nowMs(List.of("self", "b"))).hasValue(START_MS);
+    }
+
+    @Test
+    void ofTwoClocksItTakesTheOtherIfThatIsTheEarlier() {
+        agreed.observe("c", START_MS - 9_000);
         assertThat(agreed.nowMs(List.of("self", "c"))).hasValue(START_MS - 9_000);
+    }
+
+    @Test
+    void aJumpOfMostClocksIsFollowedOnlyOnceItHasLasted() {
+        agreed.observeTick(START_MS);
+        for (; elapsedMs <= 400_000; elapsedMs += 1_000) {
+            agreed.observe("b", START_MS + elapsedMs + 9_000);
+            agreed.observe("c", START_MS + elapsedMs + 9_000);
+            assertThat(agreed.nowMs(VOTERS)).hasValue(START_MS + elapsedMs + (elapsedMs < 300_000 ? 0 : 9_000));
+        }
+    }
+
+    @Test
+    void aLoneVotersJumpIsFollowedOnlyIfNoOtherNodeContradictsIt() {
+        agreed.observeTick(START_MS - 9_000);
+        agreed.observe("no voter", START_MS - 9_000);
+        assertThat(agreed.nowMs(List.of("self"))).hasValue(START_MS - 9_000);
+        agreed.observe("no voter", START_MS);
+        assertThat(agreed.nowMs(List.of("self"))).hasValue(START_MS);
     }
 
     @Test

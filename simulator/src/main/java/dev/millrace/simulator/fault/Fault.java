@@ -20,7 +20,7 @@ public enum Fault {
     CORRUPT_DISK,
     EMPTY_DISK,
     OLD_DISK,
-SOURCE_LOST_MID_COPY,
+    SOURCE_LOST_MID_COPY,
     JOIN,
     DRAIN,
     DEATH,

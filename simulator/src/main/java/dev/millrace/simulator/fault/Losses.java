@@ -16,7 +16,7 @@ import dev.millrace.simulator.world.FakeDisk;
 final class Losses {
     private static final long STATUS_GAP_MS = 10;
 
-private final Fleet fleet;
+    private final Fleet fleet;
     private final Dice dice;
     private final Spells spells;
     private final Operator operator;
@@ -70,15 +70,23 @@ private final Fleet fleet;
     }
 
     /** All the others restart, and so take the victim's checkpoints. It loses its disk while they catch up from it. */
-void emptyDiskMidCopy(Host victim) {
-if (!mayDamage()) { return; }
-fleet.note("all but " + victim + " crash");
-fleet.hosts().stream().filter(host -> !host.equals(victim)).forEach(host -> host.machine().kill());
-long struckAt = fleet.world().wallMs();
-long waitMs = dice.anyScale(2, 200);
-operator.whenStatusEvery(STATUS_GAP_MS, status -> status.time() > struckAt, () -> fleet.world().after(waitMs, () -> emptyDisk(victim))); }
+    void emptyDiskMidCopy(Host victim) {
+        if (!mayDamage()) {
+            return;
+        }
+        fleet.note("all but " + victim + " crash");
+        fleet.hosts().stream()
+                .filter(host -> !host.equals(victim))
+                .forEach(host -> host.machine().kill());
+        long struckAt = fleet.world().wallMs();
+        long waitMs = dice.anyScale(2, 200);
+        operator.whenStatusEvery(
+                STATUS_GAP_MS,
+                status -> status.time() > struckAt,
+                () -> fleet.world().after(waitMs, () -> emptyDisk(victim)));
+    }
 
-void oldDisk(Host victim) {
+    void oldDisk(Host victim) {
         FakeDisk disk = victim.machine().disk();
         FakeDisk.Image image = disk.copy();
         long ageMs = dice.anyScale(50, 15_000);

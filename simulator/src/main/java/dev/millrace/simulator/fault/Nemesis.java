@@ -115,7 +115,7 @@ public final class Nemesis {
             case CORRUPT_DISK -> losses.corruptDisk(victim);
             case EMPTY_DISK -> losses.emptyDisk(victim);
             case OLD_DISK -> losses.oldDisk(victim);
-case SOURCE_LOST_MID_COPY -> losses.emptyDiskMidCopy(victim);
+            case SOURCE_LOST_MID_COPY -> losses.emptyDiskMidCopy(victim);
             case JOIN -> losses.join();
             case DRAIN -> losses.drain(victim);
             case DEATH -> losses.kill(victim);

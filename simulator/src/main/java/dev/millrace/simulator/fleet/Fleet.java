@@ -83,6 +83,10 @@ public final class Fleet {
                         shape.shardBudget(),
                         reserve));
         hosts.add(host);
+        if (seeds.size() == 1) {
+            // As the launcher does, so that a lone founder which loses its disk waits for the others.
+            seeds = hosts.stream().map(Host::address).toList();
+        }
         world.after(dice.between(0, 100), host::startIfDue);
         return host;
     }

@@ -35,9 +35,12 @@ public final class Operator {
     }
 
     /** Only a status that was asked for after this call counts. */
-    public void whenStatus(Predicate<ClusterStatus> condition, Runnable then) { whenStatusEvery(LOOK_GAP_MS, condition, then); }
+    public void whenStatus(Predicate<ClusterStatus> condition, Runnable then) {
+        whenStatusEvery(LOOK_GAP_MS, condition, then);
+    }
 
-public void whenStatusEvery(long gapMs, Predicate<ClusterStatus> condition, Runnable then) { Runnable again = () -> fleet.world().after(gapMs, () -> whenStatusEvery(gapMs, condition, then));
+    public void whenStatusEvery(long gapMs, Predicate<ClusterStatus> condition, Runnable then) {
+        Runnable again = () -> fleet.world().after(gapMs, () -> whenStatusEvery(gapMs, condition, then));
         fleet.call(
                 "status",
                 fleet.anyHost(),
