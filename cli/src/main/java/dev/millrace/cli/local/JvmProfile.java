@@ -25,18 +25,13 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
     private static final long MOST_HEAP = 8192 * MIB;
     private static final Pattern COLLECTOR = Pattern.compile("-XX:\\+Use\\w+GC");
 
-    /** For nodes that all work. */
+    /** For the nodes that work, which share these cores and this memory. */
     static JvmProfile choose(int nodes, int cores, long memoryBytes, List<String> userFlags) {
         long heapBytes = Math.min(memoryBytes / 2 / nodes, MOST_HEAP);
         return (nodes > Math.max(FEW_NODES, cores) || heapBytes < LEAST_LARGE_HEAP
                         ? small(heapBytes / 2, 4)
                         : large(heapBytes, nodes, cores))
                 .with(userFlags);
-    }
-
-    /** For a small node that has a core to itself, because most others are reserves. */
-    static JvmProfile besideReserves(List<String> userFlags) {
-        return small(256 * MIB, 32).with(userFlags);
     }
 
     static JvmProfile forReserve(List<String> userFlags) {

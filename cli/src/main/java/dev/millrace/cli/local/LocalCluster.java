@@ -30,6 +30,7 @@ public final class LocalCluster {
     private static final int MOST_FOUNDERS = 5;
     private static final int MOST_WITHOUT_RESERVES = 32;
     private static final int FEWEST_WORKING = 8;
+    private static final int CORES_PER_WORKING_NODE = 2;
     private static final int LAST_PORT = 65_535;
 
     private final Path dir;
@@ -142,10 +143,9 @@ public final class LocalCluster {
                 .toList();
         int cores = Machine.cores(cpus);
         int firstReserve = workingCount(cores);
-        JvmProfile regular = firstReserve == size
-                ? JvmProfile.choose(size, cores, Machine.memoryBytes(), chosenJvmFlags())
-                : JvmProfile.besideReserves(chosenJvmFlags());
         JvmProfile reserve = JvmProfile.forReserve(chosenJvmFlags());
+        long spareBytes = Machine.memoryBytes() - (size - firstReserve) * reserve.leastMemoryBytes();
+        JvmProfile regular = JvmProfile.choose(firstReserve, cores, spareBytes, chosenJvmFlags());
         IntFunction<JvmProfile> profiles = id -> id < firstReserve ? regular : reserve;
         check(before, missing, profiles);
 
@@ -174,7 +174,9 @@ public final class LocalCluster {
 
     /** More working nodes than cores would only take turns, each with its own graph to build and code to compile. */
     private int workingCount(int cores) {
-        int byDefault = size <= MOST_WITHOUT_RESERVES ? size : Math.max(FEWEST_WORKING, cores);
+        int byDefault = size <= Math.max(MOST_WITHOUT_RESERVES, cores)
+                ? size
+                : Math.max(FEWEST_WORKING, cores / CORES_PER_WORKING_NODE);
         return Math.min(size, Objects.requireNonNullElse(working, byDefault));
     }
 
