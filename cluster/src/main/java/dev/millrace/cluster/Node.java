@@ -36,6 +36,7 @@ import dev.millrace.cluster.routing.Router;
 import dev.millrace.cluster.routing.Routers;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.runtime.Transfers;
 import dev.millrace.cluster.sequencer.DefinitionTexts;
 import dev.millrace.cluster.sequencer.Sequencer;
 import dev.millrace.cluster.shards.ShardHost;
@@ -44,6 +45,7 @@ import dev.millrace.cluster.status.DelayMeter;
 import dev.millrace.cluster.status.StandingChanges;
 import dev.millrace.cluster.status.StatusService;
 import dev.millrace.cluster.status.Vitals;
+import dev.millrace.cluster.tables.TableHost;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.TickLink;
 import dev.millrace.cluster.view.Member;
@@ -70,6 +72,7 @@ public final class Node implements Backend {
     private final TickLink ticks;
     private final Consensus consensus;
     private final Log log;
+    private final TableHost tables;
     private final FoldStage folds;
     private final Dispatcher dispatcher;
     private final Admission admission;
@@ -101,14 +104,16 @@ public final class Node implements Backend {
         Sequencer sequencer = new Sequencer(environment, messenger, options.shardBudget());
         ticks = new TickLink(environment, messenger, sequencer, options.join(), memory);
         log = new Log(environment, messenger, ticks, memory);
+        Transfers transfers = new Transfers(environment, messenger);
+        tables = new TableHost(environment, ticks, log, transfers, memory);
         ShardMail mail = new ShardMail(messenger, ticks.view());
         partials = new PartialRouter(messenger, environment.clock(), ticks, mail);
-        folds = new FoldStage(environment, ticks, Remit.ordinary(environment, memory), partials::send);
-        HeavyFolds heavyFolds = new HeavyFolds(environment, ticks, mail, memory);
+        folds = new FoldStage(environment, ticks, Remit.ordinary(environment, memory, tables), partials::send);
+        HeavyFolds heavyFolds = new HeavyFolds(environment, ticks, mail, tables, memory);
         folds.shareJobsWith(heavyFolds::offer);
         combiner = new Combiner(environment.loop(), messenger, ticks, folds, mail);
         OwnLoad load = new OwnLoad(environment.clock(), folds, log::parseWaitMs);
-        Router.Context routing = new Router.Context(environment, messenger, ticks, mail, load::soon, memory);
+        Router.Context routing = new Router.Context(environment, messenger, ticks, mail, tables, load::soon, memory);
         dispatcher =
                 new Dispatcher(routing, Routers.named(options.router()).apply(routing), log.batches(), folds, load);
         admission = new Admission(environment.clock(), ticks.view(), this::measureWaitMs, folds::isFull);
@@ -116,12 +121,13 @@ public final class Node implements Backend {
         reruns = new RerunService(
                 environment.loop(), messenger, ticks, log.batches(), folds, heavyFolds, dispatcher::isRouting, memory);
         delivery = new Delivery(environment, messenger, ticks, memory / 4);
-        shards = new ShardHost(environment, messenger, ticks, log, delivery, memory, options.shardBudget());
+        shards = new ShardHost(environment, messenger, ticks, log, transfers, delivery, memory, options.shardBudget());
         alarms = new RaisedAlarms(environment.loop(), messenger, ticks, delivery);
         strain = new StrainMeter(shards::forEachLag);
         sql = new SqlRequests(environment, ticks, new DefinitionTexts(messenger, ticks, sequencer));
         administration = new Administration(environment.loop(), messenger, ticks, sequencer);
         delays = new DelayMeter(environment.clock());
+        ticks.addListener(tables);
         ticks.addListener(heavyFolds);
         ticks.addListener(admission);
         ticks.addListener(strain);
@@ -253,6 +259,7 @@ public final class Node implements Backend {
                 && ticks.silenceMs() < FRESH_WITHIN_MS
                 && (consensus.isVoting() || !ticks.view().voters().contains(environment.address()))
                 && log.isCaughtUp()
+                && tables.isCaughtUp()
                 && shards.isCaughtUp();
     }
 
@@ -265,6 +272,7 @@ public final class Node implements Backend {
         health = new NodeReport.Health(
                 reserve.isReady(this::isCaughtUp),
                 log.auditedThrough(),
+                tables.savedThrough(),
                 log.copiesShort(),
                 Math.round(dispatcher.waitMs()),
                 log.recordsEntered(),
@@ -275,7 +283,7 @@ public final class Node implements Backend {
                 strain.strain(admission.heaviestProducerRate()),
                 steps,
                 shards.progress(),
-                Stream.of(log.problems(), shards.problems(), delivery.problems())
+                Stream.of(log.problems(), tables.problems(), shards.problems(), delivery.problems())
                         .flatMap(List::stream)
                         .toList());
         return new NodeReport(

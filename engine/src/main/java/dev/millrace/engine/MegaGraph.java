@@ -1,5 +1,6 @@
 package dev.millrace.engine;
 
+import dev.millrace.engine.table.Tables;
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
 
@@ -25,7 +26,12 @@ public interface MegaGraph {
     Fold open(Lane lane, long epochEnd);
 
     /** Decodes a batch once and adds it to each fold. Batches of an epoch may come in any order. */
-    void fold(LoggedRows batch, List<Fold> into);
+    void fold(LoggedRows batch, Tables tables, List<Fold> into);
+
+    /** For a stream that no query joins to a table. */
+    default void fold(LoggedRows batch, List<Fold> into) {
+        fold(batch, Tables.NONE, into);
+    }
 
     /** Merges partials of one shard and epoch into one that means the same. */
     Bytes combine(Lane lane, List<Bytes> partials);

@@ -1,10 +1,13 @@
 package dev.millrace.engine;
 
 import dev.millrace.engine.expression.Evaluator;
+import dev.millrace.engine.table.Joins;
+import dev.millrace.engine.table.Tables;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.encoding.RowsReader;
 import dev.millrace.records.wire.Bytes;
+import dev.millrace.sql.plan.Expr;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -34,6 +37,7 @@ public final class EngineBenchmark {
 
     private final Workload workload;
     private final TestStream stream;
+    private final Tables tables;
     private final Random random = new Random(1);
     private final List<Bytes> batches = new ArrayList<>();
     private final List<RegisteredQuery> queries = new ArrayList<>();
@@ -74,6 +78,7 @@ public final class EngineBenchmark {
 
     private EngineBenchmark(Workload workload) {
         this.workload = workload;
+        tables = workload.tables().get();
         stream = TestStream.of(0, workload.columns());
         for (int i = 0; i < Math.min(MOST_DISTINCT_ROWS, 4 * workload.recordsPerSecond()) / BATCH_ROWS; i++) {
             batches.add(stream.encode(Stream.generate(() -> workload.record().apply(random))
@@ -194,7 +199,8 @@ public final class EngineBenchmark {
                 open.add(folds.computeIfAbsent(lane, this::openFolds)[thread]);
             }
             Bytes batch = batches.get((int) (offset / BATCH_ROWS % batches.size()));
-            graphs.get(thread).fold(new LoggedRows(0, stream.schema(), now - 1, offset, batch, new int[0]), open);
+            graphs.get(thread)
+                    .fold(new LoggedRows(0, stream.schema(), now - 1, offset, batch, new int[0]), tables, open);
             offset += BATCH_ROWS;
         }
         costs.fold += System.nanoTime() - started;
@@ -241,8 +247,11 @@ public final class EngineBenchmark {
         int[] rows = IntStream.range(0, SAMPLED_ROWS).toArray();
         int[] passed = new int[SAMPLED_ROWS];
         long matches = 0;
+        Joins joins = new Joins();
         for (RegisteredQuery query : queries.subList(0, workload.queries())) {
-            matches += evaluator.filter(query.plan().filter(), batch, rows, SAMPLED_ROWS, passed);
+            Expr filter = joins.acquire(query.plan().filter());
+            joins.fill(batch, rows, SAMPLED_ROWS, tables, now);
+            matches += evaluator.filter(filter, batch, rows, SAMPLED_ROWS, passed);
         }
         return (double) matches / SAMPLED_ROWS;
     }

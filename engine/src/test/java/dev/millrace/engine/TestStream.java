@@ -1,5 +1,7 @@
 package dev.millrace.engine;
 
+import dev.millrace.engine.table.TableBenchmark;
+import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
 import dev.millrace.records.encoding.RowsWriter;
 import dev.millrace.records.wire.Bytes;
@@ -8,6 +10,7 @@ import dev.millrace.sql.SqlCompiler;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.QueryPlan;
 import java.util.List;
+import java.util.function.Function;
 
 /** A stream for tests, with the means to make its queries and batches. */
 record TestStream(int id, Schema schema) {
@@ -19,8 +22,17 @@ record TestStream(int id, Schema schema) {
 
     /** The SELECT, or the alarm from its ON, reads from {@code s}. */
     RegisteredQuery query(long queryId, long startsAt, int partitions, String select) {
+        return query(
+                queryId,
+                startsAt,
+                partitions,
+                select,
+                name -> name.key().equals("meters") ? TableBenchmark.METERS : schema);
+    }
+
+    RegisteredQuery query(long queryId, long startsAt, int partitions, String select, Function<Name, Schema> sources) {
         Statement statement = SqlCompiler.compile(
-                        (select.startsWith("ON ") ? "CREATE ALARM q " : "CREATE QUERY q AS ") + select, name -> schema)
+                        (select.startsWith("ON ") ? "CREATE ALARM q " : "CREATE QUERY q AS ") + select, sources)
                 .get(0);
         QueryPlan plan = ((Statement.CreateQuery) statement).plan();
         byte[] encoded = Codec.of(QueryPlan.class).encode(plan).toArray();

@@ -1,9 +1,13 @@
 package dev.millrace.engine;
 
+import dev.millrace.engine.table.TableBenchmark;
+import dev.millrace.engine.table.Tables;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -19,7 +23,18 @@ record Workload(
         int queries,
         int recordsPerSecond,
         BiFunction<Integer, Random, String> select,
-        Function<Random, Object[]> record) {
+        Function<Random, Object[]> record,
+        Supplier<Tables> tables) {
+    Workload(
+            String name,
+            String columns,
+            int queries,
+            int recordsPerSecond,
+            BiFunction<Integer, Random, String> select,
+            Function<Random, Object[]> record) {
+        this(name, columns, queries, recordsPerSecond, select, record, () -> Tables.NONE);
+    }
+
     private static final String READINGS =
             "meter_id BIGINT, feeder_id INT, substation_id INT, region INT, kw DOUBLE, voltage DOUBLE";
     private static final String EVENTS = "id BIGINT, site VARCHAR, path VARCHAR, a DOUBLE, b DOUBLE";
@@ -40,6 +55,8 @@ record Workload(
                 new Workload("storm-10M", READINGS, 40_000, 5 * RATE, Workload::stormQuery, Workload::stormReading),
                 new Workload("storm-15M", READINGS, 40_000, 15_000_000, Workload::stormQuery, Workload::stormReading),
                 new Workload("storm-30M", READINGS, 40_000, 15 * RATE, Workload::stormQuery, Workload::stormReading),
+                new Workload("storm-10k", READINGS, 10_000, RATE, Workload::stormQuery, Workload::stormReading),
+                joinedStorm(),
                 events(
                         "ranges",
                         10_000,
@@ -102,6 +119,21 @@ record Workload(
                         (i, r) -> i % 2 == 0
                                 ? "SELECT SUM(a)" + SECOND + "WHERE id = " + (1_000_000 + 977L * i) + BY_END
                                 : "SELECT id FROM s WHERE a > " + (2 + i)));
+    }
+
+    /** As storm-10k, but the readings have no topology, and every query takes it from a table of 2M meters. */
+    private static Workload joinedStorm() {
+        return new Workload(
+                "joined-10k",
+                "meter_id BIGINT, kw DOUBLE, voltage DOUBLE",
+                10_000,
+                RATE,
+                (i, r) -> stormQuery(i, r).replace("WHERE", "JOIN meters USING (meter_id) WHERE"),
+                random -> {
+                    Object[] reading = stormReading(random);
+                    return new Object[] {reading[0], reading[4], reading[5]};
+                },
+                () -> new Tables(Map.of("meters", TableBenchmark.meters())));
     }
 
     private static Workload events(String name, int queries, BiFunction<Integer, Random, String> select) {

@@ -1,5 +1,6 @@
 package dev.millrace.records;
 
+import java.util.Arrays;
 import java.util.List;
 
 /** A reusable block of rows in columns, small enough to stay in the processor's cache. */
@@ -9,6 +10,7 @@ public final class ColumnBatch {
     private final ColumnVector[] columns;
     private final int capacity;
     private int rowCount;
+    private ColumnVector[] attached = {};
 
     public ColumnBatch(List<ColumnType> types) {
         this(types, MAX_ROWS);
@@ -20,7 +22,15 @@ public final class ColumnBatch {
     }
 
     public ColumnVector column(int index) {
-        return columns[index];
+        return index < columns.length ? columns[index] : attached[index];
+    }
+
+    /** Lends it a column at an index past its own. That column is neither counted nor cleared. */
+    public void attach(int index, ColumnVector column) {
+        if (index >= attached.length) {
+            attached = Arrays.copyOf(attached, index + 1);
+        }
+        attached[index] = column;
     }
 
     public int columnCount() {

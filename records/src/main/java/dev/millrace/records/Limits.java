@@ -30,6 +30,13 @@ public final class Limits {
 
     public static final int LISTING_BYTES = 64 << 20;
 
+    public static final int TABLES = 256;
+    public static final int JOINS = 8;
+
+    /** The rows that one SQL request writes to tables, which travel in its tick. */
+    public static final int SQL_TABLE_ROWS = 10_000;
+
+    public static final int SQL_TABLE_BYTES = 1 << 20;
     public static final int QUERIES = 200_000;
     public static final int PRODUCERS = 200_000;
     public static final int PRODUCERS_PER_USER = 100_000;

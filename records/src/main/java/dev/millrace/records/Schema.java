@@ -8,15 +8,45 @@ import java.util.stream.Stream;
  * A stream's declared columns. {@code accepted_at} is not among them: the log supplies it.
  *
  * @param version how many columns have been added, at the end, since the stream was created
+ * @param key the columns of a table's primary key, and none for any other stream
  */
-public record Schema(List<Column> columns, boolean ignoresUnknownFields, int version) {
+public record Schema(List<Column> columns, boolean ignoresUnknownFields, int version, List<Integer> key) {
+    /** A table's last column. A row in which it is TRUE deletes the row with its key. */
+    public static final Column DELETED = new Column(Name.unquoted("_deleted"), ColumnType.BOOLEAN);
+
     public Schema(List<Column> columns, boolean ignoresUnknownFields) {
-        this(columns, ignoresUnknownFields, 0);
+        this(columns, ignoresUnknownFields, 0, List.of());
+    }
+
+    public static Schema ofTable(List<Column> declared, boolean ignoresUnknownFields, List<Integer> key) {
+        return new Schema(
+                Stream.concat(declared.stream(), Stream.of(DELETED)).toList(),
+                ignoresUnknownFields,
+                0,
+                List.copyOf(key));
+    }
+
+    /** Whether the stream's records are changes to a table. */
+    public boolean isTable() {
+        return !key.isEmpty();
+    }
+
+    /** Without a table's {@link #DELETED}. */
+    public List<Column> declaredColumns() {
+        return isTable() ? columns.subList(0, columns.size() - 1) : columns;
+    }
+
+    /** Among the declared columns, or -1. */
+    public int indexOf(Name name) {
+        return declaredColumns().stream()
+                .map(column -> column.name().key())
+                .toList()
+                .indexOf(name.key());
     }
 
     public Schema plus(Column column) {
         return new Schema(
-                Stream.concat(columns.stream(), Stream.of(column)).toList(), ignoresUnknownFields, version + 1);
+                Stream.concat(columns.stream(), Stream.of(column)).toList(), ignoresUnknownFields, version + 1, key);
     }
 
     /** How many columns it had at this version or an earlier one. */
@@ -25,7 +55,7 @@ public record Schema(List<Column> columns, boolean ignoresUnknownFields, int ver
     }
 
     public Schema asOf(int earlierVersion) {
-        return new Schema(columns.subList(0, widthAt(earlierVersion)), ignoresUnknownFields, earlierVersion);
+        return new Schema(columns.subList(0, widthAt(earlierVersion)), ignoresUnknownFields, earlierVersion, key);
     }
 
     public List<ColumnType> types() {

@@ -8,7 +8,10 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Inquiry {
     enum Kind {
         STREAM,
-        QUERY
+        QUERY,
+
+        /** Only for listing. A table shares the streams' names, so as a subject it is a stream. */
+        TABLE
     }
 
     /** Something in the catalog. With no kind, a stream goes before a query of the same name. */

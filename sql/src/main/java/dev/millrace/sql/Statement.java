@@ -1,7 +1,9 @@
 package dev.millrace.sql;
 
 import dev.millrace.records.Name;
+import dev.millrace.records.Priority;
 import dev.millrace.records.Schema;
+import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.QueryPlan;
 import java.util.List;
 
@@ -13,7 +15,9 @@ public sealed interface Statement {
 
     int line();
 
-    record CreateStream(Name name, int line, String text, Schema schema, long retentionMs) implements Statement {}
+    /** CREATE STREAM, or CREATE TABLE if the schema has a key. */
+    record CreateStream(Name name, int line, String text, Schema schema, long retentionMs, Priority priority)
+            implements Statement {}
 
     /**
      * CREATE [OR REPLACE] QUERY.
@@ -27,11 +31,21 @@ public sealed interface Statement {
             String text,
             Name stream,
             Schema schema,
+            List<JoinedTable> tables,
             QueryPlan plan,
             List<String> columnNames,
             long retentionMs,
             boolean replaces)
             implements Statement {}
+
+    record JoinedTable(Name name, Schema schema) {}
+
+    /**
+     * INSERT, UPSERT, UPDATE or DELETE, as encoded rows of the table.
+     *
+     * @param kept for an UPDATE, the columns that keep their values
+     */
+    record WriteRows(Name name, int line, Schema schema, Bytes rows, int[] kept) implements Statement {}
 
     record DropQuery(Name name, int line) implements Statement {}
 

@@ -10,8 +10,10 @@ import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.engine.expression.Like;
 import dev.millrace.engine.expression.TextOrder;
+import dev.millrace.records.Column;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.Name;
+import dev.millrace.records.Schema;
 import dev.millrace.sql.Inquiry;
 import dev.millrace.sql.plan.QueryPlan;
 import java.util.Collection;
@@ -26,7 +28,8 @@ final class Listings {
 
     static Listing show(Inquiry.Show show, Inventory inventory) {
         return switch (show.kind()) {
-            case STREAM -> streams(chosen(inventory.streams().values(), StreamInfo::name, show), inventory);
+            case STREAM -> streams(chosen(withKey(false, inventory), StreamInfo::name, show), inventory);
+            case TABLE -> tables(chosen(withKey(true, inventory), StreamInfo::name, show));
             case QUERY -> queries(chosen(inventory.queries(), QueryInfo::name, show), inventory);
         };
     }
@@ -37,16 +40,41 @@ final class Listings {
         StreamInfo stream = inventory.stream(subject);
         if (stream != null) {
             stream.schema()
-                    .columns()
+                    .declaredColumns()
                     .forEach(column ->
                             listing.add(column.name().written(), column.type().name(), false));
-            listing.add("accepted_at", TIMESTAMP.name(), true);
+            if (stream.schema().isTable()) {
+                listing.add(Schema.DELETED.name().written(), BOOLEAN.name(), true);
+            } else {
+                listing.add("accepted_at", TIMESTAMP.name(), true);
+            }
         } else {
             QueryInfo query = inventory.query(subject);
             List<ColumnType> types = query.registration().wholePlan().resultTypes();
             for (int i = 0; i < types.size(); i++) {
                 listing.add(query.columnNames().get(i), types.get(i).name(), false);
             }
+        }
+        return listing.build();
+    }
+
+    private static List<StreamInfo> withKey(boolean keyed, Inventory inventory) {
+        return inventory.streams().values().stream()
+                .filter(stream -> stream.schema().isTable() == keyed)
+                .toList();
+    }
+
+    private static Listing tables(List<StreamInfo> tables) {
+        Listing.Builder listing = new Listing.Builder()
+                .columns(VARCHAR, "name", "key")
+                .columns(BIGINT, "columns")
+                .columns(TIMESTAMP, "created_at");
+        for (StreamInfo table : tables) {
+            List<Column> columns = table.schema().declaredColumns();
+            List<String> key = table.schema().key().stream()
+                    .map(column -> columns.get(column).name().written())
+                    .toList();
+            listing.add(table.name().written(), String.join(", ", key), columns.size(), table.createdAt());
         }
         return listing.build();
     }

@@ -150,7 +150,15 @@ public final class SqlRequests {
                 definitions.add(new Definition.OfAlteration(alter));
             } else if (statement instanceof Statement.DropStream drop) {
                 definitions.add(new Definition.OfStreamDrop(drop));
+            } else if (statement instanceof Statement.WriteRows write) {
+                int checksum = checksums.computeIfAbsent(write.schema(), Definition::checksumOf);
+                definitions.add(
+                        new Definition.OfRows(write.name(), write.line(), checksum, write.rows(), write.kept()));
             } else if (statement instanceof Statement.CreateQuery query) {
+                for (Statement.JoinedTable table : query.tables()) {
+                    int checksum = checksums.computeIfAbsent(table.schema(), Definition::checksumOf);
+                    definitions.add(new Definition.OfJoin(query.line(), query.stream(), table.name(), checksum));
+                }
                 definitions.add(define(query, checksums.computeIfAbsent(query.schema(), Definition::checksumOf)));
             } else {
                 definitions.add(new Definition.OfDrop((Statement.DropQuery) statement));

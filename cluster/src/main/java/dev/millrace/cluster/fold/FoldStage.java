@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,9 @@ public final class FoldStage {
 
     private static final long BACKLOG_PER_FOLDER_MS = 50;
     private static final double LOAD_MEMORY_MS = 300;
+
+    /** A job that has waited this long for a table is given up, and the shards ask another node for its batches. */
+    private static final long MOST_TABLE_WAIT_MS = 500;
 
     /** A spare job has lanes of its own, and its result goes to its caller. */
     private record Job(
@@ -68,6 +72,9 @@ public final class FoldStage {
             new PriorityQueue<>(Comparator.comparingLong(job -> job.first().key()));
     private final Deque<Job> spare = new ArrayDeque<>();
 
+    /** Jobs that wait for a table to reach their tick, aside so that other streams go on. */
+    private final Deque<Job> awaitingTables = new ArrayDeque<>();
+
     /** For each batch that is queued or in an open partial here, the lanes whose partials have yet to go out. */
     private final Long2IntOpenHashMap unsentLanes = new Long2IntOpenHashMap();
 
@@ -85,6 +92,11 @@ public final class FoldStage {
         this.output = output;
         view = ticks.view();
         this.remit = remit;
+        remit.tables().onProgress(() -> {
+            if (!awaitingTables.isEmpty()) {
+                run();
+            }
+        });
     }
 
     /** The cost of one job of these batches, in rows. */
@@ -153,7 +165,7 @@ public final class FoldStage {
 
     /** How long a new job would wait. */
     public double backlogMs() {
-        return unfinishedWork * msPerRow();
+        return unfinishedWork * msPerRow() + (awaitingTables.isEmpty() ? 0 : waitMs(awaitingTables.element()));
     }
 
     /** With all folders at work. It is measured from hand-over to result, so it grows when the node is short of CPU. */
@@ -162,9 +174,7 @@ public final class FoldStage {
     }
 
     public long oldestWaitMs() {
-        return live.isEmpty()
-                ? 0
-                : environment.clock().steadyMs() - live.element().queuedAtMs();
+        return live.isEmpty() ? 0 : waitMs(live.element());
     }
 
     /** Builds the graphs. In a large cluster most nodes never fold, so it waits for a sign that this one will. */
@@ -188,11 +198,13 @@ public final class FoldStage {
     public void onViewReplaced() {
         folders.clear();
         unsentLanes.clear();
+        awaitingTables.removeIf(job -> queueOf(job).add(job));
         live.forEach(job -> job.batches().forEach(this::markUnsent));
     }
 
     /** Starts the jobs that can start, and sends the partials that nothing more will be added to. */
     public void run() {
+        requeueAwaitingTables();
         if (!live.isEmpty() || !spare.isEmpty()) {
             prepare();
         }
@@ -232,14 +244,41 @@ public final class FoldStage {
 
     /** Live and spare jobs take turns, so that neither catching up nor the live load can starve the other. */
     private @Nullable Job takeNext(boolean mayBeLive) {
-        boolean liveReady = mayBeLive && !live.isEmpty() && knowsQueriesOf(live.element());
-        boolean spareReady = !spare.isEmpty() && knowsQueriesOf(spare.element());
+        boolean liveReady = isNextReady(live) && mayBeLive;
+        boolean spareReady = isNextReady(spare);
         if (!liveReady && !spareReady) {
             return null;
         }
         boolean takeSpare = spareReady && (spareIsNext || !liveReady);
         spareIsNext = !takeSpare;
         return takeSpare ? spare.remove() : live.remove();
+    }
+
+    private boolean isNextReady(Queue<Job> queue) {
+        while (!queue.isEmpty() && knowsQueriesOf(queue.element())) {
+            if (hasTablesOf(queue.element()) || waitMs(queue.element()) > MOST_TABLE_WAIT_MS) {
+                return true;
+            }
+            awaitingTables.add(queue.remove());
+        }
+        return false;
+    }
+
+    private void requeueAwaitingTables() {
+        awaitingTables.removeIf(job -> (hasTablesOf(job) || waitMs(job) > MOST_TABLE_WAIT_MS)
+                && queueOf(job).add(job));
+    }
+
+    private Queue<Job> queueOf(Job job) {
+        return job.spareLanes() == null ? live : spare;
+    }
+
+    private boolean hasTablesOf(Job job) {
+        return job.batches().stream().allMatch(batch -> remit.tables().joinedTo(batch.ref()) != null);
+    }
+
+    private long waitMs(Job job) {
+        return environment.clock().steadyMs() - job.queuedAtMs();
     }
 
     /** A tick's own changes take effect after its batches, so the tick before it is enough. */
@@ -256,8 +295,8 @@ public final class FoldStage {
             job.then().accept(partials);
             run();
         };
-        if (job.first().acceptedAt() < view.cut().time()) {
-            // The graph may have forgotten queries that these batches matched, and no shard needs them.
+        if (job.first().acceptedAt() < view.cut().time() || !hasTablesOf(job)) {
+            // Before the cut, the graph may have forgotten queries that these batches matched, and no shard needs them.
             job.batches().forEach(batch -> unsentLanes.remove(batch.ref().key()));
             environment.loop().execute(() -> finish.accept(List.of()));
         } else if (job.spareLanes() != null) {

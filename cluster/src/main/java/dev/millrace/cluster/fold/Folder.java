@@ -11,11 +11,13 @@ import dev.millrace.engine.Engine;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.LoggedRows;
 import dev.millrace.engine.MegaGraph;
+import dev.millrace.engine.table.Tables;
 import dev.millrace.records.wire.Bytes;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +53,7 @@ final class Folder {
         }
     }
 
-    private record Step(LoggedRows rows, List<OpenPartial> into) {}
+    private record Step(LoggedRows rows, Tables tables, List<OpenPartial> into) {}
 
     private final WorkQueue queue;
     private final Remit remit;
@@ -141,8 +143,7 @@ final class Folder {
                         : graph.combine(partials.get(0).lane(), pieces);
     }
 
-    private static List<Step> plan(
-            List<LoadedBatch> batches, Catalog catalog, int laneMask, List<OpenPartial> partials) {
+    private List<Step> plan(List<LoadedBatch> batches, Catalog catalog, int laneMask, List<OpenPartial> partials) {
         List<Step> steps = new ArrayList<>(batches.size());
         for (LoadedBatch batch : batches) {
             List<OpenPartial> into = new ArrayList<>(2);
@@ -155,7 +156,10 @@ final class Folder {
                 }
             }
             if (!batch.isWrittenOff()) {
-                steps.add(new Step(batch.toLoggedRows(catalog), into));
+                steps.add(new Step(
+                        batch.toLoggedRows(catalog),
+                        Objects.requireNonNull(remit.tables().joinedTo(batch.ref())),
+                        into));
             }
         }
         return steps;
@@ -178,6 +182,7 @@ final class Folder {
                     for (Step step : steps) {
                         graph.fold(
                                 step.rows(),
+                                step.tables(),
                                 step.into().stream()
                                         .map(partial -> partial.in(graph))
                                         .toList());

@@ -21,11 +21,13 @@ public final class HeavyFolds implements Ticks.Listener {
     private final Environment environment;
     private final TickLink ticks;
     private final ShardMail mail;
+    private final TableSource tables;
     private final long memoryBytes;
     private final Map<ShardId, FoldStage> stages = new LinkedHashMap<>();
 
     /** It must hear each tick before anything offers it that tick's batches. */
-    public HeavyFolds(Environment environment, TickLink ticks, ShardMail mail, long memoryBytes) {
+    public HeavyFolds(Environment environment, TickLink ticks, ShardMail mail, TableSource tables, long memoryBytes) {
+        this.tables = tables;
         this.environment = environment;
         this.ticks = ticks;
         this.mail = mail;
@@ -65,7 +67,7 @@ public final class HeavyFolds implements Ticks.Listener {
                 unused -> new FoldStage(
                         environment,
                         ticks,
-                        Remit.heavy(shard, environment, memoryBytes),
+                        Remit.heavy(shard, environment, memoryBytes, tables),
                         partial -> mail.send(partial.only(1 << shard.partition()))));
     }
 

@@ -15,28 +15,36 @@ import java.util.function.Supplier;
  * @param folders how many may work at once, each on a queue of its own
  * @param budgetBytes the stage is full with this much waiting
  */
-public record Remit(int laneMask, int partitionMask, Supplier<WorkQueue> newQueue, int folders, long budgetBytes) {
+public record Remit(
+        int laneMask,
+        int partitionMask,
+        Supplier<WorkQueue> newQueue,
+        int folders,
+        long budgetBytes,
+        TableSource tables) {
     private static final int MOST_FOLDERS = 6;
 
     /** Every query outside the heavy lanes. */
-    public static Remit ordinary(Environment environment, long memoryBytes) {
+    public static Remit ordinary(Environment environment, long memoryBytes, TableSource tables) {
         int folders = Math.min(MOST_FOLDERS, Math.max(1, environment.cpuCount()));
         return new Remit(
                 TickBatch.ORDINARY_LANES,
                 LanePartial.ALL_PARTITIONS,
                 environment::newCpuQueue,
                 folders,
-                memoryBytes / 8);
+                memoryBytes / 8,
+                tables);
     }
 
     /** One heavy shard's queries, in the background. All such stages hold the same batches, so their budgets overlap. */
-    static Remit heavy(ShardId shard, Environment environment, long memoryBytes) {
+    static Remit heavy(ShardId shard, Environment environment, long memoryBytes, TableSource tables) {
         return new Remit(
                 TickBatch.bitOf(shard.lane()),
                 1 << shard.partition(),
                 environment::newBackgroundQueue,
                 1,
-                memoryBytes / 32);
+                memoryBytes / 32,
+                tables);
     }
 
     boolean includes(QueryInfo query) {

@@ -2,6 +2,7 @@ package dev.millrace.cluster.routing;
 
 import dev.millrace.cluster.fold.LoadedBatch;
 import dev.millrace.cluster.fold.ShardMail;
+import dev.millrace.cluster.fold.TableSource;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.TickLink;
@@ -37,6 +38,7 @@ public interface Router {
             Messenger messenger,
             TickLink ticks,
             ShardMail mail,
+            TableSource tables,
             Supplier<Load> load,
             long memoryBytes) {}
 

@@ -2,6 +2,7 @@ package dev.millrace.cluster.sequencer;
 
 import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Definition;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.StatementResult;
@@ -32,16 +33,25 @@ final class Draft {
     private final List<StatementResult> results = new ArrayList<>();
     private final StreamDrafts streams;
     private final QueryDrafts queries;
+    private final TableDrafts tables;
 
-    Draft(Catalog catalog, Registry registry, long time) {
+    Draft(ClusterView view, Registry registry, long time) {
+        Catalog catalog = view.catalog();
         streams = new StreamDrafts(catalog, registry, time, steps::add);
         queries = new QueryDrafts(catalog, registry, streams, time, steps::add);
+        tables = new TableDrafts(view, streams, steps::add);
     }
 
     /** Throws {@link MillraceException} if the statement must be refused. */
     void add(Definition definition) {
         if (definition instanceof Definition.OfStream stream) {
-            results.add(resultOf(streams.create(stream.statement())));
+            StreamInfo created = streams.create(stream.statement());
+            tables.create(created, stream.statement().line());
+            results.add(resultOf(created));
+        } else if (definition instanceof Definition.OfJoin join) {
+            tables.join(join);
+        } else if (definition instanceof Definition.OfRows rows) {
+            results.add(tables.write(rows));
         } else if (definition instanceof Definition.OfAlteration alteration) {
             results.add(resultOf(streams.alter(alteration.statement())));
         } else if (definition instanceof Definition.OfStreamDrop drop) {
@@ -72,7 +82,7 @@ final class Draft {
             return StatementResult.ofDroppedStream(drop.name().written(), List.of());
         }
         StreamInfo stream = streams.live(drop.name(), drop.line());
-        List<Name> readers = queries.readersOf(stream);
+        List<Name> readers = queries.namesOf(tables.readerOf(stream));
         if (!readers.isEmpty() && !drop.cascade()) {
             String others = readers.size() == 1 ? "" : " and " + (readers.size() - 1) + " more";
             throw refusal(
@@ -83,6 +93,7 @@ final class Draft {
         }
         readers.forEach(reader -> queries.drop(reader, drop.line()));
         streams.drop(stream);
+        tables.drop(stream);
         return StatementResult.ofDroppedStream(
                 stream.name().written(), readers.stream().map(Name::written).toList());
     }

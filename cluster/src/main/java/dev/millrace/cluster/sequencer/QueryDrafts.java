@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,10 +35,10 @@ final class QueryDrafts {
             return understudy != null && understudy.definition().isReplacement() ? understudy : life;
         }
 
-        boolean reads(StreamInfo stream) {
+        boolean has(Predicate<RegisteredQuery> test) {
             return isLive()
-                    && (life.definition().registration().streamId() == stream.id()
-                            || newestDefinition().definition().registration().streamId() == stream.id());
+                    && (test.test(life.definition().registration())
+                            || test.test(newestDefinition().definition().registration()));
         }
     }
 
@@ -100,14 +101,14 @@ final class QueryDrafts {
     }
 
     /** The live queries that read the stream, or whose replacements do. */
-    List<Name> readersOf(StreamInfo stream) {
+    List<Name> namesOf(Predicate<RegisteredQuery> reads) {
         Stream<Standing> untouched = catalog.queries().stream()
-                .filter(query -> query.registration().streamId() == stream.id())
+                .filter(query -> reads.test(query.registration()))
                 .map(QueryInfo::name)
                 .filter(name -> !touched.containsKey(name.key()))
                 .flatMap(name -> Stream.ofNullable(find(name)));
         return Stream.concat(untouched, touched.values().stream())
-                .filter(standing -> standing.reads(stream))
+                .filter(standing -> standing.has(reads))
                 .map(standing -> standing.life().definition().name())
                 .distinct()
                 .toList();

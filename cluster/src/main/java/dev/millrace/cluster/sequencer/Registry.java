@@ -60,7 +60,7 @@ final class Registry {
 
     /** Applies all the statements or none. {@code make} applies a change to the view and puts it in the tick. */
     Outcome define(Caller caller, List<Definition> statements, long time, Consumer<Change> make) {
-        Draft draft = new Draft(view.catalog(), this, time);
+        Draft draft = new Draft(view, this, time);
         try {
             statements.forEach(draft::add);
             owners.admit(caller, draft.steps().stream().map(Draft.Step::change).toList(), view.catalog());

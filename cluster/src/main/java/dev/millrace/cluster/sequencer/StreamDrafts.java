@@ -55,7 +55,8 @@ final class StreamDrafts {
                     create.line(),
                     "past the limit of " + Limits.STREAMS_EVER + " streams ever created");
         }
-        StreamInfo stream = new StreamInfo(nextId++, create.name(), create.schema(), time, create.retentionMs());
+        StreamInfo stream =
+                new StreamInfo(nextId++, create.name(), create.schema(), time, create.retentionMs(), create.priority());
         touched.put(create.name().key(), Optional.of(new Written<>(stream, create.text())));
         steps.accept(new Step(new Change.StreamCreated(stream), create.text()));
         return stream;

@@ -45,7 +45,7 @@ final class Supervisor {
             decide.accept(new Decision.TicksArchived(archived));
         }
         long savedThrough =
-                view.shards().stream().mapToLong(this::savedThrough).min().orElseThrow();
+                view.shards().stream().mapToLong(this::savedThrough).reduce(tablesSavedThrough(), Math::min);
         if (savedThrough > view.cut().time()) {
             decide.accept(new Decision.ShardsSaved(savedThrough));
         }
@@ -115,6 +115,16 @@ final class Supervisor {
         List<Member> replicas = view.replicaMembers(shard.partition());
         int disks = Math.min(2, view.roles().active().size());
         return reachedBy(disks, reports.of(shard, replicas).stream().mapToLong(NodeReport.ShardProgress::savedThrough));
+    }
+
+    /** Every node keeps the tables. Past the cut their changes may be deleted, so a majority, or three, must have saved them. */
+    private long tablesSavedThrough() {
+        if (view.catalog().tables().isEmpty()) {
+            return view.time();
+        }
+        List<Member> active = view.roles().active();
+        int disks = Math.min(ClusterView.COPIES, active.size() / 2 + 1);
+        return reachedBy(disks, healthOf(active).mapToLong(NodeReport.Health::tablesSavedThrough));
     }
 
     /** The worst lane's median shard, so that one heavy query is no reason to refuse everybody's records. */

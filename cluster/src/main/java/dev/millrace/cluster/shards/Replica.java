@@ -5,6 +5,7 @@ import dev.millrace.cluster.coverage.RerunRequests;
 import dev.millrace.cluster.delivery.ShardResults;
 import dev.millrace.cluster.log.TickHistory;
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.Transfers;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
@@ -193,11 +194,11 @@ final class Replica {
             if (closed) {
                 return;
             }
-            if (outcome instanceof CheckpointTransfer.Search.Found found) {
-                jumpWhenReady(found.checkpoint());
+            if (outcome instanceof Transfers.Search.Found found) {
+                jumpWhenReady(Checkpoint.CODEC.decode(found.value()));
             } else if (run == null) {
                 boolean nobodyHasOne =
-                        ((CheckpointTransfer.Search.NotFound) outcome).allAnswered() && up.size() == others.size();
+                        ((Transfers.Search.NotFound) outcome).allAnswered() && up.size() == others.size();
                 startOnOwn(nobodyHasOne);
             }
         });

@@ -7,6 +7,7 @@ import dev.millrace.cluster.delivery.Delivery;
 import dev.millrace.cluster.log.Log;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.runtime.Transfers;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Ticks;
@@ -49,6 +50,7 @@ public final class ShardHost implements Ticks.Listener {
             Messenger messenger,
             Ticks ticks,
             Log log,
+            Transfers transfers,
             Delivery delivery,
             long memoryBytes,
             long shardBudget) {
@@ -57,7 +59,7 @@ public final class ShardHost implements Ticks.Listener {
         this.delivery = delivery;
         reruns = new RerunRequests(messenger, environment.clock(), ticks.view(), log.batches());
         checkpointIo = environment.newIoQueue();
-        CheckpointTransfer transfer = new CheckpointTransfer(environment, messenger, this::freshCheckpoint);
+        CheckpointTransfer transfer = new CheckpointTransfer(transfers, this::freshCheckpoint);
         context = new Replica.Context(environment, ticks, log.history(), transfer, memoryBytes / 64, shardBudget);
         messenger.on(LanePartial.class, (from, partial) -> offer(partial));
         messenger.answer(AskRaised.class, AskRaised.Reply.class, (from, request, reply) -> answer(request, reply));

@@ -33,10 +33,12 @@ public record NodeReport(
      * How the node's parts are doing.
      *
      * @param auditedThrough the tick through which it has compared its disk with the log
+     * @param tablesSavedThrough its disk has every table through this time
      */
     public record Health(
             boolean ready,
             long auditedThrough,
+            long tablesSavedThrough,
             long copiesShort,
             long backlogMs,
             long recordsEntered,
@@ -50,6 +52,7 @@ public record NodeReport(
             List<String> problems) {
         public static final Health UNKNOWN = new Health(
                 false,
+                0,
                 0,
                 0,
                 0,

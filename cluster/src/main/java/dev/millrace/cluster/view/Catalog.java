@@ -34,6 +34,7 @@ public final class Catalog {
     private final ForgottenLives forgotten = new ForgottenLives();
 
     private final Map<String, QueryInfo> understudiesByKey = new LinkedHashMap<>();
+    private final Map<Integer, TableInfo> tables = new LinkedHashMap<>();
     private int liveQueryCount;
 
     /** By id, from 0. Dropped ones are among them. */
@@ -66,6 +67,15 @@ public final class Catalog {
     /** For a name from a URL. */
     public @Nullable StreamInfo findStream(String text) {
         return Name.find(streamsByKey, text);
+    }
+
+    /** In order of id, with those that were dropped lately. */
+    public Collection<TableInfo> tables() {
+        return Collections.unmodifiableCollection(tables.values());
+    }
+
+    public @Nullable TableInfo table(int id) {
+        return tables.get(id);
     }
 
     /** In order of id. */
@@ -136,6 +146,10 @@ public final class Catalog {
         droppedStreamKeys.add(key);
     }
 
+    void put(TableInfo table) {
+        tables.put(table.id(), table);
+    }
+
     /** Adds the query, or replaces the one with its id. */
     void put(QueryInfo query) {
         QueryInfo before = queries.put(query.id(), query);
@@ -164,6 +178,7 @@ public final class Catalog {
 
     /** A registration that moved stays as long as its heir, so that a reader can learn what was deleted. */
     void forgetExpiredBy(long time) {
+        tables.values().removeIf(table -> table.droppedAt() <= time);
         while (!droppedByExpiry.isEmpty() && droppedByExpiry.element().time() <= time) {
             QueryInfo query = droppedByExpiry.remove().query();
             queries.remove(query.id());

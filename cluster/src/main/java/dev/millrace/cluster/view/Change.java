@@ -3,6 +3,7 @@ package dev.millrace.cluster.view;
 import dev.millrace.cluster.access.Token;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.records.Schema;
+import dev.millrace.records.wire.Bytes;
 import java.util.List;
 
 /** A change to the {@link ClusterView}. Stored by position, so new kinds go last. */
@@ -54,4 +55,10 @@ public sealed interface Change {
 
     /** Frees the stream's name. Its id stays taken, and its records stay until their retention ends. */
     record StreamDropped(int streamId) implements Change {}
+
+    /** Adds the table, or replaces what was known of it. */
+    record TableChanged(TableInfo table) implements Change {}
+
+    /** What one SQL statement writes to a table. It is no part of the view: every node's copy of the table takes it. */
+    record RowsWritten(int tableId, Bytes rows, int[] kept) implements Change {}
 }

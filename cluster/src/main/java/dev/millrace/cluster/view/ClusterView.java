@@ -149,6 +149,8 @@ public final class ClusterView {
         if (change instanceof Change.StreamCreated created) {
             catalog.add(created.stream());
             nextOffsets = Arrays.copyOf(nextOffsets, catalog.streams().size());
+        } else if (change instanceof Change.TableChanged changed) {
+            catalog.put(changed.table());
         } else if (change instanceof Change.StreamAltered altered) {
             catalog.alter(altered);
         } else if (change instanceof Change.StreamDropped dropped) {
@@ -174,7 +176,7 @@ public final class ClusterView {
             producerLimit = changed.rate();
         } else if (change instanceof Change.LossAccepted accepted) {
             lossAcceptedThrough = accepted.throughTick();
-        } else if (!(change instanceof Change.TimeSkipped)) {
+        } else if (!(change instanceof Change.TimeSkipped || change instanceof Change.RowsWritten)) {
             applyToLayout(change);
         }
     }
@@ -216,6 +218,7 @@ public final class ClusterView {
                 changes.add(new Change.StreamDropped(stream.id()));
             }
         }
+        catalog.tables().forEach(table -> changes.add(new Change.TableChanged(table)));
         catalog.queries().forEach(query -> changes.add(new Change.QueryCreated(query)));
         changes.add(catalog.forgotten().snapshot());
         return new Snapshot(tickIndex, time, nextOffsets.clone(), changes);

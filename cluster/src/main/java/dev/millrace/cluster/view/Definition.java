@@ -3,6 +3,7 @@ package dev.millrace.cluster.view;
 import dev.millrace.engine.Lane;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
+import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
 import dev.millrace.sql.Statement;
 import java.util.List;
@@ -36,4 +37,9 @@ public sealed interface Definition {
     record OfAlteration(Statement.AlterStream statement) implements Definition {}
 
     record OfStreamDrop(Statement.DropStream statement) implements Definition {}
+
+    /** Comes before a query that joins the table to the stream, and has no result of its own. */
+    record OfJoin(int line, Name stream, Name table, int schemaChecksum) implements Definition {}
+
+    record OfRows(Name table, int line, int schemaChecksum, Bytes rows, int[] kept) implements Definition {}
 }

@@ -30,6 +30,11 @@ public record StatementResult(
         return new StatementResult(name, null, null, null, droppedQueries, null);
     }
 
+    /** The records accepted from this time on see the change. */
+    public static StatementResult ofChangedTable(String name, long time) {
+        return new StatementResult(name, time, null);
+    }
+
     public StatementResult withNotice(@Nullable String text) {
         String all = notice == null ? text : text == null ? notice : notice + "; " + text;
         return new StatementResult(name, startsAt, endsAt, all, droppedQueries, listing);

@@ -1,10 +1,15 @@
 package dev.millrace.cluster.view;
 
 import dev.millrace.records.Name;
+import dev.millrace.records.Priority;
 import dev.millrace.records.Schema;
 
-public record StreamInfo(int id, Name name, Schema schema, long createdAt, long retentionMs) {
+public record StreamInfo(int id, Name name, Schema schema, long createdAt, long retentionMs, Priority priority) {
+    public StreamInfo(int id, Name name, Schema schema, long createdAt, long retentionMs) {
+        this(id, name, schema, createdAt, retentionMs, Priority.NORMAL);
+    }
+
     public StreamInfo withSchema(Schema newSchema) {
-        return new StreamInfo(id, name, newSchema, createdAt, retentionMs);
+        return new StreamInfo(id, name, newSchema, createdAt, retentionMs, priority);
     }
 }

@@ -16,6 +16,7 @@ import dev.millrace.records.Column;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Name;
+import dev.millrace.records.Priority;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.Schema;
 import dev.millrace.records.wire.Codec;
@@ -29,8 +30,8 @@ import org.junit.jupiter.api.Test;
 
 class SequencerStateTest {
     private static final Schema SCHEMA = new Schema(List.of(new Column(Name.unquoted("id"), ColumnType.BIGINT)), false);
-    private static final Definition STREAM =
-            new Definition.OfStream(new Statement.CreateStream(Name.unquoted("s"), 1, "stream", SCHEMA, 1_000));
+    private static final Definition STREAM = new Definition.OfStream(
+            new Statement.CreateStream(Name.unquoted("s"), 1, "stream", SCHEMA, 1_000, Priority.NORMAL));
     private static final long RETENTION_MS = 100;
 
     private final SequencerState state = new SequencerState();

@@ -7,6 +7,7 @@ import dev.millrace.engine.match.Slots;
 import dev.millrace.engine.sharing.Exprs;
 import dev.millrace.engine.sharing.FoldIdentity;
 import dev.millrace.engine.sharing.FoldShape;
+import dev.millrace.engine.table.Joins;
 import dev.millrace.records.Limits;
 import dev.millrace.sql.plan.Expr;
 import java.util.HashMap;
@@ -43,10 +44,11 @@ final class LaneGraph {
         return fold;
     }
 
-    void remove(SharedFold fold) {
+    /** Takes the filter that the fold was added with. */
+    void remove(SharedFold fold, Expr filter) {
         Template template = fold.template;
         index.remove(fold.terms);
-        countUses(fold.identity.example().plan().filter(), -1);
+        countUses(filter, -1);
         template.folds.remove(fold.slot);
         template.takeOffLadder(fold.slot);
         if (template.folds.isEmpty()) {
@@ -91,6 +93,10 @@ final class LaneGraph {
     }
 
     private void countUses(Expr expr, int change) {
-        Exprs.forEachInput(expr, column -> columnUses[column] += change);
+        Exprs.forEachInput(expr, column -> {
+            if (!Joins.isJoined(column)) {
+                columnUses[column] += change;
+            }
+        });
     }
 }

@@ -6,6 +6,7 @@ import dev.millrace.engine.MegaGraph;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.sharing.FoldIdentity;
 import dev.millrace.engine.sharing.FoldShape;
+import dev.millrace.engine.table.Tables;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.QueryPlan;
@@ -90,23 +91,23 @@ public final class MergedPlans implements MegaGraph {
     }
 
     @Override
-    public void fold(LoggedRows batch, List<Fold> into) {
+    public void fold(LoggedRows batch, Tables tables, List<Fold> into) {
         // Any query on a later version started after the batch.
         for (int version = 0; version <= batch.schema().version(); version++) {
             StreamGraph stream = streams.get(keyOf(batch.streamId(), version));
             if (stream != null) {
-                fold(batch, stream, into);
+                fold(batch, tables, stream, into);
             }
         }
     }
 
-    private void fold(LoggedRows batch, StreamGraph stream, List<Fold> into) {
+    private void fold(LoggedRows batch, Tables tables, StreamGraph stream, List<Fold> into) {
         List<OpenFold> open = new ArrayList<>(into.size());
         for (Fold fold : into) {
             ((OpenFold) fold).moveTo(batch.acceptedAt(), changes);
             open.add((OpenFold) fold);
         }
-        stream.fold(batch, open, work);
+        stream.fold(batch, tables, open, work);
     }
 
     @Override

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /**
  * What a fold makes of the rows that pass its filter.
@@ -30,6 +31,15 @@ public record FoldShape(List<Expr> columns, List<State> states) {
         Set<State> states = new LinkedHashSet<>();
         windowed.aggregates().forEach(aggregate -> states.add(State.of(aggregate)));
         return new FoldShape(windowed.keys(), List.copyOf(states));
+    }
+
+    /** With each of its {@link #expressions} replaced. */
+    public FoldShape map(UnaryOperator<Expr> replace) {
+        return new FoldShape(
+                columns.stream().map(replace).toList(),
+                states.stream()
+                        .map(state -> new State(state.kind(), replace.apply(state.argument())))
+                        .toList());
     }
 
     public CellLayout newLayout() {

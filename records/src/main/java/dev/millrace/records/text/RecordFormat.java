@@ -3,6 +3,7 @@ package dev.millrace.records.text;
 import dev.millrace.records.EncodedRows;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Schema;
+import dev.millrace.records.encoding.KeyChecker;
 import dev.millrace.records.encoding.RowsChecker;
 import dev.millrace.records.wire.Bytes;
 import org.jspecify.annotations.Nullable;
@@ -41,10 +42,14 @@ public enum RecordFormat {
      * @throws MillraceException naming the place of the first fault
      */
     public EncodedRows parse(Schema schema, Bytes body) {
-        return switch (this) {
+        EncodedRows rows = switch (this) {
             case NDJSON -> NdjsonParser.parse(schema, body);
             case CSV -> CsvParser.parse(schema, body);
             case BINARY -> RowsChecker.check(schema, body);
         };
+        if (schema.isTable()) {
+            KeyChecker.check(schema, rows.bytes());
+        }
+        return rows;
     }
 }

@@ -70,7 +70,9 @@ public final class Reference {
         Map<Long, List<Row>> rowsByEnd = new TreeMap<>();
         for (Logged record : log(life.spec().stream()).values()) {
             long time = record.acceptedAt();
-            if (time >= life.startsAt() && life.spec().filter().test().test(record.row())) {
+            if (time >= life.startsAt()
+                    && life.spec().filter().test().test(record.row())
+                    && life.spec().join().keeps(record, history.tableWrites)) {
                 for (long end = (time / slideMs + 1) * slideMs;
                         end - sizeMs <= time && end <= life.endsAt();
                         end += slideMs) {

@@ -47,6 +47,9 @@ public final class History {
     /** By name, oldest first. */
     public final Map<String, List<Life>> lives = new LinkedHashMap<>();
 
+    /** In order. */
+    public final List<TableWrite> tableWrites = new ArrayList<>();
+
     public final List<Repeat> repeats = new ArrayList<>();
     public final List<Session> sessions = new ArrayList<>();
     public final List<Read> reads = new ArrayList<>();

@@ -13,6 +13,7 @@ public record QuerySpec(
         String name,
         StreamSpec stream,
         Filter filter,
+        JoinSpec join,
         @Nullable Window window,
         long retentionMs) {
     public record Filter(String sql, Predicate<Row> test) {}
@@ -35,12 +36,12 @@ public record QuerySpec(
     public String sql() {
         String head = "CREATE QUERY " + name + StreamSpec.optionsFor(retentionMs) + " AS SELECT ";
         if (window == null) {
-            return head + "id, v, tag FROM " + stream.name() + " WHERE " + filter.sql();
+            return head + "id, v, tag FROM " + stream.name() + join.sql(filter.sql());
         }
         String keys = window.grouping().keys;
         return head + keys + "COUNT(*) AS n, SUM(v) AS s, AVG(v) AS a, MIN(v) AS lo, MAX(id) AS hi, SUM(id) AS ids"
                 + " FROM TABLE(HOP(TABLE " + stream.name() + ", DESCRIPTOR(accepted_at), "
-                + interval(window.slideMs()) + ", " + interval(window.sizeMs()) + ")) WHERE " + filter.sql()
+                + interval(window.slideMs()) + ", " + interval(window.sizeMs()) + "))" + join.sql(filter.sql())
                 + " GROUP BY " + keys + "window_start, window_end"
                 + (window.leastCount() > 1 ? " HAVING COUNT(*) >= " + window.leastCount() : "");
     }

@@ -9,6 +9,7 @@ import dev.millrace.simulator.history.History;
 import dev.millrace.simulator.history.Life;
 import dev.millrace.simulator.history.QuerySpec;
 import dev.millrace.simulator.history.StreamSpec;
+import dev.millrace.simulator.history.TableWrite;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -41,9 +42,9 @@ final class Definer {
     }
 
     /** It has no number, since a repeat of its text is safe. */
-    void createStreams(List<StreamSpec> streams, Runnable then) {
+    void createStreams(List<StreamSpec> streams, boolean withTable, Runnable then) {
         String sql = streams.stream().map(StreamSpec::sql).collect(Collectors.joining(";\n"));
-        send(sql, null, new ArrayList<>(), reply -> then.run());
+        send(withTable ? sql + ";\n" + TableWrite.CREATE : sql, null, new ArrayList<>(), reply -> then.run());
     }
 
     void create(QuerySpec spec, Runnable then) {

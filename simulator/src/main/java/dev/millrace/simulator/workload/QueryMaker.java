@@ -1,6 +1,7 @@
 package dev.millrace.simulator.workload;
 
 import dev.millrace.simulator.fleet.Dice;
+import dev.millrace.simulator.history.JoinSpec;
 import dev.millrace.simulator.history.QuerySpec;
 import dev.millrace.simulator.history.StreamSpec;
 import java.util.List;
@@ -9,14 +10,21 @@ import java.util.List;
 final class QueryMaker {
     private final Dice dice;
     private final List<StreamSpec> streams;
+    private final boolean hasTable;
 
-    QueryMaker(Dice dice, List<StreamSpec> streams) {
+    QueryMaker(Dice dice, List<StreamSpec> streams, boolean hasTable) {
+        this.hasTable = hasTable;
         this.dice = dice;
         this.streams = streams;
     }
 
     QuerySpec draw(String name, long retentionMs) {
-        return new QuerySpec(name, dice.oneOf(streams), filter(), dice.chance(0.3) ? null : window(), retentionMs);
+        return new QuerySpec(
+                name, dice.oneOf(streams), filter(), join(), dice.chance(0.3) ? null : window(), retentionMs);
+    }
+
+    private JoinSpec join() {
+        return hasTable ? dice.oneOf(List.of(JoinSpec.values())) : JoinSpec.NONE;
     }
 
     private QuerySpec.Filter filter() {

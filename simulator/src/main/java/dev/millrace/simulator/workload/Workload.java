@@ -22,6 +22,8 @@ public final class Workload {
     private final Definer definer;
     private final LogReader logReader;
     private final QueryMaker queries;
+    private final Switcher switcher;
+    private final boolean hasTable;
     private final List<Producer> producers = new ArrayList<>();
     private final List<Follower> followers = new ArrayList<>();
 
@@ -46,8 +48,10 @@ public final class Workload {
             long retentionMs = expires && dice.chance(0.8) ? drawShortRetentionMs() : StreamSpec.DEFAULT_RETENTION_MS;
             history.streams.add(new StreamSpec("s" + i, retentionMs));
         }
-        queries = new QueryMaker(dice, history.streams);
-        definer.createStreams(history.streams, this::begin);
+        hasTable = dice.chance(0.5);
+        switcher = new Switcher(fleet, history);
+        queries = new QueryMaker(dice, history.streams, hasTable);
+        definer.createStreams(history.streams, hasTable, this::begin);
     }
 
     public void stopChangingQueries() {
@@ -61,7 +65,7 @@ public final class Workload {
     /** What is still awaited before every statement is answered and every follower has got this far. */
     public List<String> behind(long time) {
         List<String> behind = new ArrayList<>();
-        if (!defined || !definer.isSettled()) {
+        if (!defined || !definer.isSettled() || !switcher.isSettled()) {
             behind.add("a statement");
         }
         if (!producing && !producers.stream().allMatch(Producer::isSettled)) {
@@ -106,6 +110,7 @@ public final class Workload {
             repeat(dice.anyScale(60, 1200), () -> producing, () -> sendBurst(producer));
         }
         repeat(dice.anyScale(1000, 15_000), () -> changingQueries, this::changeQueries);
+        repeat(dice.anyScale(50, 5000), () -> hasTable && changingQueries, switcher::switchOne);
         repeat(dice.anyScale(500, 4000), () -> changingQueries, this::sampleLog);
     }
 

@@ -9,8 +9,11 @@ statement
     | CREATE (OR REPLACE)? QUERY name before=settings? AS select after=settings? EOF # createQuery
     | CREATE ALARM name before=settings? alarm after=settings? EOF        # createAlarm
     | DROP (QUERY | ALARM) name EOF                                       # dropQuery
-    | DROP STREAM name CASCADE? EOF                                       # dropStream
+    | DROP (STREAM | TABLE) name CASCADE? EOF                                       # dropStream
     | ALTER STREAM name ADD COLUMN? column (',' ADD COLUMN? column)* EOF  # alterStream
+    | CREATE TABLE table=name '(' tableColumn (',' tableColumn)*
+      (',' PRIMARY KEY '(' key+=name (',' key+=name)* ')' (NOT ENFORCED)?)? ')' settings? EOF # createTable
+    | write EOF                                                           # writeRows
     | inquiry EOF                                                         # ask
     ;
 
@@ -23,7 +26,19 @@ inquiry
     | EXPLAIN (CREATE (OR REPLACE)? QUERY name settings? AS)? select settings? # explainSelect
     ;
 
-subject : kind=(STREAM | QUERY)? name ;
+write
+    : (INSERT | UPSERT) INTO name ('(' columns+=name (',' columns+=name)* ')')? VALUES tuple (',' tuple)* # upsert
+    | UPDATE name SET assignment (',' assignment)* (WHERE where=condition)?                               # update
+    | DELETE FROM name (WHERE where=condition)?                                                           # delete
+    ;
+
+tuple : '(' condition (',' condition)* ')' ;
+
+assignment : name '=' condition ;
+
+tableColumn : column (PRIMARY KEY (NOT ENFORCED)?)? ;
+
+subject : kind=(STREAM | TABLE | QUERY)? name ;
 
 limit : LIMIT INTEGER ;
 
@@ -35,10 +50,16 @@ setting : (name | quotedKey=STRING) '=' (text=STRING | interval) ;
 
 select
     : SELECT item (',' item)*
-      FROM source (AS? alias=name)?
+      FROM source (AS? alias=name)?? join*
       (WHERE where=condition)?
       (GROUP BY keys+=condition (',' keys+=condition)*)?
       (HAVING having=condition)?
+    ;
+
+// An alias is taken only where nothing else fits, so that LEFT and ON are not read as one.
+join
+    : (INNER | (LEFT | other=(RIGHT | FULL | CROSS | NATURAL)) OUTER?)? JOIN table=name (AS? alias=name)??
+      (ON on=condition | USING '(' shared+=name (',' shared+=name)* ')')
     ;
 
 item : '*' | condition (AS? name)? ;
@@ -50,7 +71,7 @@ window
     ;
 
 alarm
-    : ON source
+    : ON source (AS? alias=name)?? join*
       (PER keys+=alarmKey (',' keys+=alarmKey)*)?
       (WHERE where=condition)?
       RAISE WHEN (SILENT silence=hold | raise=trigger)
@@ -102,6 +123,8 @@ name
     : IDENTIFIER | QUOTED_NAME
     | ALARM | CLEAR | FOR | ON | PER | RAISE | REPORT | SILENT
     | BY | CAST | CREATE | DESCRIPTOR | DROP | END | ESCAPE | INTERVAL | QUERY | STREAM | TABLE | TIMESTAMP | UNIT
+    | CROSS | DELETE | ENFORCED | FULL | INNER | INSERT | INTO | JOIN | KEY | LEFT | NATURAL | ON | OUTER | PRIMARY | RIGHT
+    | SET | UPDATE | UPSERT | USING | VALUES
     | ADD | ALL | ALTER | CASCADE | COLUMN | DESC | DESCRIBE | EXPLAIN | LIMIT | REPLACE | SHOW
     ;
 
@@ -164,6 +187,27 @@ PER : 'PER' ;
 RAISE : 'RAISE' ;
 REPORT : 'REPORT' ;
 SILENT : 'SILENT' ;
+
+// The words of tables and joins, which work as names too.
+CROSS : 'CROSS' ;
+DELETE : 'DELETE' ;
+ENFORCED : 'ENFORCED' ;
+FULL : 'FULL' ;
+INNER : 'INNER' ;
+INSERT : 'INSERT' ;
+INTO : 'INTO' ;
+JOIN : 'JOIN' ;
+KEY : 'KEY' ;
+LEFT : 'LEFT' ;
+NATURAL : 'NATURAL' ;
+OUTER : 'OUTER' ;
+PRIMARY : 'PRIMARY' ;
+RIGHT : 'RIGHT' ;
+SET : 'SET' ;
+UPDATE : 'UPDATE' ;
+UPSERT : 'UPSERT' ;
+USING : 'USING' ;
+VALUES : 'VALUES' ;
 
 OPEN : '(' ;
 CLOSE : ')' ;

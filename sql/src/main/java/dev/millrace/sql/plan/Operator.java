@@ -50,7 +50,10 @@ public enum Operator {
     POWER,
     CONCAT,
     LOWER,
-    UPPER;
+    UPPER,
+
+    /** See {@link TableLookup}. */
+    LOOKUP;
 
     /** Whether the operator is associative, and takes any number of operands. */
     public boolean isFlat() {

@@ -1,19 +1,23 @@
 package dev.millrace.sql.planner;
 
-import dev.millrace.records.Column;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.Limits;
 import dev.millrace.records.Name;
+import dev.millrace.records.Schema;
+import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.AlarmRule;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.QueryPlan;
+import dev.millrace.sql.plan.TableLookup;
 import dev.millrace.sql.syntax.SqlErrors;
 import dev.millrace.sql.syntax.SqlParser.AlarmContext;
 import dev.millrace.sql.syntax.SqlParser.AlarmKeyContext;
 import dev.millrace.sql.syntax.SqlParser.CallContext;
 import dev.millrace.sql.syntax.SqlParser.HoldContext;
 import dev.millrace.sql.syntax.SqlParser.ItemContext;
+import dev.millrace.sql.syntax.SqlParser.JoinContext;
+import dev.millrace.sql.syntax.SqlParser.NameContext;
 import dev.millrace.sql.syntax.SqlParser.ReferenceContext;
 import dev.millrace.sql.syntax.SqlParser.TriggerContext;
 import dev.millrace.sql.syntax.Tokens;
@@ -21,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
@@ -35,8 +40,9 @@ final class AlarmPlanner {
     private static final List<String> CHANGE_COLUMNS = List.of("alarm", "at", "since");
 
     private final AlarmContext alarm;
-    private final StreamColumns columns;
+
     private final PlanBudget budget;
+    private final Sources sources;
     private final Grouping grouping;
     private final Scope scope;
     private final boolean windowed;
@@ -47,13 +53,22 @@ final class AlarmPlanner {
     /** The source's outputs. */
     private final List<Expr> reading = new ArrayList<>();
 
-    AlarmPlanner(AlarmContext alarm, Name stream, StreamColumns columns, PlanBudget budget) {
+    AlarmPlanner(
+            AlarmContext alarm,
+            Name stream,
+            StreamColumns columns,
+            Function<NameContext, Schema> tables,
+            PlanBudget budget) {
         this.alarm = alarm;
-        this.columns = columns;
+
         this.budget = budget;
-        grouping = new Grouping(columns);
-        scope = new Scope(stream, columns, grouping, budget);
+        sources = new Sources(alarm.alias != null ? Tokens.name(alarm.alias) : stream, columns, budget);
+        grouping = new Grouping(columns, sources);
+        scope = new Scope(sources, columns, grouping, budget);
         windowed = alarm.source().window() != null;
+        for (JoinContext join : alarm.join()) {
+            sources.join(join, tables.apply(join.table), () -> bindCondition(join.on, Clause.ON));
+        }
     }
 
     QueryPlan.Alarm plan() {
@@ -61,7 +76,8 @@ final class AlarmPlanner {
                 name -> names.reserve(name, "is a column of every alarm; give this one another with AS"));
         alarm.keys.forEach(this::addKey);
         CHANGE_COLUMNS.forEach(names::addReserved);
-        Expr filter = alarm.where == null ? Literals.TRUE : bindCondition(alarm.where, Clause.WHERE);
+        Expr filter = sources.narrow(
+                alarm.where == null ? Literals.TRUE : bindCondition(alarm.where, Clause.WHERE), alarm.start);
         AlarmRule rule = alarm.silence != null ? planSilence() : planConditions();
         return new QueryPlan.Alarm(
                 windowed ? windowsOf(filter) : new QueryPlan.Alert(filter, List.copyOf(reading)), rule);
@@ -70,6 +86,10 @@ final class AlarmPlanner {
     /** Known once the alarm is planned. */
     List<String> columnNames() {
         return names.spellings();
+    }
+
+    List<Statement.JoinedTable> tables() {
+        return sources.tables();
     }
 
     private QueryPlan windowsOf(Expr filter) {
@@ -151,9 +171,7 @@ final class AlarmPlanner {
 
     private void addReported(ItemContext item) {
         if (item.condition() == null) {
-            for (Column column : columns.declared()) {
-                reportOnce(column.name(), Objects.requireNonNull(columns.find(column.name())), item.start);
-            }
+            sources.star(item.start).forEach(column -> reportOnce(column.name(), column.value(), item.start));
             return;
         }
         Expr expr = bind(item.condition(), reportClause());
@@ -168,7 +186,7 @@ final class AlarmPlanner {
     private void reportWhatIsRead(ParserRuleContext part) {
         if (part instanceof ReferenceContext || (windowed && part instanceof CallContext)) {
             Expr expr = bind(part, reportClause());
-            if (expr instanceof Expr.Input) {
+            if (isColumn(expr)) {
                 Name name = impliedName(part);
                 if (!CHANGE_COLUMNS.contains(name.key())) {
                     reportOnce(name, expr, part.start);
@@ -220,14 +238,14 @@ final class AlarmPlanner {
     }
 
     private Expr readInputs(Expr expr) {
-        if (expr instanceof Expr.Call call) {
+        if (expr instanceof Expr.Call call && !isColumn(expr)) {
             List<Expr> operands = new ArrayList<>();
             for (Expr operand : call.operands()) {
                 operands.add(readInputs(operand));
             }
             return new Expr.Call(call.operator(), List.copyOf(operands), call.type());
         }
-        if (!(expr instanceof Expr.Input)) {
+        if (!isColumn(expr)) {
             return expr;
         }
         if (!reading.contains(expr)) {
@@ -236,11 +254,15 @@ final class AlarmPlanner {
         return new Expr.Input(reading.indexOf(expr), expr.type());
     }
 
+    private static boolean isColumn(Expr expr) {
+        return expr instanceof Expr.Input || TableLookup.of(expr) != null;
+    }
+
     private Expr bindCondition(ParserRuleContext condition, Clause clause) {
         return Types.require(
                 bind(condition, clause),
                 ColumnType.BOOLEAN,
-                clause == Clause.WHERE ? "WHERE" : "WHEN",
+                clause == Clause.WHERE || clause == Clause.ON ? clause.description : "WHEN",
                 condition.start);
     }
 

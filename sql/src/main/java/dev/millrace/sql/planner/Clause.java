@@ -4,6 +4,8 @@ package dev.millrace.sql.planner;
 enum Clause {
     ALERT_SELECT("a query with no window"),
     WINDOWED_SELECT("SELECT"),
+    ON("ON"),
+    TABLE_CHANGE("a change to a table"),
     WHERE("WHERE"),
     GROUP_BY("GROUP BY"),
     HAVING("HAVING"),

@@ -1,9 +1,11 @@
 package dev.millrace.sql.planner;
 
 import dev.millrace.records.Limits;
+import dev.millrace.records.MillraceException;
 import dev.millrace.sql.plan.Aggregate;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Literals;
+import dev.millrace.sql.plan.TableLookup;
 import dev.millrace.sql.syntax.SqlErrors;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,10 +20,12 @@ final class Grouping {
     private static final int FIRST_KEY = 2;
 
     private final StreamColumns columns;
+    private final Sources sources;
     private final List<Expr> keys = new ArrayList<>();
     private final Map<Aggregate, Integer> aggregateIndexes = new LinkedHashMap<>();
 
-    Grouping(StreamColumns columns) {
+    Grouping(StreamColumns columns, Sources sources) {
+        this.sources = sources;
         this.columns = columns;
     }
 
@@ -51,7 +55,7 @@ final class Grouping {
         }
     }
 
-    boolean groupsBy(Expr.Input column) {
+    boolean groupsBy(Expr column) {
         return columns.isWindowBound(column) || keys.contains(column);
     }
 
@@ -64,6 +68,10 @@ final class Grouping {
         if (key >= 0) {
             return new Expr.Input(FIRST_KEY + key, expr.type());
         }
+        TableLookup joined = TableLookup.of(expr);
+        if (joined != null) {
+            throw ungrouped(sources.nameOf(joined), place);
+        }
         if (expr instanceof Expr.Call call) {
             List<Expr> operands = regroupedOperands(call);
             for (int i = 0; i < operands.size(); i++) {
@@ -74,11 +82,13 @@ final class Grouping {
         Expr.Input input = (Expr.Input) expr;
         int pastRecord = input.index() - columns.recordWidth();
         if (pastRecord < 0) {
-            throw SqlErrors.bad(
-                    place,
-                    SqlErrors.quote(columns.nameOf(input).written()) + " must be in GROUP BY or inside an aggregate");
+            throw ungrouped(columns.nameOf(input).written(), place);
         }
         return new Expr.Input(pastRecord < FIRST_KEY ? pastRecord : pastRecord + keys.size(), input.type());
+    }
+
+    private static MillraceException ungrouped(String column, Token place) {
+        return SqlErrors.bad(place, SqlErrors.quote(column) + " must be in GROUP BY or inside an aggregate");
     }
 
     /** Flattening hides the key {@code a || b} in {@code a || b || c}. This puts such keys back together. */

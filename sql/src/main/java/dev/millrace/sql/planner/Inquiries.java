@@ -33,13 +33,15 @@ final class Inquiries {
     private static Inquiry.Kind listed(Token plural) {
         return switch (Tokens.keyword(plural)) {
             case "STREAMS" -> Inquiry.Kind.STREAM;
+            case "TABLES" -> Inquiry.Kind.TABLE;
             case "QUERIES" -> Inquiry.Kind.QUERY;
-            default -> throw SqlErrors.bad(plural, "SHOW takes STREAMS, QUERIES, CREATE name or CREATE ALL");
+            default -> throw SqlErrors.bad(plural, "SHOW takes STREAMS, TABLES, QUERIES, CREATE name or CREATE ALL");
         };
     }
 
     private static Inquiry.Subject subject(SubjectContext subject) {
         Inquiry.Kind kind = subject.kind == null ? null : Inquiry.Kind.valueOf(Tokens.keyword(subject.kind));
-        return new Inquiry.Subject(kind, Tokens.name(subject.name()));
+        return new Inquiry.Subject(
+                kind == Inquiry.Kind.TABLE ? Inquiry.Kind.STREAM : kind, Tokens.name(subject.name()));
     }
 }

@@ -1,5 +1,6 @@
 package dev.millrace.sql.planner;
 
+import dev.millrace.records.EncodedRows;
 import dev.millrace.records.Limits;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.syntax.SqlErrors;
@@ -12,6 +13,8 @@ import org.antlr.v4.runtime.Token;
 final class PlanBudget {
     private int statementTerms;
     private int requestTerms;
+    private int requestRows;
+    private int requestRowBytes;
 
     void startStatement() {
         statementTerms = 0;
@@ -20,6 +23,24 @@ final class PlanBudget {
     Expr charge(Expr expr, Token place) {
         walk(expr, 0, place);
         return expr;
+    }
+
+    /** Counts rows that the request writes to a table. */
+    void chargeRows(EncodedRows rows, Token place) {
+        requestRows += rows.rowCount();
+        requestRowBytes += rows.bytes().length();
+        checkRows(requestRows, place);
+        checkRowBytes(requestRowBytes, place);
+    }
+
+    static void checkRows(int rows, Token place) {
+        RequestPlanner.checkCount(
+                rows, Limits.SQL_TABLE_ROWS, "rows of tables in one request; send more through ingest", place);
+    }
+
+    static void checkRowBytes(int bytes, Token place) {
+        RequestPlanner.checkCount(
+                bytes, Limits.SQL_TABLE_BYTES, "bytes of rows in one request; send more through ingest", place);
     }
 
     private void walk(Expr expr, int depth, Token place) {

@@ -1,9 +1,10 @@
 package dev.millrace.sql.planner;
 
-import dev.millrace.records.Column;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.Limits;
 import dev.millrace.records.Name;
+import dev.millrace.records.Schema;
+import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.QueryPlan;
@@ -11,6 +12,8 @@ import dev.millrace.sql.syntax.SqlErrors;
 import dev.millrace.sql.syntax.SqlLexer;
 import dev.millrace.sql.syntax.SqlParser.ConditionContext;
 import dev.millrace.sql.syntax.SqlParser.ItemContext;
+import dev.millrace.sql.syntax.SqlParser.JoinContext;
+import dev.millrace.sql.syntax.SqlParser.NameContext;
 import dev.millrace.sql.syntax.SqlParser.ReferenceContext;
 import dev.millrace.sql.syntax.SqlParser.SelectContext;
 import dev.millrace.sql.syntax.SqlParser.TestedContext;
@@ -18,7 +21,7 @@ import dev.millrace.sql.syntax.SqlParser.WindowContext;
 import dev.millrace.sql.syntax.Tokens;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.function.Function;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 
@@ -30,16 +33,27 @@ final class QueryPlanner {
     private final Scope scope;
     private final Grouping grouping;
     private final StreamColumns columns;
+    private final Sources sources;
     private final PlanBudget budget;
     private final List<Output> outputs = new ArrayList<>();
     private final DistinctNames outputNames = new DistinctNames();
 
-    QueryPlanner(SelectContext select, Name stream, StreamColumns columns, PlanBudget budget) {
+    QueryPlanner(
+            SelectContext select,
+            Name stream,
+            StreamColumns columns,
+            Function<NameContext, Schema> tables,
+            PlanBudget budget) {
         this.select = select;
-        this.columns = columns;
+
         this.budget = budget;
-        grouping = new Grouping(columns);
-        scope = new Scope(select.alias != null ? Tokens.name(select.alias) : stream, columns, grouping, budget);
+        this.columns = columns;
+        sources = new Sources(select.alias != null ? Tokens.name(select.alias) : stream, columns, budget);
+        grouping = new Grouping(columns, sources);
+        scope = new Scope(sources, columns, grouping, budget);
+        for (JoinContext join : select.join()) {
+            sources.join(join, tables.apply(join.table), () -> bindCondition(join.on, Clause.ON));
+        }
     }
 
     QueryPlan plan() {
@@ -52,6 +66,10 @@ final class QueryPlanner {
         return outputNames.spellings();
     }
 
+    List<Statement.JoinedTable> tables() {
+        return sources.tables();
+    }
+
     private QueryPlan planAlert() {
         if (!select.keys.isEmpty() || select.having != null) {
             throw SqlErrors.bad(
@@ -62,12 +80,12 @@ final class QueryPlanner {
         for (Output output : outputs) {
             exprs.add(output.expr);
         }
-        return new QueryPlan.Alert(bindCondition(select.where, Clause.WHERE), List.copyOf(exprs));
+        return new QueryPlan.Alert(bindFilter(), List.copyOf(exprs));
     }
 
     private QueryPlan planWindowed(Window window) {
         bindOutputs(Clause.WINDOWED_SELECT);
-        Expr filter = bindCondition(select.where, Clause.WHERE);
+        Expr filter = bindFilter();
         bindKeys();
         Expr having = bindCondition(select.having, Clause.HAVING);
         List<Expr> exprs = new ArrayList<>();
@@ -88,9 +106,8 @@ final class QueryPlanner {
         for (ItemContext item : select.item()) {
             ConditionContext expression = item.condition();
             if (expression == null) {
-                for (Column column : columns.declared()) {
-                    Expr input = Objects.requireNonNull(columns.find(column.name()));
-                    addOutput(column.name(), budget.charge(input, item.start), item.start);
+                for (Sources.Starred column : sources.star(item.start)) {
+                    addOutput(column.name(), budget.charge(column.value(), item.start), item.start);
                 }
             } else if (item.name() == null) {
                 addOutput(impliedName(expression), bind(expression, clause), item.start);
@@ -143,6 +160,10 @@ final class QueryPlanner {
             throw SqlErrors.bad(place, "GROUP BY " + position + " is not a position in the SELECT list");
         }
         return budget.charge(outputs.get((int) position - 1).expr, place);
+    }
+
+    private Expr bindFilter() {
+        return sources.narrow(bindCondition(select.where, Clause.WHERE), select.start);
     }
 
     private Expr bindCondition(@Nullable ConditionContext condition, Clause clause) {

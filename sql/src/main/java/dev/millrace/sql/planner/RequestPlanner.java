@@ -11,18 +11,18 @@ import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.syntax.SqlErrors;
 import dev.millrace.sql.syntax.SqlParser.AlterStreamContext;
 import dev.millrace.sql.syntax.SqlParser.AskContext;
-import dev.millrace.sql.syntax.SqlParser.ColumnContext;
 import dev.millrace.sql.syntax.SqlParser.CreateAlarmContext;
 import dev.millrace.sql.syntax.SqlParser.CreateQueryContext;
 import dev.millrace.sql.syntax.SqlParser.CreateStreamContext;
+import dev.millrace.sql.syntax.SqlParser.CreateTableContext;
 import dev.millrace.sql.syntax.SqlParser.DropQueryContext;
 import dev.millrace.sql.syntax.SqlParser.DropStreamContext;
 import dev.millrace.sql.syntax.SqlParser.NameContext;
 import dev.millrace.sql.syntax.SqlParser.SelectContext;
 import dev.millrace.sql.syntax.SqlParser.SourceContext;
 import dev.millrace.sql.syntax.SqlParser.StatementContext;
+import dev.millrace.sql.syntax.SqlParser.WriteRowsContext;
 import dev.millrace.sql.syntax.Tokens;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -68,6 +68,15 @@ public final class RequestPlanner {
         } else if (statement instanceof CreateStreamContext create) {
             checkCount(++streamsCreated, Limits.STREAMS, "streams", create.start);
             return createStream(create, text);
+        } else if (statement instanceof CreateTableContext create) {
+            checkCount(++streamsCreated, Limits.STREAMS, "streams", create.start);
+            Statement.CreateStream table = TablePlanner.plan(create, text);
+            streamsByKey.put(table.name().key(), new StreamColumns(table.schema()));
+            return table;
+        } else if (statement instanceof WriteRowsContext rows) {
+            NameContext table = RowsPlanner.tableOf(rows.write());
+            budget.startStatement();
+            return new RowsPlanner(table, tableOf(table), budget).plan(rows.write());
         } else if (statement instanceof CreateQueryContext create) {
             checkCount(++queriesCreated, Limits.QUERIES, "queries", create.start);
             return createQuery(create, text);
@@ -87,24 +96,16 @@ public final class RequestPlanner {
 
     private Statement createStream(CreateStreamContext create, String text) {
         Name name = Tokens.name(create.name());
-        List<Column> columns = new ArrayList<>();
-        DistinctNames names = new DistinctNames();
-        for (ColumnContext column : create.column()) {
-            checkCount(columns.size() + 1, Limits.COLUMNS, "columns", column.start);
-            Column declared = StreamColumns.declare(column);
-            names.add(declared.name(), column.start);
-            columns.add(declared);
-        }
-        Settings settings = new Settings(
-                create.settings() == null ? List.of() : List.of(create.settings()),
-                List.of(Settings.RETENTION, Settings.UNKNOWN_FIELDS));
+        List<Column> columns = StreamColumns.declare(create.column());
+        Settings settings = Settings.ofStream(create.settings());
         Schema schema = new Schema(List.copyOf(columns), settings.ignoresUnknownFields());
         StreamColumns existing = find(name);
         // A repeated CREATE leaves the stream the columns that it has been given since.
         if (existing == null || !existing.schema().asOf(0).equals(schema)) {
             streamsByKey.put(name.key(), new StreamColumns(schema));
         }
-        return new Statement.CreateStream(name, create.start.getLine(), text, schema, settings.retentionMs());
+        return new Statement.CreateStream(
+                name, create.start.getLine(), text, schema, settings.retentionMs(), settings.priority());
     }
 
     private Statement alterStream(AlterStreamContext context) {
@@ -133,6 +134,7 @@ public final class RequestPlanner {
                 withoutOrReplace(create, text),
                 Tokens.name(stream),
                 columnsOf(stream).schema(),
+                planner.tables(),
                 plan,
                 planner.columnNames(),
                 retentionMs,
@@ -144,7 +146,8 @@ public final class RequestPlanner {
         long retentionMs = new Settings(create.settings(), List.of(Settings.RETENTION)).retentionMs();
         NameContext stream = streamOf(create.alarm().source());
         budget.startStatement();
-        AlarmPlanner planner = new AlarmPlanner(create.alarm(), Tokens.name(stream), columnsOf(stream), budget);
+        AlarmPlanner planner =
+                new AlarmPlanner(create.alarm(), Tokens.name(stream), columnsOf(stream), this::tableOf, budget);
         QueryPlan plan = planner.plan();
         return new Statement.CreateQuery(
                 name,
@@ -152,6 +155,7 @@ public final class RequestPlanner {
                 text,
                 Tokens.name(stream),
                 columnsOf(stream).schema(),
+                planner.tables(),
                 plan,
                 planner.columnNames(),
                 retentionMs,
@@ -176,7 +180,7 @@ public final class RequestPlanner {
     private QueryPlanner plannerOf(SelectContext select) {
         NameContext stream = streamOf(select);
         budget.startStatement();
-        return new QueryPlanner(select, Tokens.name(stream), columnsOf(stream), budget);
+        return new QueryPlanner(select, Tokens.name(stream), columnsOf(stream), this::tableOf, budget);
     }
 
     private static NameContext streamOf(SelectContext select) {
@@ -187,12 +191,29 @@ public final class RequestPlanner {
         return source.window() != null ? source.window().stream : source.name();
     }
 
+    private Schema tableOf(NameContext tableName) {
+        StreamColumns columns = find(Tokens.name(tableName));
+        if (columns == null) {
+            throw SqlErrors.at(
+                    tableName.start,
+                    ErrorCode.UNKNOWN_STREAM,
+                    "unknown table " + SqlErrors.quote(Tokens.name(tableName).written()));
+        }
+        return columns.schema();
+    }
+
     private StreamColumns columnsOf(NameContext streamName) {
         Name stream = Tokens.name(streamName);
         StreamColumns columns = find(stream);
         if (columns == null) {
             throw SqlErrors.at(
                     streamName.start, ErrorCode.UNKNOWN_STREAM, "unknown stream " + SqlErrors.quote(stream.written()));
+        }
+        if (columns.schema().isTable()) {
+            throw SqlErrors.bad(
+                    streamName.start,
+                    SqlErrors.quote(stream.written())
+                            + " is a table: it can be joined to a stream, but not queried alone or altered");
         }
         return columns;
     }

@@ -13,14 +13,14 @@ import org.antlr.v4.runtime.Token;
 
 /** Resolves one query's names and aggregates to columns of the wide row that {@link StreamColumns} describes. */
 final class Scope {
-    private final Name qualifier;
+    private final Sources sources;
     private final StreamColumns columns;
     private final Grouping grouping;
     private final PlanBudget budget;
     private final Map<String, Expr> aliases = new HashMap<>();
 
-    Scope(Name qualifier, StreamColumns columns, Grouping grouping, PlanBudget budget) {
-        this.qualifier = qualifier;
+    Scope(Sources sources, StreamColumns columns, Grouping grouping, PlanBudget budget) {
+        this.sources = sources;
         this.columns = columns;
         this.grouping = grouping;
         this.budget = budget;
@@ -34,14 +34,9 @@ final class Scope {
     Expr resolve(ReferenceContext reference, Clause clause) {
         Token place = reference.start;
         boolean qualified = reference.qualifier != null;
-        if (qualified && !Tokens.name(reference.qualifier).key().equals(qualifier.key())) {
-            throw SqlErrors.bad(
-                    place,
-                    SqlErrors.quote(place.getText()) + " is not the query's source, "
-                            + SqlErrors.quote(qualifier.written()));
-        }
+
         Name name = Tokens.name(reference.columnName);
-        Expr.Input column = columns.find(name);
+        Expr column = sources.find(reference);
         Expr aliased = clause.allowsAliases() && !qualified ? aliases.get(name.key()) : null;
         if (aliased != null && (column == null || (clause == Clause.HAVING && !grouping.groupsBy(column)))) {
             return budget.charge(aliased, place);

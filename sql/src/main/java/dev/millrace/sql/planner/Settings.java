@@ -1,19 +1,24 @@
 package dev.millrace.sql.planner;
 
 import dev.millrace.records.Limits;
+import dev.millrace.records.Priority;
 import dev.millrace.sql.syntax.SqlErrors;
 import dev.millrace.sql.syntax.SqlParser.SettingContext;
 import dev.millrace.sql.syntax.SqlParser.SettingsContext;
 import dev.millrace.sql.syntax.Tokens;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The options in a statement's {@code WITH (...)}. */
 final class Settings {
     static final String RETENTION = "retention";
     static final String UNKNOWN_FIELDS = "unknown_fields";
+
+    static final String PRIORITY = "priority";
 
     private final Map<String, SettingContext> byKey = new HashMap<>();
 
@@ -33,6 +38,22 @@ final class Settings {
                 }
             }
         }
+    }
+
+    static Settings ofStream(@Nullable SettingsContext clause) {
+        return new Settings(clause == null ? List.of() : List.of(clause), List.of(RETENTION, UNKNOWN_FIELDS, PRIORITY));
+    }
+
+    Priority priority() {
+        SettingContext setting = byKey.get(PRIORITY);
+        if (setting == null) {
+            return Priority.NORMAL;
+        }
+        return Arrays.stream(Priority.values())
+                .filter(priority ->
+                        setting.text != null && priority.name().equalsIgnoreCase(Tokens.unquote(setting.text)))
+                .findAny()
+                .orElseThrow(() -> SqlErrors.bad(setting.start, "priority must be 'low', 'normal' or 'high'"));
     }
 
     long retentionMs() {

@@ -2,6 +2,7 @@ package dev.millrace.sql.planner;
 
 import dev.millrace.records.Column;
 import dev.millrace.records.ColumnType;
+import dev.millrace.records.Limits;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
 import dev.millrace.sql.plan.Expr;
@@ -34,6 +35,18 @@ final class StreamColumns {
         declared = schema.columns();
         declared.forEach(column -> add(column.name(), column.type()));
         IMPLICIT.forEach(name -> add(Name.unquoted(name), ColumnType.TIMESTAMP));
+    }
+
+    static List<Column> declare(List<ColumnContext> declarations) {
+        List<Column> columns = new ArrayList<>();
+        DistinctNames names = new DistinctNames();
+        for (ColumnContext column : declarations) {
+            RequestPlanner.checkCount(columns.size() + 1, Limits.COLUMNS, "columns", column.start);
+            Column declared = declare(column);
+            names.add(declared.name(), column.start);
+            columns.add(declared);
+        }
+        return List.copyOf(columns);
     }
 
     static Column declare(ColumnContext column) {

@@ -17,7 +17,7 @@ final class SyntaxErrors {
 
     /** Words that begin SQL which other systems have. Most are names here, so the parser may fail a token later. */
     private static final Set<String> UNSUPPORTED =
-            Set.of("DISTINCT", "EXCEPT", "FILTER", "INTERSECT", "JOIN", "LIMIT", "ORDER", "OVER", "UNION");
+            Set.of("DISTINCT", "EXCEPT", "FILTER", "INTERSECT", "LIMIT", "ORDER", "OVER", "UNION");
 
     private SyntaxErrors() {}
 
@@ -40,7 +40,8 @@ final class SyntaxErrors {
         if (found.getTokenIndex() <= 1 && error.getCtx() instanceof SqlParser.StatementContext) {
             return SqlErrors.bad(
                     found,
-                    "a statement starts with CREATE STREAM, CREATE QUERY, ALTER STREAM, DROP STREAM, DROP QUERY, SHOW, DESCRIBE or EXPLAIN");
+                    "a statement starts with CREATE STREAM, CREATE QUERY, ALTER STREAM, DROP STREAM, DROP QUERY,"
+                            + " CREATE TABLE, INSERT, UPDATE, DELETE, DROP TABLE, SHOW, DESCRIBE or EXPLAIN");
         }
         Token previous = tokens.get(found.getTokenIndex() - 1);
         for (Token suspect : List.of(found, previous)) {

@@ -72,8 +72,9 @@ public final class StaticPlacement implements Router, Ticks.Listener {
     }
 
     private FoldStage newStage(int partitionMask) {
-        Remit all = Remit.ordinary(context.environment(), context.memoryBytes());
-        Remit own = new Remit(all.laneMask(), partitionMask, all.newQueue(), all.folders(), all.budgetBytes());
+        Remit all = Remit.ordinary(context.environment(), context.memoryBytes(), context.tables());
+        Remit own = new Remit(
+                all.laneMask(), partitionMask, all.newQueue(), all.folders(), all.budgetBytes(), all.tables());
         return new FoldStage(
                 context.environment(),
                 context.ticks(),

@@ -1,0 +1,15 @@
+package dev.millrace.cluster.fold;
+
+import dev.millrace.cluster.coverage.BatchRef;
+import dev.millrace.engine.table.Tables;
+import org.jspecify.annotations.Nullable;
+
+/** Where the fold step gets the tables that queries join. */
+public interface TableSource {
+    /** Null while any table that the batch may be joined to lacks a change that the batch sees. */
+    @Nullable
+    Tables joinedTo(BatchRef batch);
+
+    /** The listener runs whenever a table has moved on between two ticks. */
+    void onProgress(Runnable listener);
+}

@@ -1,0 +1,194 @@
+package dev.millrace.cluster.tables;
+
+import dev.millrace.cluster.coverage.BatchRef;
+import dev.millrace.cluster.fold.TableSource;
+import dev.millrace.cluster.log.Log;
+import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.Transfers;
+import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.cluster.view.TableInfo;
+import dev.millrace.cluster.view.Tick;
+import dev.millrace.engine.table.Table;
+import dev.millrace.engine.table.Tables;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** This node's tables. It must hear each tick before the parts that read them do. Every method is called on the loop. */
+public final class TableHost implements Ticks.Listener, TableSource {
+    private static final long LEAST_BUDGET_BYTES = 16 << 20;
+
+    /** Past this lag, changes are coming faster than they can be applied, and the joins are waiting for them. */
+    private static final long MOST_LAG_MS = 100;
+
+    private static final long CAUGHT_UP_LAG_MS = 1000;
+
+    private final Ticks ticks;
+    private final ClusterView view;
+    private final TableReplica.Context context;
+    private final long budgetBytes;
+    private final Map<Integer, TableReplica> replicas = new TreeMap<>();
+    private final List<Runnable> listeners = new ArrayList<>();
+
+    public TableHost(Environment environment, Ticks ticks, Log log, Transfers transfers, long memoryBytes) {
+        this.ticks = ticks;
+        view = ticks.view();
+        budgetBytes = Math.max(LEAST_BUDGET_BYTES, memoryBytes / 4);
+        context = new TableReplica.Context(
+                environment,
+                ticks,
+                log.history(),
+                log.batches(),
+                transfers,
+                () -> List.copyOf(listeners).forEach(Runnable::run));
+        transfers.serve(TableReplica.TableRequest.class, (request, reply) -> {
+            TableReplica replica = replicas.get(request.tableId());
+            if (replica == null) {
+                reply.accept(null);
+            } else {
+                replica.serve(request, reply);
+            }
+        });
+    }
+
+    @Override
+    public void onTick(Tick tick) {
+        if (!tick.changes().isEmpty()) {
+            followCatalog();
+        }
+        replicas.values().forEach(TableReplica::run);
+    }
+
+    @Override
+    public void onViewReplaced() {
+        followCatalog();
+        replicas.values().forEach(TableReplica::run);
+        // Some may have been dropped while this node was down.
+        view.catalog().streams().stream()
+                .filter(stream -> stream.schema().isTable() && view.catalog().table(stream.id()) == null)
+                .forEach(gone -> context.environment()
+                        .io()
+                        .execute(new TableFiles(context.environment().disk(), gone.id())::delete));
+    }
+
+    private void followCatalog() {
+        for (int id : List.copyOf(replicas.keySet())) {
+            if (view.catalog().table(id) == null) {
+                Objects.requireNonNull(replicas.remove(id)).discard();
+            }
+        }
+        for (TableInfo table : view.catalog().tables()) {
+            replicas.computeIfAbsent(table.id(), id -> new TableReplica(context, table));
+        }
+    }
+
+    /** Null until this node has the table's changes through the tick, or if it no longer has the instant. */
+    public @Nullable Table asOf(int tableId, long tickIndex, long time) {
+        TableReplica replica = replicas.get(tableId);
+        return replica == null ? null : replica.asOf(tickIndex, time);
+    }
+
+    @Override
+    public @Nullable Tables joinedTo(BatchRef batch) {
+        if (view.catalog().tables().isEmpty()) {
+            return Tables.NONE;
+        }
+        Map<String, Table> byName = new HashMap<>();
+        for (TableInfo info : view.catalog().tables()) {
+            if (info.createdByTick() < batch.tickIndex()
+                    && info.joinedBy().contains(batch.batch().streamId())) {
+                Table table = asOf(info.id(), batch.tickIndex() - 1, batch.acceptedAt());
+                if (table == null) {
+                    return null;
+                }
+                byName.put(view.catalog().stream(info.id()).name().key(), table);
+            }
+        }
+        return new Tables(byName);
+    }
+
+    @Override
+    public void onProgress(Runnable listener) {
+        listeners.add(listener);
+    }
+
+    /** Why a request for this stream must be refused, if it is a table. */
+    public @Nullable MillraceException refusal(String stream) {
+        StreamInfo named = replicas.isEmpty() ? null : view.catalog().findStream(stream);
+        TableReplica replica = named == null ? null : replicas.get(named.id());
+        if (replica == null) {
+            return null;
+        }
+        if (replica.lagMs() > MOST_LAG_MS) {
+            return new MillraceException(
+                    ErrorCode.OVERLOADED, "this node is still applying earlier changes to the table", MOST_LAG_MS);
+        }
+        return memoryRefusal();
+    }
+
+    /** Why no more rows can be added to any table. */
+    public @Nullable MillraceException memoryRefusal() {
+        long bytes = replicas.values().stream()
+                .mapToLong(TableReplica::retainedBytes)
+                .sum();
+        return bytes <= budgetBytes
+                ? null
+                : new MillraceException(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        "tables take " + (bytes >> 20) + " MiB, past the limit of " + (budgetBytes >> 20)
+                                + " MiB, a quarter of this node's heap; delete rows with SQL, or give the nodes more memory");
+    }
+
+    /** Gives the table with every change that was acknowledged before this call. */
+    public void read(String name, CompletableFuture<TableVersion> reply) {
+        ticks.afterFreshTick(
+                () -> {
+                    StreamInfo stream = view.catalog().findStream(name);
+                    if (stream == null || !stream.schema().isTable()) {
+                        reply.completeExceptionally(
+                                new MillraceException(ErrorCode.UNKNOWN_STREAM, "there is no table named " + name));
+                    } else {
+                        readOnceThrough(stream.id(), view.tickIndex(), view.time(), reply);
+                    }
+                },
+                reply::completeExceptionally);
+    }
+
+    /** This disk has every table through this time. */
+    public long savedThrough() {
+        return replicas.values().stream().mapToLong(TableReplica::savedThrough).reduce(view.time(), Math::min);
+    }
+
+    public boolean isCaughtUp() {
+        return savedThrough() >= view.cut().time()
+                && replicas.values().stream().allMatch(replica -> replica.lagMs() < CAUGHT_UP_LAG_MS);
+    }
+
+    public List<String> problems() {
+        return replicas.values().stream()
+                .map(TableReplica::problem)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    private void readOnceThrough(int id, long tickIndex, long time, CompletableFuture<TableVersion> reply) {
+        Table table = asOf(id, tickIndex, time);
+        if (table != null) {
+            reply.complete(new TableVersion(table, time));
+        } else if (view.time() - time > CAUGHT_UP_LAG_MS || ticks.silenceMs() > CAUGHT_UP_LAG_MS) {
+            reply.completeExceptionally(
+                    new MillraceException(ErrorCode.UNAVAILABLE, "this node is still loading the table"));
+        } else {
+            context.environment().loop().schedule(MOST_LAG_MS / 10, () -> readOnceThrough(id, tickIndex, time, reply));
+        }
+    }
+}

@@ -1,0 +1,28 @@
+package dev.millrace.cluster.view;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What the cluster knows of a table besides its stream of changes, whose id it has.
+ *
+ * @param joinedBy the streams that any query has ever joined to it, whose batches therefore wait for its changes
+ * @param droppedAt a dropped table stays until the log is cut past this, since earlier batches may be folded again
+ */
+public record TableInfo(int id, long createdByTick, List<Integer> joinedBy, long droppedAt) {
+    public static TableInfo created(int id, long tickIndex) {
+        return new TableInfo(id, tickIndex, List.of(), Long.MAX_VALUE);
+    }
+
+    public TableInfo alsoJoinedBy(int streamId) {
+        return new TableInfo(
+                id,
+                createdByTick,
+                Stream.concat(joinedBy.stream(), Stream.of(streamId)).toList(),
+                droppedAt);
+    }
+
+    public TableInfo endingAt(long time) {
+        return new TableInfo(id, createdByTick, joinedBy, time);
+    }
+}

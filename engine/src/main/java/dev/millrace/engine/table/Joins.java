@@ -1,0 +1,194 @@
+package dev.millrace.engine.table;
+
+import dev.millrace.engine.expression.Evaluator;
+import dev.millrace.engine.match.Slots;
+import dev.millrace.engine.sharing.Exprs;
+import dev.millrace.engine.sharing.FoldShape;
+import dev.millrace.records.ColumnBatch;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.ColumnVector;
+import dev.millrace.records.Limits;
+import dev.millrace.records.Schema;
+import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.QueryPlan;
+import dev.millrace.sql.plan.TableLookup;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The joins of one stream's queries. Each distinct one is looked up once for a block of records, and each column that is
+ * read from it is added to the block. So the match and fold steps treat it as they do the stream's own, indexes and all.
+ */
+public final class Joins {
+    /** Past every column that a record row can have. */
+    private static final int FIRST_INDEX = 2 * Limits.COLUMNS;
+
+    /** @param key with its own joined columns already replaced */
+    private record Probe(String table, List<Expr> key) {}
+
+    private record Field(int column, ColumnType type) {}
+
+    private static final class JoinedColumn {
+        final int slot;
+        int uses;
+
+        JoinedColumn(int slot) {
+            this.slot = slot;
+        }
+    }
+
+    /** In order of first use, which puts a join after those that its key reads. */
+    private final Map<Probe, Map<Field, JoinedColumn>> joins = new LinkedHashMap<>();
+
+    private final Slots<ColumnVector> vectors = new Slots<>();
+    private final Evaluator evaluator = new Evaluator();
+    private @Nullable Matches matches;
+
+    /** Whether an input that {@link #acquire} gave is a joined column, and not the record's own. */
+    public static boolean isJoined(int input) {
+        return input >= FIRST_INDEX;
+    }
+
+    /** The keys of the names of the tables that a plan reads. */
+    public static Set<String> tablesOf(QueryPlan plan) {
+        Set<String> tables = new TreeSet<>();
+        addTables(plan.source().filter(), tables);
+        FoldShape.of(plan.source()).expressions().forEach(expr -> addTables(expr, tables));
+        return tables;
+    }
+
+    /** The expression with an input in place of each {@link TableLookup}. Those inputs are filled until {@link #release}. */
+    public Expr acquire(Expr expr) {
+        return replaceLookups(expr, 1);
+    }
+
+    /** Takes and returns what one call of {@link #acquire} did. */
+    public Expr release(Expr expr) {
+        return replaceLookups(expr, -1);
+    }
+
+    /** Marks the record row's columns that the keys are made from. */
+    public void markColumnsRead(boolean[] wanted) {
+        for (Probe probe : joins.keySet()) {
+            for (Expr part : probe.key()) {
+                Exprs.forEachInput(part, column -> {
+                    if (!isJoined(column)) {
+                        wanted[column] = true;
+                    }
+                });
+            }
+        }
+    }
+
+    /** Adds the joined columns to the selected rows of a block. */
+    public void fill(ColumnBatch block, int[] rows, int count, Tables tables, long acceptedAt) {
+        if (joins.isEmpty()) {
+            return;
+        }
+        matches = Objects.requireNonNullElseGet(matches, Matches::new);
+        Matches found = matches;
+        joins.forEach((probe, columns) -> {
+            Table table = tables.byName().get(probe.table());
+            // A query of another time may name a table that is not there, or not the same. It sees none of these rows.
+            if (table == null || !fits(probe, table.schema())) {
+                columns.forEach((field, joined) -> fillNulls(rows, count, attach(joined, block)));
+                return;
+            }
+            ColumnVector[] key = new ColumnVector[probe.key().size()];
+            Arrays.setAll(key, part -> evaluator.evaluate(probe.key().get(part), block, rows, count));
+            table.find(acceptedAt, key, rows, count, found);
+            evaluator.release();
+            columns.forEach((field, joined) -> {
+                ColumnVector vector = attach(joined, block);
+                if (fits(field, table.schema())) {
+                    table.gather(field.column(), found, vector);
+                    fillNulls(found.missed, found.missedCount, vector);
+                } else {
+                    fillNulls(rows, count, vector);
+                }
+            });
+        });
+    }
+
+    private static void addTables(Expr expr, Set<String> tables) {
+        TableLookup lookup = TableLookup.of(expr);
+        if (lookup != null) {
+            tables.add(lookup.table());
+        }
+        if (expr instanceof Expr.Call call) {
+            for (Expr operand : call.operands()) {
+                addTables(operand, tables);
+            }
+        }
+    }
+
+    private ColumnVector attach(JoinedColumn joined, ColumnBatch block) {
+        ColumnVector vector = vectors.get(joined.slot);
+        vector.mayHaveNulls = false;
+        block.attach(FIRST_INDEX + joined.slot, vector);
+        return vector;
+    }
+
+    private static void fillNulls(int[] rows, int count, ColumnVector vector) {
+        for (int i = 0; i < count; i++) {
+            vector.setNull(rows[i]);
+        }
+    }
+
+    private static boolean fits(Probe probe, Schema table) {
+        return table.key().size() == probe.key().size()
+                && IntStream.range(0, probe.key().size())
+                        .allMatch(part -> probe.key().get(part).type().heldAsLong()
+                                == table.columns()
+                                        .get(table.key().get(part))
+                                        .type()
+                                        .heldAsLong());
+    }
+
+    private static boolean fits(Field field, Schema table) {
+        return field.column() < table.columns().size()
+                && table.columns().get(field.column()).type() == field.type();
+    }
+
+    @SuppressWarnings("ReferenceEquality") // An expression with no join is kept, and not copied.
+    private Expr replaceLookups(Expr expr, int moreUses) {
+        if (!(expr instanceof Expr.Call call)) {
+            return expr;
+        }
+        List<Expr> operands = new ArrayList<>(call.operands().size());
+        boolean changed = false;
+        for (Expr operand : call.operands()) {
+            Expr replaced = replaceLookups(operand, moreUses);
+            operands.add(replaced);
+            changed |= replaced != operand;
+        }
+        Expr replaced = changed ? new Expr.Call(call.operator(), List.copyOf(operands), call.type()) : call;
+        TableLookup lookup = TableLookup.of(replaced);
+        return lookup == null ? replaced : inputFor(lookup, moreUses);
+    }
+
+    private Expr inputFor(TableLookup lookup, int moreUses) {
+        Probe probe = new Probe(lookup.table(), lookup.key());
+        Field field = new Field(lookup.column(), lookup.type());
+        Map<Field, JoinedColumn> columns = joins.computeIfAbsent(probe, unused -> new LinkedHashMap<>());
+        JoinedColumn joined = columns.computeIfAbsent(
+                field, unused -> new JoinedColumn(vectors.add(new ColumnVector(field.type(), ColumnBatch.MAX_ROWS))));
+        joined.uses += moreUses;
+        if (joined.uses == 0) {
+            vectors.remove(joined.slot);
+            columns.remove(field);
+            if (columns.isEmpty()) {
+                joins.remove(probe);
+            }
+        }
+        return new Expr.Input(FIRST_INDEX + joined.slot, lookup.type());
+    }
+}

@@ -1,0 +1,199 @@
+package dev.millrace.engine.table;
+
+import dev.millrace.records.ColumnBatch;
+import dev.millrace.records.ColumnVector;
+import dev.millrace.records.Invariants;
+import dev.millrace.records.Schema;
+import dev.millrace.records.encoding.RowsWriter;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.records.wire.Codec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+import java.util.stream.IntStream;
+
+/**
+ * A table at every instant from its {@link #horizon} on, as far as the changes that it was given go. It never changes, so
+ * any thread may read it. Only the newest value of a table may be changed further, and by one thread at a time.
+ *
+ * <p>The batches that it hands out have the table's columns and then {@code _deleted}, and last until the action returns.
+ */
+public final class Table {
+    private static final int LEAST_CAPACITY = 16;
+
+    /** Fewer replaced rows than this are not worth a rebuild. */
+    private static final int LEAST_GARBAGE = 256;
+
+    /** The rows at the horizon as one change, and then each later change. */
+    record Image(long horizon, List<TableChange> changes) {}
+
+    private final Schema schema;
+    private final RowStore store;
+    private final Versions versions;
+    private final long horizon;
+    private final long retainedBytes;
+
+    private Table(Schema schema, RowStore store, Versions versions, long horizon) {
+        this.schema = schema;
+        this.store = store;
+        this.versions = versions;
+        this.horizon = horizon;
+        retainedBytes = store.retainedBytes() + 16L * versions.times().length;
+    }
+
+    public static Table empty(Schema schema) {
+        return withRoomFor(0, schema, 0);
+    }
+
+    public Schema schema() {
+        return schema;
+    }
+
+    /** The earliest instant that it can answer for. */
+    public long horizon() {
+        return horizon;
+    }
+
+    /** An estimate of the heap that it takes. */
+    public long retainedBytes() {
+        return retainedBytes;
+    }
+
+    public int rowCountAt(long time) {
+        return versions.liveRows()[versionAt(time)];
+    }
+
+    /** Shows the rows that a record accepted at this time would see, in the order in which they were last written. */
+    public void forEachRowAt(long time, Consumer<ColumnBatch> action) {
+        rowsAt(time).forEach(action);
+    }
+
+    /** As {@link #forEachRowAt}, for a reader that goes at its own pace. */
+    public TableCursor rowsAt(long time) {
+        return new TableCursor(store, store.current(endAt(time)).stream(), new ColumnBatch(schema.types()));
+    }
+
+    /**
+     * Shows each row that was written or deleted after one instant and at or before another, in order, with the instant
+     * since which it is in force. Rewriting a row as it was, or deleting one that is not there, is no change.
+     */
+    public void forEachChange(long after, long through, ObjLongConsumer<ColumnBatch> action) {
+        int first = versionAt(after) + 1;
+        int last = versionAt(through);
+        if (first > last) {
+            return;
+        }
+        ColumnBatch batch = new ColumnBatch(schema.types());
+        for (int version = first; version <= last; version++) {
+            long since = versions.times()[version];
+            IntStream rows = IntStream.range(versions.ends()[version - 1], versions.ends()[version]);
+            new TableCursor(store, rows, batch).forEach(block -> action.accept(block, since));
+        }
+    }
+
+    /** Changes come in order of time. */
+    public Table with(TableChange change) {
+        Invariants.check(change.since() >= versions.times()[versions.newest()], "a table's changes come in order");
+        ChangeReader reader = new ChangeReader(schema, change);
+        Table table = this;
+        while (reader.next(table.store)) {
+            table = table.with(change.since(), reader.batch, reader.positions, reader.count);
+        }
+        return table;
+    }
+
+    /** No instant before this one will be asked for again. The rows that only those need are freed once they are many. */
+    public Table forgettingBefore(long time) {
+        if (time <= horizon) {
+            return this;
+        }
+        Table table = new Table(schema, store, versions, time);
+        return wouldShrinkFrom(time) ? table.rebuilt(0) : table;
+    }
+
+    /** Whether {@link #forgettingBefore} would free memory, which takes as long as copying the table. */
+    public boolean wouldShrinkFrom(long time) {
+        return time > horizon
+                && endAt(time) - rowCountAt(time) > Math.max(LEAST_GARBAGE, versions.ends()[versions.newest()] / 3);
+    }
+
+    public Bytes encode() {
+        List<TableChange> changes = new ArrayList<>();
+        RowsWriter writer = new RowsWriter(schema.types());
+        forEachRowAt(horizon, writer::write);
+        changes.add(TableChange.of(baseTime(), writer.finish().bytes()));
+        forEachChange(horizon, Long.MAX_VALUE, (batch, since) -> {
+            writer.write(batch);
+            changes.add(TableChange.of(since, writer.finish().bytes()));
+        });
+        ByteWriter out = new ByteWriter().putUnsigned(versions.ends()[versions.newest()] - garbage());
+        Codec.of(Image.class).write(new Image(horizon, changes), out);
+        return out.view();
+    }
+
+    public static Table decode(Schema schema, Bytes encoded) {
+        ByteReader in = new ByteReader(encoded);
+        int rows = (int) in.getUnsigned();
+        Image image = Codec.of(Image.class).read(in);
+        Table table = withRoomFor(rows, schema, image.horizon());
+        for (TableChange change : image.changes()) {
+            table = table.with(change);
+        }
+        return table;
+    }
+
+    /** Finds the selected keys as of an instant. */
+    void find(long time, ColumnVector[] keys, int[] positions, int count, Matches out) {
+        store.find(keys, positions, count, endAt(time), out);
+    }
+
+    void gather(int column, Matches matches, ColumnVector into) {
+        store.column(column).gather(matches.rows, matches.positions, matches.count, into);
+    }
+
+    private static Table withRoomFor(int rows, Schema schema, long horizon) {
+        return new Table(schema, new RowStore(schema, LEAST_CAPACITY + rows + rows / 2), Versions.empty(), horizon);
+    }
+
+    private Table with(long since, ColumnBatch batch, int[] positions, int count) {
+        int before = versions.ends()[versions.newest()];
+        Invariants.check(before == store.size(), "only the newest value of a table is changed");
+        if (store.room() < count) {
+            return rebuilt(count).with(since, batch, positions, count);
+        }
+        store.append(batch, positions, count);
+        return store.size() == before
+                ? this
+                : new Table(schema, store, versions.plus(since, store.size(), store.liveRows()), horizon);
+    }
+
+    /** The same table in a new store, without the rows that were replaced by the horizon. Readers keep the old one. */
+    private Table rebuilt(int moreRows) {
+        Table[] table = {withRoomFor(store.size() - garbage() + moreRows, schema, horizon)};
+        ObjLongConsumer<ColumnBatch> copy =
+                (batch, since) -> table[0] = table[0].with(since, batch, TableCursor.EVERY_ROW, batch.rowCount());
+        forEachRowAt(horizon, batch -> copy.accept(batch, baseTime()));
+        forEachChange(horizon, Long.MAX_VALUE, copy);
+        return table[0];
+    }
+
+    private long baseTime() {
+        return versions.times()[versionAt(horizon)];
+    }
+
+    private int garbage() {
+        return endAt(horizon) - rowCountAt(horizon);
+    }
+
+    private int endAt(long time) {
+        return versions.ends()[versionAt(time)];
+    }
+
+    private int versionAt(long time) {
+        Invariants.check(time >= horizon, "a table is read at an instant that it still has");
+        return versions.at(time);
+    }
+}

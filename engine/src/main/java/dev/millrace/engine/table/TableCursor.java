@@ -1,0 +1,42 @@
+package dev.millrace.engine.table;
+
+import dev.millrace.records.ColumnBatch;
+import java.util.PrimitiveIterator;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Some rows of a {@link Table}, a block at a time. For one thread. */
+public final class TableCursor {
+    static final int[] EVERY_ROW = IntStream.range(0, ColumnBatch.MAX_ROWS).toArray();
+
+    private final RowStore store;
+    private final PrimitiveIterator.OfInt storedRows;
+    private final ColumnBatch batch;
+    private final int[] rows = new int[ColumnBatch.MAX_ROWS];
+
+    TableCursor(RowStore store, IntStream storedRows, ColumnBatch batch) {
+        this.store = store;
+        this.storedRows = storedRows.iterator();
+        this.batch = batch;
+    }
+
+    /** The next block, which lasts until the next call. It is empty only at the end. */
+    public ColumnBatch next() {
+        int count = 0;
+        while (count < rows.length && storedRows.hasNext()) {
+            rows[count++] = storedRows.nextInt();
+        }
+        batch.clear();
+        batch.setRowCount(count);
+        for (int column = 0; column < batch.columnCount(); column++) {
+            store.column(column).gather(rows, EVERY_ROW, count, batch.column(column));
+        }
+        return batch;
+    }
+
+    void forEach(Consumer<ColumnBatch> action) {
+        while (storedRows.hasNext()) {
+            action.accept(next());
+        }
+    }
+}

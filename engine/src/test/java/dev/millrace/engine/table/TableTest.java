@@ -1,0 +1,100 @@
+package dev.millrace.engine.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.records.Column;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.ColumnVector;
+import dev.millrace.records.Name;
+import dev.millrace.records.Schema;
+import dev.millrace.records.encoding.RowsWriter;
+import dev.millrace.records.wire.Bytes;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class TableTest {
+    private static final Schema SCHEMA = Schema.ofTable(
+            List.of(new Column(Name.unquoted("k"), ColumnType.BIGINT), new Column(Name.unquoted("v"), ColumnType.INT)),
+            false,
+            List.of(0));
+
+    @Test
+    void repeatedRequestsAndRowsThatChangeNothingAreLeftOut() {
+        Table table = Table.empty(SCHEMA)
+                .with(new TableChange(10, rows(0, 5, 1, false), new int[] {1, 3}, new int[0]))
+                .with(TableChange.of(20, rows(3, 6, 1, false)))
+                .with(TableChange.of(30, rows(0, 2, 1, true)));
+
+        List<String> changes = new ArrayList<>();
+        table.forEachChange(
+                0,
+                30,
+                (batch, since) -> IntStream.range(0, batch.rowCount())
+                        .forEach(row -> changes.add(since
+                                + (batch.column(2).longs[row] == 0 ? " put " : " delete ")
+                                + batch.column(0).longs[row])));
+        assertThat(changes).containsExactly("10 put 0", "10 put 3", "10 put 4", "20 put 5", "30 delete 0");
+        assertThat(LongStream.of(9, 10, 29, 30).map(table::rowCountAt)).containsExactly(0L, 3L, 4L, 3L);
+    }
+
+    @Test
+    void memoryFollowsTheRowsAndNotTheirHistory() {
+        Table table = Table.empty(SCHEMA).with(TableChange.of(0, rows(0, 10_000, 0, false)));
+        long fresh = table.retainedBytes();
+        for (int time = 1; time <= 100; time++) {
+            table = table.forgettingBefore(time - 1).with(TableChange.of(time, rows(0, 2000, time, false)));
+        }
+        assertThat(table.retainedBytes()).isLessThan(3 * fresh);
+
+        Table emptied =
+                table.with(TableChange.of(200, rows(0, 10_000, 0, true))).forgettingBefore(200);
+        assertThat(emptied.retainedBytes()).isLessThan(1000);
+        assertThatThrownBy(() -> emptied.rowCountAt(199)).isInstanceOf(IllegalStateException.class);
+    }
+
+    @Test
+    void aReaderKeepsItsVersionWhileAnotherThreadWrites() {
+        int keys = 2000;
+        int last = 1500;
+        AtomicReference<Table> newest =
+                new AtomicReference<>(Table.empty(SCHEMA).with(TableChange.of(0, rows(0, keys, 0, false))));
+        CompletableFuture<Void> writer = CompletableFuture.runAsync(() -> {
+            for (int time = 1; time <= last; time++) {
+                newest.set(
+                        newest.get().forgettingBefore(time - 1).with(TableChange.of(time, rows(0, keys, time, false))));
+            }
+        });
+        ColumnVector key = new ColumnVector(ColumnType.BIGINT, keys);
+        Arrays.setAll(key.longs, row -> row);
+        ColumnVector values = new ColumnVector(ColumnType.INT, keys);
+        Matches matches = new Matches();
+        do {
+            Table table = newest.get();
+            table.find(table.horizon(), new ColumnVector[] {key}, TableCursor.EVERY_ROW, keys, matches);
+            table.gather(1, matches, values);
+            assertThat(matches.count).isEqualTo(keys);
+            assertThat(Arrays.stream(values.longs).distinct()).containsExactly(table.horizon());
+        } while (!writer.isDone());
+        writer.join();
+    }
+
+    private static Bytes rows(int fromKey, int toKey, int value, boolean deleted) {
+        RowsWriter writer = new RowsWriter(SCHEMA.types());
+        for (int key = fromKey; key < toKey; key++) {
+            writer.putLong(0, key);
+            writer.putLong(1, value);
+            if (deleted) {
+                writer.putLong(2, 1);
+            }
+            writer.endRow();
+        }
+        return writer.finish().bytes();
+    }
+}

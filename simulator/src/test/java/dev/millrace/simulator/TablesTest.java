@@ -1,0 +1,153 @@
+package dev.millrace.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.records.Ack;
+import dev.millrace.records.ResultValues;
+import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.simulator.fleet.Host;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Each record has one id, and the query gives the feeder that it finds, or -1. */
+class TablesTest {
+    private static final String JOINED = "CREATE QUERY j AS SELECT COALESCE(feeder, -1) FROM s LEFT JOIN t USING (id)";
+
+    private final Scene scene = new Scene(3, "SELECT id FROM s");
+
+    TablesTest() {
+        scene.sql(0, "CREATE TABLE t (id BIGINT PRIMARY KEY, feeder INT) WITH (retention = '1 second');" + JOINED);
+    }
+
+    @Test
+    void aRecordSeesEveryChangeThatWasAcknowledgedBeforeItWasSent() {
+        scene.await(scene.ingest(0, 1, 1));
+        scene.await(load(1, "id,feeder\n1,17\n"));
+        scene.await(scene.ingest(2, 1, 1));
+        scene.sql(0, "UPDATE t SET feeder = 18 WHERE id = 1");
+        scene.await(scene.ingest(1, 1, 1));
+        scene.await(load(2, "id,_deleted\n1,true\n"));
+        scene.await(scene.ingest(0, 1, 1));
+
+        assertThat(results()).containsExactly(-1L, 17L, 18L, -1L);
+    }
+
+    /** Fault 17 of those that other engines' users reported. */
+    @Test
+    void aJoinWaitsForATableThatIsStillLoading() {
+        scene.await(load(0, "id,feeder\n1,17\n"));
+        scene.world.runFor(40_000);
+        scene.machine(1).kill();
+        scene.machine(1).disk().wipe();
+        scene.machine(1).disk().setLatencyMicros(2000, 20_000);
+        scene.world.runUntil(() -> scene.fleet.hosts().get(1).node() != null, 5000);
+
+        List<CompletableFuture<Ack>> replies = new ArrayList<>();
+        for (int i = 0; i < 100; i++) {
+            replies.add(scene.ingest(1, 1, 1));
+            scene.world.runFor(50);
+        }
+        scene.world.runFor(10_000);
+
+        assertThat(results()).isNotEmpty().containsOnly(17L);
+        assertThat(replies).allMatch(CompletableFuture::isDone);
+    }
+
+    @Test
+    void aTableOutlivesItsLogAndEveryDiskThatFirstHeldIt() {
+        scene.await(load(0, "id,feeder\n1,17\n2,20\n"));
+        scene.world.runFor(90_000);
+        assertThatThrownBy(() -> scene.await(scene.node(0).read(scene.await(scene.node(0).stream("t")), 0)))
+                .hasMessageContaining("past retention");
+        for (int node = 0; node < 3; node++) {
+            scene.machine(node).kill();
+            scene.machine(node).disk().wipe();
+            scene.world.runFor(15_000);
+        }
+
+        // No checkpoint has these records, so they are folded again after the table has moved on.
+        scene.await(scene.ingest(0, 1, 1));
+        scene.sql(1, "UPDATE t SET feeder = 18 WHERE id = 1");
+        scene.await(scene.ingest(0, 1, 1));
+        scene.sql(1, "DELETE FROM t WHERE id = 1");
+        scene.await(scene.ingest(0, 2, 1));
+        scene.fleet.hosts().forEach(host -> host.machine().cutPower());
+        scene.world.runFor(5000);
+
+        assertThat(results()).containsExactly(17L, 18L, 20L);
+    }
+
+    @Test
+    void resultsStopIfEveryCopyOfATableIsGone() {
+        scene.await(load(0, "id,feeder\n1,17\n"));
+        scene.world.runFor(90_000);
+        for (Host host : scene.fleet.hosts()) {
+            host.machine().kill();
+            host.machine().disk().deleteAll("tables/");
+        }
+        scene.world.runFor(3000);
+        scene.await(scene.ingest(0, 1, 1));
+        scene.world.runFor(12_000);
+
+        assertThat(results()).isEmpty();
+        assertThat(scene.await(scene.node(0).status()).problems())
+                .anyMatch(problem -> problem.contains("cannot bring table t up to date"));
+    }
+
+    @Test
+    void aTableIsDroppedOnlyWithItsQueriesAndItsNameCanThenMeanAnother() {
+        scene.sql(0, "INSERT INTO t VALUES (1, 17)");
+        scene.await(scene.ingest(0, 1, 1));
+        assertThatThrownBy(() -> scene.sql(0, "DROP TABLE t")).hasMessageContaining("is read by query j");
+        assertThat(scene.sql(0, "DROP TABLE t CASCADE").droppedQueries()).containsExactly("j");
+        scene.sql(
+                0,
+                "CREATE TABLE t (note VARCHAR, feeder BIGINT, id INT PRIMARY KEY); INSERT INTO t VALUES ('', 5, 1);"
+                        + JOINED);
+        scene.await(scene.ingest(0, 1, 1));
+        scene.fleet.hosts().forEach(host -> host.machine().cutPower());
+        scene.world.runFor(40_000);
+
+        assertThat(results()).containsExactly(17L, 5L);
+        assertThat(scene.machine(0).disk().paths())
+                .filteredOn(path -> path.startsWith("tables/"))
+                .allMatch(path -> path.startsWith("tables/2."));
+    }
+
+    @Test
+    void aRequestWithABadRowOrStatementChangesNothing() {
+        assertThatThrownBy(() -> scene.await(load(0, "id,feeder\n1,17\n,18\n")))
+                .hasMessageContaining("row 2 of the request has no value for the key column id");
+        assertThatThrownBy(() -> scene.sql(0, "INSERT INTO t VALUES (1, 17); DROP QUERY missing"))
+                .hasMessageContaining("no such query");
+        scene.await(scene.ingest(0, 1, 1));
+
+        assertThat(results()).containsExactly(-1L);
+    }
+
+    private CompletableFuture<Ack> load(int node, String csv) {
+        return scene.node(node).ingest("t", RecordFormat.CSV, Bytes.of(csv.getBytes(StandardCharsets.UTF_8)), null);
+    }
+
+    /** Every row of every window. */
+    private List<Object> results() {
+        scene.subscribe(2, "j");
+        scene.world.runFor(1500);
+        List<Object> values = new ArrayList<>();
+        for (ResultLine line : scene.lines) {
+            if (line instanceof ResultLine.Window window) {
+                for (ByteReader in = new ByteReader(window.rows()); in.remaining() > 0; ) {
+                    values.add(ResultValues.read(in));
+                }
+            }
+        }
+        return values;
+    }
+}

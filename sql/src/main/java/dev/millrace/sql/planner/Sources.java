@@ -1,0 +1,152 @@
+package dev.millrace.sql.planner;
+
+import dev.millrace.records.Column;
+import dev.millrace.records.Limits;
+import dev.millrace.records.Name;
+import dev.millrace.records.Schema;
+import dev.millrace.sql.Statement;
+import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Operator;
+import dev.millrace.sql.plan.TableLookup;
+import dev.millrace.sql.syntax.SqlErrors;
+import dev.millrace.sql.syntax.SqlParser.JoinContext;
+import dev.millrace.sql.syntax.SqlParser.NameContext;
+import dev.millrace.sql.syntax.SqlParser.ReferenceContext;
+import dev.millrace.sql.syntax.Tokens;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.antlr.v4.runtime.Token;
+import org.jspecify.annotations.Nullable;
+
+/** What a query reads: one stream, and the tables that it joins. It finds the column that a name means among them. */
+final class Sources {
+    /** A column that {@code *} stands for. */
+    record Starred(Name name, Expr value) {}
+
+    private final Name qualifier;
+    private final StreamColumns stream;
+    private final PlanBudget budget;
+    private final List<Join> joins = new ArrayList<>();
+
+    Sources(Name qualifier, StreamColumns stream, PlanBudget budget) {
+        this.qualifier = qualifier;
+        this.stream = stream;
+        this.budget = budget;
+    }
+
+    /** Its ON may name the stream, the table itself, and the tables that were joined before it. */
+    void join(JoinContext syntax, Schema table, Supplier<Expr> bindOn) {
+        RequestPlanner.checkCount(joins.size() + 1, Limits.JOINS, "joins in a query", syntax.start);
+        Join join = new Join(syntax, table);
+        if (qualifiers().anyMatch(name -> name.key().equals(join.qualifier().key()))) {
+            throw SqlErrors.bad(
+                    syntax.table.start,
+                    "two sources are named " + SqlErrors.quote(join.qualifier().written()) + "; give one an alias");
+        }
+        List<Expr> equalities = new ArrayList<>();
+        for (NameContext name : syntax.shared) {
+            Expr left = find(Tokens.name(name), name.start);
+            if (left == null) {
+                throw SqlErrors.bad(name.start, "unknown column " + SqlErrors.quote(name.getText()));
+            }
+            equalities.add(join.using(name, left));
+        }
+        joins.add(join);
+        join.bindOn(equalities.isEmpty() ? bindOn.get() : Calls.connect(Operator.AND, equalities, syntax.start));
+    }
+
+    List<Statement.JoinedTable> tables() {
+        return joins.stream().map(Join::table).toList();
+    }
+
+    /** The filter, with the conditions of the inner joins. */
+    Expr narrow(Expr filter, Token place) {
+        if (joins.isEmpty()) {
+            return filter;
+        }
+        List<Expr> conjuncts = new ArrayList<>(Join.conjunctsOf(filter));
+        joins.forEach(join -> join.narrow(conjuncts));
+        return conjuncts.isEmpty() ? filter : budget.charge(Calls.connect(Operator.AND, conjuncts, place), place);
+    }
+
+    @Nullable
+    Expr find(ReferenceContext reference) {
+        Name name = Tokens.name(reference.columnName);
+        if (reference.qualifier == null) {
+            return find(name, reference.start);
+        }
+        String source = Tokens.name(reference.qualifier).key();
+        if (source.equals(qualifier.key())) {
+            return stream.find(name);
+        }
+        for (Join join : joins) {
+            if (source.equals(join.qualifier().key())) {
+                return find(join, name, reference.start);
+            }
+        }
+        throw SqlErrors.bad(
+                reference.start,
+                SqlErrors.quote(reference.start.getText()) + " is not the query's source, "
+                        + qualifiers()
+                                .map(known -> SqlErrors.quote(known.written()))
+                                .collect(Collectors.joining(" or ")));
+    }
+
+    /** The stream's columns and then each table's, without a key that repeats the column that it was joined on. */
+    List<Starred> star(Token place) {
+        List<Starred> all = new ArrayList<>();
+        for (Column column : stream.declared()) {
+            all.add(new Starred(column.name(), Objects.requireNonNull(stream.find(column.name()))));
+        }
+        for (Join join : joins) {
+            for (Column column : join.columns()) {
+                Name name = column.name();
+                if (all.stream()
+                        .noneMatch(seen -> seen.name.key().equals(name.key()) && join.equates(name, seen.value))) {
+                    all.add(new Starred(name, Objects.requireNonNull(find(join, name, place))));
+                }
+            }
+        }
+        return all;
+    }
+
+    /** For messages: the column that a joined value is, as {@code table.column}. */
+    String nameOf(TableLookup lookup) {
+        return joins.stream()
+                .filter(join -> join.reads(lookup))
+                .map(join -> join.qualifier().written() + "."
+                        + join.columns().get(lookup.column()).name().written())
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private @Nullable Expr find(Name name, Token place) {
+        Expr found = stream.find(name);
+        for (Join join : joins) {
+            Expr joined = found != null && join.equates(name, found) ? null : find(join, name, place);
+            if (found == null) {
+                found = joined;
+            } else if (joined != null) {
+                throw SqlErrors.bad(
+                        place,
+                        "more than one source has a column " + SqlErrors.quote(name.written()) + "; say which, as in "
+                                + join.qualifier().written() + "." + name.written());
+            }
+        }
+        return found;
+    }
+
+    /** A short name can stand for a long chain of joins, so each use is charged. */
+    private @Nullable Expr find(Join join, Name name, Token place) {
+        Expr value = join.find(name);
+        return value == null ? null : budget.charge(value, place);
+    }
+
+    private Stream<Name> qualifiers() {
+        return Stream.concat(Stream.of(qualifier), joins.stream().map(Join::qualifier));
+    }
+}

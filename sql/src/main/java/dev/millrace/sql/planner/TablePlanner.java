@@ -1,0 +1,62 @@
+package dev.millrace.sql.planner;
+
+import dev.millrace.records.Column;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.Limits;
+import dev.millrace.records.Schema;
+import dev.millrace.sql.Statement;
+import dev.millrace.sql.syntax.SqlErrors;
+import dev.millrace.sql.syntax.SqlParser.CreateTableContext;
+import dev.millrace.sql.syntax.SqlParser.NameContext;
+import dev.millrace.sql.syntax.SqlParser.TableColumnContext;
+import dev.millrace.sql.syntax.Tokens;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Plans CREATE TABLE, which makes a stream of changes with a key. */
+final class TablePlanner {
+    private TablePlanner() {}
+
+    static Statement.CreateStream plan(CreateTableContext create, String text) {
+        List<Column> columns = StreamColumns.declare(
+                create.tableColumn().stream().map(TableColumnContext::column).toList());
+        RequestPlanner.checkCount(columns.size(), Limits.COLUMNS - 1, "columns", create.start);
+        Schema declared = new Schema(columns, false);
+        if (declared.indexOf(Schema.DELETED.name()) >= 0) {
+            throw SqlErrors.bad(create.start, "_deleted is built in, so a table cannot declare it");
+        }
+        Settings settings = Settings.ofStream(create.settings());
+        Schema schema = Schema.ofTable(columns, settings.ignoresUnknownFields(), keyOf(create, declared));
+        return new Statement.CreateStream(
+                Tokens.name(create.table),
+                create.start.getLine(),
+                text,
+                schema,
+                settings.retentionMs(),
+                settings.priority());
+    }
+
+    private static List<Integer> keyOf(CreateTableContext create, Schema declared) {
+        List<NameContext> inline = create.tableColumn().stream()
+                .filter(column -> column.PRIMARY() != null)
+                .map(column -> column.column().columnName)
+                .toList();
+        if (inline.size() + (create.key.isEmpty() ? 0 : 1) != 1) {
+            throw SqlErrors.bad(create.start, "a table needs one PRIMARY KEY, which may list several columns");
+        }
+        List<Integer> key = new ArrayList<>();
+        DistinctNames names = new DistinctNames();
+        for (NameContext name : inline.isEmpty() ? create.key : inline) {
+            int column = declared.indexOf(Tokens.name(name));
+            if (column < 0) {
+                throw SqlErrors.bad(name.start, "unknown column " + SqlErrors.quote(name.getText()));
+            }
+            if (declared.columns().get(column).type() == ColumnType.DOUBLE) {
+                throw SqlErrors.bad(name.start, "a DOUBLE cannot be part of a key");
+            }
+            names.add(Tokens.name(name), name.start);
+            key.add(column);
+        }
+        return key;
+    }
+}
