@@ -10,7 +10,7 @@ import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.sql.plan.Aggregate;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.QueryPlan;
-import java.math.BigDecimal;
+import dev.millrace.sql.plan.Ranking;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -112,10 +112,21 @@ final class NaiveQuery {
 
     private boolean holdsTooMuch(List<Match> inside, long start, long slide) {
         Stream<List<Object>> groupSlides =
-                inside.stream().map(match -> List.of(match.keys, (match.time - start) / slide));
+                inside.stream().map(match -> List.of(keptGroup(match), (match.time - start) / slide));
         return inside.size() > Math.min(limits.groups(), limits.groupSlides())
-                && (inside.stream().map(Match::keys).distinct().count() > limits.groups()
+                && (inside.stream().map(this::keptGroup).distinct().count() > limits.groups()
                         || groupSlides.distinct().count() > limits.groupSlides());
+    }
+
+    /** What the limits count: the keys, with each value that an aggregate has to keep. */
+    private List<Object> keptGroup(Match match) {
+        List<Object> group = new ArrayList<>(match.keys);
+        for (int i = 0; plan instanceof QueryPlan.Windowed windowed && i < match.arguments.size(); i++) {
+            if (windowed.aggregates().get(i).kind().keepsValues()) {
+                group.add(match.arguments.get(i));
+            }
+        }
+        return group;
     }
 
     private static List<List<Object>> groupRows(QueryPlan.Windowed plan, long end, List<Match> inside) {
@@ -125,7 +136,7 @@ final class NaiveQuery {
         List<ColumnType> types = new ArrayList<>(List.of(ColumnType.TIMESTAMP, ColumnType.TIMESTAMP));
         plan.keys().forEach(key -> types.add(key.type()));
         plan.aggregates().forEach(aggregate -> types.add(aggregate.type()));
-        List<List<Object>> rows = new ArrayList<>();
+        List<ColumnBatch> rows = new ArrayList<>();
         groups.forEach((keys, members) -> {
             List<Object> values = new ArrayList<>(List.of(end - plan.sizeMs(), end));
             values.addAll(keys);
@@ -135,48 +146,35 @@ final class NaiveQuery {
                         .map(match -> match.arguments.get(index))
                         .filter(Objects::nonNull)
                         .toList();
-                values.add(aggregate(plan.aggregates().get(i), arguments));
+                values.add(NaiveAggregates.of(plan.aggregates().get(i), arguments));
             }
             ColumnBatch groupRow = rowOf(types, values);
             if (Objects.equals(evaluate(plan.having(), groupRow), true)) {
-                rows.add(evaluate(plan.outputs(), groupRow));
+                rows.add(groupRow);
             }
         });
-        return rows;
+        Ranking ranking = Objects.requireNonNullElse(plan.ranking(), new Ranking(List.of(), Long.MAX_VALUE));
+        return rows.stream()
+                .sorted(orderOf(ranking))
+                .limit(ranking.limit())
+                .map(row -> evaluate(plan.outputs(), row))
+                .toList();
     }
 
-    private static Object aggregate(Aggregate aggregate, List<Object> values) {
-        return switch (aggregate.kind()) {
-            case COUNT -> Long.valueOf(values.size());
-            case MIN -> values.stream().min(NaiveQuery::compare).orElse(null);
-            case MAX -> values.stream().max(NaiveQuery::compare).orElse(null);
-            case SUM, AVG -> values.isEmpty() ? null : total(aggregate, values);
-        };
-    }
-
-    private static Object total(Aggregate aggregate, List<Object> values) {
-        BigDecimal exact = values.stream()
-                .map(value -> value instanceof Double real ? new BigDecimal(real) : BigDecimal.valueOf((Long) value))
-                .reduce(BigDecimal.ZERO, BigDecimal::add);
-        if (aggregate.type() != ColumnType.DOUBLE) {
-            return exact.toBigInteger().bitLength() < Long.SIZE ? Long.valueOf(exact.longValue()) : null;
+    private static Comparator<ColumnBatch> orderOf(Ranking ranking) {
+        Comparator<ColumnBatch> order = Comparator.comparingInt(row -> 0);
+        for (Ranking.SortKey key : ranking.keys()) {
+            Comparator<Object> rising = NaiveAggregates::compare;
+            Comparator<Object> values = key.descending() ? rising.reversed() : rising;
+            order = order.thenComparing(
+                    row -> evaluate(key.value(), row),
+                    key.nullsFirst() ? Comparator.nullsFirst(values) : Comparator.nullsLast(values));
         }
-        double sum = Double.parseDouble(exact.toString());
-        double value = aggregate.kind() == Aggregate.Kind.AVG ? sum / values.size() : sum;
-        return Double.isFinite(value) ? Double.valueOf(value + 0.0) : null;
+        return order;
     }
 
     private static int compareKeys(List<Object> one, List<Object> other) {
-        return Arrays.compare(one.toArray(), other.toArray(), Comparator.nullsFirst(NaiveQuery::compare));
-    }
-
-    @SuppressWarnings("unchecked") // The values of one column have one type.
-    private static int compare(Object one, Object other) {
-        return one instanceof String text
-                ? Arrays.compare(
-                        text.codePoints().toArray(),
-                        ((String) other).codePoints().toArray())
-                : ((Comparable<Object>) one).compareTo(other);
+        return Arrays.compare(one.toArray(), other.toArray(), Comparator.nullsFirst(NaiveAggregates::compare));
     }
 
     private static List<Object> evaluate(List<Expr> exprs, ColumnBatch row) {

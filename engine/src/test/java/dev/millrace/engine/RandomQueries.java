@@ -56,7 +56,16 @@ final class RandomQueries {
         return "SELECT window_start" + fold[1].replaceAll("@(\\w)", " AS $1") + fold[2]
                 + TestStream.hop(window[0], window[1])
                 + "WHERE " + fold[0] + " GROUP BY window_start, window_end" + fold[1].replaceAll("@\\w", "")
-                + pick("", "", "", " HAVING COUNT(*) > " + small(), " HAVING SUM(x) < " + small());
+                + pick("", "", "", " HAVING COUNT(*) > " + small(), " HAVING SUM(x) < " + small()) + ranking();
+    }
+
+    private String ranking() {
+        String key = pick("COUNT(*)", "MAX(x)", "MIN(t)", "SUM(x / a)", "COUNT(DISTINCT a)")
+                + pick("", " DESC")
+                + pick("", "", " NULLS FIRST", " NULLS LAST");
+        return random.nextInt(4) > 0
+                ? ""
+                : pick("", " ORDER BY " + key, " ORDER BY MAX(f) DESC, " + key) + pick("", " LIMIT " + small());
     }
 
     private String keys() {
@@ -79,8 +88,16 @@ final class RandomQueries {
         for (int i = random.nextInt(4); i > 0; i--) {
             String numeric = pick("SUM", "AVG", "MIN", "MAX") + pick("(x)", "(y)", "(y)", "(b)", "(x / a)");
             String other = pick("COUNT(*)", "COUNT(t)", "MIN(t)", "MAX(t)", "MAX(f)", "MAX(accepted_at)");
+            String spread = pick("STDDEV", "VARIANCE", "STDDEV_POP", "VAR_POP") + pick("(x)", "(y)", "(b)");
+            String edge = pick("FIRST_VALUE", "LAST_VALUE") + pick("(y)", "(t)", "(b)", "(f)");
+            String kept = pick(
+                    "COUNT(DISTINCT " + pick("t", "x", "b", "a") + ")",
+                    "MEDIAN(y)",
+                    pick("PERCENTILE_CONT(", "PERCENTILE_DISC(") + pick("0", "0.3", "0.95", "1")
+                            + ") WITHIN GROUP (ORDER BY " + pick("x", "y", "b") + ")");
             list.append(", ")
-                    .append(pick(numeric, numeric, other))
+                    .append(pick(numeric, numeric, numeric, other, other, spread, edge, kept))
+                    .append(random.nextInt(6) == 0 ? " FILTER (WHERE " + condition() + ")" : "")
                     .append(" AS v")
                     .append(i);
         }

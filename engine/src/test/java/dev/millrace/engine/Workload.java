@@ -43,7 +43,11 @@ record Workload(
     private static final int RATE = 2_000_000;
 
     static List<Workload> all() {
-        return Stream.of(stormsAndProbes(), new FieldWorkloads(1).all(), new FieldWorkloads(10).all())
+        return Stream.of(
+                        stormsAndProbes(),
+                        AggregateWorkloads.all(),
+                        new FieldWorkloads(1).all(),
+                        new FieldWorkloads(10).all())
                 .flatMap(List::stream)
                 .toList();
     }

@@ -17,6 +17,11 @@ public final class Limits {
     public static final int STATEMENT_TERMS = 100_000;
     public static final int SQL_REQUEST_TERMS = 8_000_000;
     public static final int AGGREGATES = 1024;
+
+    /** Different arguments of COUNT(DISTINCT) and the percentiles in one query. */
+    public static final int KEPT_ARGUMENTS = 16;
+
+    public static final int SORT_KEYS = 16;
     public static final int CONCATENATED_CHARS = 64 << 10;
     public static final int COLUMNS = 256;
     public static final int NAME_CHARS = 256;

@@ -74,11 +74,11 @@ class BadSqlTest {
             SUM(^MAX(kw)) $ GROUP BY window_end           => MAX cannot be used in an aggregate's argument
             ^AVG(state) $ GROUP BY window_end             => AVG needs a number
             SUM(^*) $ GROUP BY window_end                 => only COUNT takes *
-            1 AS a $ WHERE ^a > 1 GROUP BY window_end     => an alias works only in GROUP BY and HAVING
+            1 AS a $ WHERE ^a > 1 GROUP BY window_end     => an alias works only in GROUP BY, HAVING and ORDER BY
             1 $ WHERE ^window_end > 1 GROUP BY window_end => window_end cannot be used in WHERE
             1 $ WHERE ^kw GROUP BY window_end             => WHERE needs a BOOLEAN
             1 FROM ^readings GROUP BY feeder              => need a window
-            1 FROM readings ^ORDER BY kw                  => ORDER is not supported
+            1 FROM ^readings ORDER BY kw                  => ORDER BY and LIMIT need a window
             1 FROM ^HOP(readings, accepted_at, INTERVAL '1' DAY)        => the slide, then the size
             1 FROM TUMBLE(readings, ^meter, INTERVAL '1' DAY)           => must be accepted_at
             1 FROM TUMBLE(readings, accepted_at, ^INTERVAL '-1' DAY)    => above zero

@@ -69,7 +69,8 @@ class SqlCompilerTest {
                         List.of(FEEDER),
                         List.of(new Aggregate(Aggregate.Kind.SUM, KW, DOUBLE)),
                         new Expr.Call(Operator.GREATER, List.of(total, new Expr.DoubleLiteral(900)), BOOLEAN),
-                        List.of(new Expr.Input(1, TIMESTAMP), total, new Expr.Input(2, INT))));
+                        List.of(new Expr.Input(1, TIMESTAMP), total, new Expr.Input(2, INT)),
+                        null));
     }
 
     @ParameterizedTest

@@ -16,7 +16,7 @@ interface AggregateState {
     int wordCount();
 
     /** Adds the value of each {@code rows[i]}, which is not NULL, to {@code cells[i]}. */
-    void accumulate(ColumnVector values, int[] rows, int[] cells, int count, Cells into, int offset);
+    void accumulate(Arguments arguments, int[] rows, int[] cells, int count, Cells into, int offset);
 
     /** Merges each {@code fromCells[i]} into {@code cells[i]}, in order. */
     void merge(Cells from, int[] fromCells, int[] cells, int count, Cells into, int offset);

@@ -52,8 +52,8 @@ public final class CellLayout {
     }
 
     /** Adds the value of each {@code rows[i]}, which is not NULL, to one state of the cell at {@code cells[i]}. */
-    public void accumulate(int state, ColumnVector values, int[] rows, int[] cells, int count, Cells into) {
-        states[state].accumulate(values, rows, cells, count, into, offsets[state]);
+    public void accumulate(int state, Arguments arguments, int[] rows, int[] cells, int count, Cells into) {
+        states[state].accumulate(arguments, rows, cells, count, into, offsets[state]);
     }
 
     /** Merges each {@code fromCells[i]} into {@code cells[i]}, in order. */

@@ -13,7 +13,7 @@ final class Count implements AggregateState {
     }
 
     @Override
-    public void accumulate(ColumnVector values, int[] rows, int[] cells, int count, Cells into, int offset) {
+    public void accumulate(Arguments arguments, int[] rows, int[] cells, int count, Cells into, int offset) {
         long[] words = into.words;
         for (int i = 0; i < count; i++) {
             words[cells[i] + offset]++;

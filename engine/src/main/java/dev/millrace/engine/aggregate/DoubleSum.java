@@ -4,6 +4,7 @@ import dev.millrace.records.ColumnVector;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.sql.plan.Aggregate;
+import java.math.BigInteger;
 
 /**
  * A count, and an exact total that is {@code high + low + spill}. {@code low} collects the rounding errors of
@@ -25,7 +26,8 @@ final class DoubleSum implements AggregateState {
     }
 
     @Override
-    public void accumulate(ColumnVector values, int[] rows, int[] cells, int count, Cells into, int offset) {
+    public void accumulate(Arguments arguments, int[] rows, int[] cells, int count, Cells into, int offset) {
+        ColumnVector values = arguments.values();
         long[] words = into.words;
         double[] doubles = values.doubles;
         for (int i = 0; i < count; i++) {
@@ -96,12 +98,10 @@ final class DoubleSum implements AggregateState {
     /** Returns false if the value does not fit its type. */
     private static boolean finish(Aggregate.Kind aggregate, Cells cells, int at, ColumnVector result, int row) {
         long count = cells.words[at];
-        double high = get(cells.words, at + HIGH);
-        double low = get(cells.words, at + LOW);
         // One IEEE addition is the exact sum of its operands, rounded once.
-        double sum = cells.attachment(at) instanceof WideSum spill
-                ? spill.plus(WideSum.of(high)).plus(WideSum.of(low)).rounded()
-                : high + low;
+        double sum = cells.attachment(at) != null
+                ? exact(cells, at).over(BigInteger.ONE)
+                : get(cells.words, at + HIGH) + get(cells.words, at + LOW);
         if (count == 0 || !Double.isFinite(sum)) {
             result.setNull(row);
             return count == 0;
@@ -111,7 +111,12 @@ final class DoubleSum implements AggregateState {
         return true;
     }
 
-    private static void add(Cells cells, long[] words, int at, double value) {
+    static WideSum exact(Cells cells, int at) {
+        WideSum sum = WideSum.of(get(cells.words, at + HIGH)).plus(WideSum.of(get(cells.words, at + LOW)));
+        return cells.attachment(at) instanceof WideSum spill ? sum.plus(spill) : sum;
+    }
+
+    static void add(Cells cells, long[] words, int at, double value) {
         double high = get(words, at + HIGH);
         double low = get(words, at + LOW);
         double error = roundingError(high, value);
@@ -149,7 +154,7 @@ final class DoubleSum implements AggregateState {
         return (a - (sum - partOfB)) + (b - partOfB);
     }
 
-    private static void spill(Cells cells, int at, WideSum more) {
+    static void spill(Cells cells, int at, WideSum more) {
         cells.attach(at, cells.attachment(at) instanceof WideSum spill ? spill.plus(more) : more);
     }
 

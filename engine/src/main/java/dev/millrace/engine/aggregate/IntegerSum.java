@@ -20,7 +20,8 @@ final class IntegerSum implements AggregateState {
     }
 
     @Override
-    public void accumulate(ColumnVector values, int[] rows, int[] cells, int count, Cells into, int offset) {
+    public void accumulate(Arguments arguments, int[] rows, int[] cells, int count, Cells into, int offset) {
+        ColumnVector values = arguments.values();
         long[] words = into.words;
         long[] longs = values.longs;
         for (int i = 0; i < count; i++) {

@@ -25,7 +25,8 @@ final class NumberExtreme implements AggregateState {
     }
 
     @Override
-    public void accumulate(ColumnVector values, int[] rows, int[] cells, int count, Cells into, int offset) {
+    public void accumulate(Arguments arguments, int[] rows, int[] cells, int count, Cells into, int offset) {
+        ColumnVector values = arguments.values();
         long[] words = into.words;
         if (values.type == ColumnType.DOUBLE) {
             for (int i = 0; i < count; i++) {

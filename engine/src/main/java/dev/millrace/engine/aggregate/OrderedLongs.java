@@ -11,6 +11,10 @@ public final class OrderedLongs {
         return flipNegative(Double.doubleToRawLongBits(value));
     }
 
+    public static long of(ColumnVector values, int row) {
+        return values.type == ColumnType.DOUBLE ? of(values.doubles[row]) : values.longs[row];
+    }
+
     /** The selected values, by row position. The result is the column's own array, or else {@code scratch}. */
     public static long[] of(ColumnVector values, int[] rows, int count, long[] scratch) {
         if (values.type != ColumnType.DOUBLE) {

@@ -11,9 +11,14 @@ public enum StateKind {
     NUMBER_MIN,
     NUMBER_MAX,
     TEXT_MIN,
-    TEXT_MAX;
+    TEXT_MAX,
+    MOMENTS,
+    NUMBER_FIRST,
+    NUMBER_LAST,
+    TEXT_FIRST,
+    TEXT_LAST;
 
-    /** SUM and AVG of one argument share a state. */
+    /** SUM and AVG of one argument share a state, and so do its variances and standard deviations. */
     public static StateKind of(Aggregate aggregate) {
         ColumnType argument = aggregate.argument().type();
         return switch (aggregate.kind()) {
@@ -21,6 +26,11 @@ public enum StateKind {
             case SUM, AVG -> argument == ColumnType.DOUBLE ? DOUBLE_SUM : INTEGER_SUM;
             case MIN -> argument == ColumnType.VARCHAR ? TEXT_MIN : NUMBER_MIN;
             case MAX -> argument == ColumnType.VARCHAR ? TEXT_MAX : NUMBER_MAX;
+            case VAR_SAMP, VAR_POP, STDDEV_SAMP, STDDEV_POP -> MOMENTS;
+            case FIRST_VALUE -> argument == ColumnType.VARCHAR ? TEXT_FIRST : NUMBER_FIRST;
+            case LAST_VALUE -> argument == ColumnType.VARCHAR ? TEXT_LAST : NUMBER_LAST;
+            case COUNT_DISTINCT, PERCENTILE_CONT, PERCENTILE_DISC ->
+                throw new IllegalArgumentException(aggregate.kind() + " has no state of its own");
         };
     }
 
@@ -31,6 +41,9 @@ public enum StateKind {
             case DOUBLE_SUM -> new DoubleSum();
             case NUMBER_MIN, NUMBER_MAX -> new NumberExtreme(this == NUMBER_MAX);
             case TEXT_MIN, TEXT_MAX -> new TextExtreme(this == TEXT_MAX);
+            case MOMENTS -> new Moments();
+            case NUMBER_FIRST, NUMBER_LAST -> new EdgeValue(this == NUMBER_LAST, false);
+            case TEXT_FIRST, TEXT_LAST -> new EdgeValue(this == TEXT_LAST, true);
         };
     }
 }

@@ -1,5 +1,6 @@
 package dev.millrace.engine.fold;
 
+import dev.millrace.engine.aggregate.Arguments;
 import dev.millrace.engine.aggregate.CellLayout;
 import dev.millrace.engine.aggregate.Cells;
 import dev.millrace.engine.aggregate.Merges;
@@ -39,12 +40,13 @@ final class GroupTable extends FoldTable {
         }
         for (int state = 0; state < shape.states().size(); state++) {
             ColumnVector values = evaluate(shape.states().get(state).argument(), block, rows, entries, count, work);
+            Arguments arguments = new Arguments(values, block::offsetOf);
             if (values.mayHaveNulls) {
                 Pairs known = work.known;
                 known.selectKnown(values, rows, rowCells, count);
-                layout.accumulate(state, values, known.rows, known.ids, known.count, cells);
+                layout.accumulate(state, arguments, known.rows, known.ids, known.count, cells);
             } else {
-                layout.accumulate(state, values, rows, rowCells, count, cells);
+                layout.accumulate(state, arguments, rows, rowCells, count, cells);
             }
         }
     }

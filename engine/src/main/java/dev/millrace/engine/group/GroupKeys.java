@@ -76,6 +76,23 @@ public final class GroupKeys {
         return at;
     }
 
+    /** How many bytes the key's first so many values take. */
+    static int lengthOfFirst(int valueCount, byte[] key) {
+        int at = 0;
+        for (int value = 0; value < valueCount; value++) {
+            int tag = key[at++] & 0xFF;
+            if (tag == TEXT) {
+                while (key[at] != END_OF_TEXT) {
+                    at++;
+                }
+                at++;
+            } else if (tag != NULL) {
+                at += tag < ZERO ? ZERO - 1 - tag : tag - ZERO;
+            }
+        }
+        return at;
+    }
+
     /** Whether the first value is a number above zero that lies within the prefix. */
     static boolean startsWithShortNumber(long prefix) {
         long length = (prefix >>> (Long.SIZE - Byte.SIZE)) - ZERO;

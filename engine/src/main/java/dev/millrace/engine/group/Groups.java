@@ -150,6 +150,15 @@ public final class Groups extends GroupRecords {
         layout.merge(from, cell, new int[] {group * stride + CELL}, 1, this);
     }
 
+    /** The only pane, at this time, of the group that has the first so many keys of a finer one. It is added if need be. */
+    public int cellOfLeadingKeys(Groups finer, int fineGroup, int keyCount, long time) {
+        byte[] key = finer.key(fineGroup, new byte[Long.BYTES]).array();
+        int length = GroupKeys.lengthOfFirst(keyCount, key);
+        int group = find(GroupKeys.prefixOf(new Bytes(key, 0, length)), key, 0, length);
+        words[group * stride + TIME] = time ^ NEVER;
+        return group * stride + CELL;
+    }
+
     /** Whether rows of this time go to the newest panes. */
     public boolean isLatest(long time) {
         return time >= latestTime;

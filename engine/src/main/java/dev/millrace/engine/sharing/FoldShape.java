@@ -4,21 +4,25 @@ import dev.millrace.engine.aggregate.CellLayout;
 import dev.millrace.engine.aggregate.StateKind;
 import dev.millrace.sql.plan.Aggregate;
 import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.QueryPlan;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * What a fold makes of the rows that pass its filter.
  *
- * @param columns an alert's outputs, or a windowed query's keys
+ * @param columns an alert's outputs, or a windowed query's keys and then the arguments whose values it must keep
  * @param states distinct, and none for an alert
  */
 public record FoldShape(List<Expr> columns, List<State> states) {
     public record State(StateKind kind, Expr argument) {
+        public static final State RECORD_COUNT = new State(StateKind.COUNT, Literals.TRUE);
+
         public static State of(Aggregate aggregate) {
             return new State(StateKind.of(aggregate), aggregate.argument());
         }
@@ -29,8 +33,18 @@ public record FoldShape(List<Expr> columns, List<State> states) {
             return new FoldShape(plan.outputs(), List.of());
         }
         Set<State> states = new LinkedHashSet<>();
-        windowed.aggregates().forEach(aggregate -> states.add(State.of(aggregate)));
-        return new FoldShape(windowed.keys(), List.copyOf(states));
+        for (Aggregate aggregate : windowed.aggregates()) {
+            if (aggregate.kind().isPercentile()) {
+                states.add(State.RECORD_COUNT);
+            } else if (!aggregate.kind().keepsValues()) {
+                states.add(State.of(aggregate));
+            }
+        }
+        List<Expr> kept = windowed.keptValues();
+        List<Expr> columns = kept.isEmpty()
+                ? windowed.keys()
+                : Stream.concat(windowed.keys().stream(), kept.stream()).toList();
+        return new FoldShape(columns, List.copyOf(states));
     }
 
     /** With each of its {@link #expressions} replaced. */

@@ -1,6 +1,7 @@
 package dev.millrace.engine.window;
 
 import dev.millrace.engine.aggregate.CellLayout;
+import dev.millrace.engine.aggregate.Cells;
 import dev.millrace.engine.aggregate.StateKind;
 import dev.millrace.engine.group.GroupScratch;
 import dev.millrace.engine.group.Groups;
@@ -32,8 +33,14 @@ final class GroupRows {
             plan.keys().forEach(key -> keyTypes.add(key.type()));
             fold.states().forEach(state -> states.add(state.kind()));
             for (Aggregate aggregate : plan.aggregates()) {
-                int state = fold.states().indexOf(FoldShape.State.of(aggregate));
-                finishers.add(new Finisher(aggregate.kind(), state, aggregate.type()));
+                if (aggregate.kind().keepsValues()) {
+                    // The Rollup leaves its value there.
+                    finishers.add(new Finisher(Aggregate.Kind.MAX, states.size(), aggregate.type()));
+                    states.add(StateKind.NUMBER_MAX);
+                } else {
+                    int state = fold.states().indexOf(FoldShape.State.of(aggregate));
+                    finishers.add(new Finisher(aggregate.kind(), state, aggregate.type()));
+                }
             }
             return new Shape(keyTypes, states, finishers);
         }
@@ -62,6 +69,19 @@ final class GroupRows {
         return keys.length > 0;
     }
 
+    ColumnVector key(int index) {
+        return keys[index];
+    }
+
+    ColumnVector aggregate(int index) {
+        return batch.column(FIRST_KEY + keys.length + index);
+    }
+
+    /** Merges the states of each row {@code i} into {@code cells[i]}, whose layout begins as this one does. */
+    void mergeInto(Cells into, int[] cells, int count) {
+        layout.merge(totals, totals.cells, cells, count, into);
+    }
+
     /** Becomes these groups in the query's oldest open window. Returns how many aggregates overflowed. */
     int set(Groups groups, int[] chosen, int count, StandingQuery query, GroupScratch scratch) {
         batch.clear();
@@ -70,11 +90,13 @@ final class GroupRows {
         for (int row = 0; keys.length > 0 && row < count; row++) {
             groups.readKeys(chosen[row], keys, row, keyScratch);
         }
-        groups.totalSince(chosen, count, query.seesFrom(), totals, scratch);
+        if (layout.wordCount() > 0) {
+            groups.totalSince(chosen, count, query.seesFrom(), totals, scratch);
+        }
         int faults = 0;
         for (int i = 0; i < finishers.length; i++) {
-            ColumnVector column = batch.column(FIRST_KEY + keys.length + i);
-            faults += layout.finish(finishers[i].state, finishers[i].kind, totals, totals.cells, count, column);
+
+            faults += layout.finish(finishers[i].state, finishers[i].kind, totals, totals.cells, count, aggregate(i));
         }
         return faults;
     }

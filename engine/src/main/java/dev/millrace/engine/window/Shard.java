@@ -66,7 +66,7 @@ public final class Shard implements WindowShard {
                 new FoldIdentity(registered, plan.filter(), shape),
                 identity -> projection == null
                         ? new AlertState(identity, results.limits)
-                        : new PaneState(identity, projection.groupRows(), writer, results.limits));
+                        : new PaneState(identity, projection.foldRows(), writer, results.limits));
         StandingQuery query = new StandingQuery(registered, plan, fold, projection);
         Invariants.check(queries.put(query.id, query) == null, "a query is added once");
         fold.queries.add(query);

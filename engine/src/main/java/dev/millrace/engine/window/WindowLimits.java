@@ -27,7 +27,8 @@ public record WindowLimits(int rows, int groups, int groupSlides) {
     }
 
     String tooManyGroups() {
-        return "a window has more than the limit of " + groups + " groups";
+        return "a window has more than the limit of " + groups
+                + " groups, counting each value that COUNT(DISTINCT) or a percentile keeps as one";
     }
 
     String tooManyGroupSlides() {

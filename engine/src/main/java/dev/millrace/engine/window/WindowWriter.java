@@ -33,6 +33,8 @@ final class WindowWriter {
     private final Evaluator evaluator = new Evaluator();
     private final Map<GroupRows.Shape, GroupRows> groupRowsByShape = new HashMap<>();
 
+    private final Map<Rollup.Shape, Rollup> rollupsByShape = new HashMap<>();
+
     /** Queries with equal projections share one, which then stays in the cache. */
     private final Map<Projection, WeakReference<Projection>> projections = new WeakHashMap<>();
 
@@ -47,8 +49,12 @@ final class WindowWriter {
 
     Projection projectionOf(QueryPlan.Windowed plan, FoldShape shape) {
         Projection projection = new Projection(
+                plan.keptValues().isEmpty()
+                        ? null
+                        : rollupsByShape.computeIfAbsent(Rollup.Shape.of(plan, shape), Rollup::new),
                 groupRowsByShape.computeIfAbsent(GroupRows.Shape.of(plan, shape), GroupRows::new),
                 plan.having().equals(Literals.TRUE) ? null : plan.having(),
+                plan.ranking(),
                 plan.outputs());
         Projection shared =
                 projections.computeIfAbsent(projection, WeakReference::new).get();
@@ -56,34 +62,38 @@ final class WindowWriter {
     }
 
     /** Gives the query's oldest open window. Returns whether it had any group, before HAVING. */
-    boolean write(StandingQuery query, Groups groups, Results results) {
+    boolean write(StandingQuery query, Groups kept, Results results) {
         Projection projection = Objects.requireNonNull(query.projection);
-        Expr having = projection.having();
+        Rollup rollup = projection.rollup();
+        Groups groups = rollup == null ? kept : rollup.of(kept, projection.groupRows().layout, query, scratch);
         boolean anyGroup;
-        if (having == null) {
+        if (projection.having() == null && projection.ranking() == null) {
             groups.sort();
             anyGroup = writeRows(query, projection, groups, null, results) > 0;
             results.addFaults(query, overflows);
         } else {
-            IntArrayList passing = new IntArrayList();
-            anyGroup = select(query, projection.groupRows(), having, groups, passing);
+            Standings passing = new Standings(projection.ranking());
+            anyGroup = select(query, projection, groups, passing);
             results.addFaults(query, overflows);
-            passing.sort(groups::compareKeys);
-            writeRows(query, projection, groups, passing, results);
+            writeRows(query, projection, groups, passing.best(groups::compareKeys), results);
         }
         results.addFaults(query, evaluator.takeFaults());
         overflows = 0;
         return anyGroup;
     }
 
-    private boolean select(StandingQuery query, GroupRows rows, Expr having, Groups groups, IntArrayList passing) {
+    private boolean select(StandingQuery query, Projection projection, Groups groups, Standings passing) {
+        GroupRows rows = projection.groupRows();
+        Expr having = projection.having();
         boolean anyGroup = false;
         for (int next = 0; next < groups.size(); ) {
             next = fill(rows, query, groups, null, next);
             anyGroup |= rowCount > 0;
-            int passedCount = evaluator.filter(having, rows.batch, everyRow, rowCount, passed);
-            for (int i = 0; i < passedCount; i++) {
-                passing.add(rowGroups[passed[i]]);
+            if (having == null) {
+                passing.add(rows.batch, rowGroups, everyRow, rowCount, evaluator);
+            } else {
+                int passedCount = evaluator.filter(having, rows.batch, everyRow, rowCount, passed);
+                passing.add(rows.batch, rowGroups, passed, passedCount, evaluator);
             }
         }
         return anyGroup;

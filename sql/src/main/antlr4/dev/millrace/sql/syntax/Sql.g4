@@ -54,6 +54,8 @@ select
       (WHERE where=condition)?
       (GROUP BY keys+=condition (',' keys+=condition)*)?
       (HAVING having=condition)?
+      (ORDER BY sortKey (',' sortKey)*)?
+      limit?
     ;
 
 // An alias is taken only where nothing else fits, so that LEFT and ON are not read as one.
@@ -61,6 +63,8 @@ join
     : (INNER | (LEFT | other=(RIGHT | FULL | CROSS | NATURAL)) OUTER?)? JOIN table=name (AS? alias=name)??
       (ON on=condition | USING '(' shared+=name (',' shared+=name)* ')')
     ;
+
+sortKey : condition (ASC | DESC)? (NULLS nulls=IDENTIFIER)? ;
 
 item : '*' | condition (AS? name)? ;
 
@@ -108,7 +112,7 @@ value
     | interval                                                        # intervalLiteral
     | CAST '(' condition AS name ')'                                  # cast
     | CASE compared=condition? branch+ (ELSE otherwise=condition)? END # choice
-    | (IDENTIFIER | REPLACE) '(' (star='*' | condition (',' condition)*)? ')'     # call
+    | (IDENTIFIER | REPLACE) '(' (star='*' | DISTINCT? condition (',' condition)*)? ')' withinGroup? filter? # call
     | (qualifier=name '.')? columnName=name                           # reference
     | '(' condition ')'                                               # parenthesized
     | sign=('-' | '+') value                                          # signed
@@ -116,6 +120,10 @@ value
     | left=value operator=('+' | '-') right=value                     # arithmetic
     | left=value operator='||' right=value                            # concatenation
     ;
+
+withinGroup : WITHIN GROUP '(' ORDER BY condition ASC? ')' ;
+
+filter : FILTER '(' WHERE condition ')' ;
 
 branch : WHEN when=condition THEN then=condition ;
 
@@ -126,6 +134,7 @@ name
     | CROSS | DELETE | ENFORCED | FULL | INNER | INSERT | INTO | JOIN | KEY | LEFT | NATURAL | ON | OUTER | PRIMARY | RIGHT
     | SET | UPDATE | UPSERT | USING | VALUES
     | ADD | ALL | ALTER | CASCADE | COLUMN | DESC | DESCRIBE | EXPLAIN | LIMIT | REPLACE | SHOW
+    | ASC | FILTER | NULLS | ORDER | WITHIN
     ;
 
 // Reserved words.
@@ -156,6 +165,7 @@ WITH : 'WITH' ;
 ADD : 'ADD' ;
 ALL : 'ALL' ;
 ALTER : 'ALTER' ;
+ASC : 'ASC' ;
 BY : 'BY' ;
 CASCADE : 'CASCADE' ;
 CAST : 'CAST' ;
@@ -168,8 +178,11 @@ DROP : 'DROP' ;
 END : 'END' ;
 ESCAPE : 'ESCAPE' ;
 EXPLAIN : 'EXPLAIN' ;
+FILTER : 'FILTER' ;
 INTERVAL : 'INTERVAL' ;
 LIMIT : 'LIMIT' ;
+NULLS : 'NULLS' ;
+ORDER : 'ORDER' ;
 QUERY : 'QUERY' ;
 REPLACE : 'REPLACE' ;
 SHOW : 'SHOW' ;
@@ -177,6 +190,7 @@ STREAM : 'STREAM' ;
 TABLE : 'TABLE' ;
 TIMESTAMP : 'TIMESTAMP' ;
 UNIT : ('MILLISECOND' | 'SECOND' | 'MINUTE' | 'HOUR' | 'DAY' | 'WEEK') 'S'? ;
+WITHIN : 'WITHIN' ;
 
 // Words of alarms, which work as names too.
 ALARM : 'ALARM' ;

@@ -3,6 +3,7 @@ package dev.millrace.sql.plan;
 import dev.millrace.records.ColumnType;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A checked query, without its names. A <em>record row</em> is the stream's columns and then {@code accepted_at}.
@@ -40,8 +41,21 @@ public sealed interface QueryPlan {
             List<Expr> keys,
             List<Aggregate> aggregates,
             Expr having,
-            List<Expr> outputs)
-            implements QueryPlan {}
+            List<Expr> outputs,
+            @Nullable Ranking ranking)
+            implements QueryPlan {
+
+        /** The different arguments of the aggregates that must keep each distinct value. */
+        public List<Expr> keptValues() {
+            List<Expr> arguments = new ArrayList<>(0);
+            for (Aggregate aggregate : aggregates) {
+                if (aggregate.kind().keepsValues() && !arguments.contains(aggregate.argument())) {
+                    arguments.add(aggregate.argument());
+                }
+            }
+            return arguments;
+        }
+    }
 
     /** A rule over the rows of another query. The filter and outputs are that query's, and only the rule's changes are results. */
     record Alarm(QueryPlan source, AlarmRule rule) implements QueryPlan {

@@ -101,7 +101,8 @@ final class AlarmPlanner {
                 grouping.keys(),
                 grouping.aggregates(),
                 Literals.TRUE,
-                List.copyOf(reading));
+                List.copyOf(reading),
+                null);
     }
 
     private void addKey(AlarmKeyContext key) {

@@ -9,6 +9,7 @@ enum Clause {
     WHERE("WHERE"),
     GROUP_BY("GROUP BY"),
     HAVING("HAVING"),
+    ORDER_BY("ORDER BY"),
     PER("PER"),
     AGGREGATE_ARGUMENT("an aggregate's argument");
 
@@ -19,7 +20,7 @@ enum Clause {
     }
 
     boolean allowsAggregates() {
-        return this == WINDOWED_SELECT || this == HAVING;
+        return this == WINDOWED_SELECT || this == HAVING || this == ORDER_BY;
     }
 
     boolean allowsWindowBounds() {
@@ -27,6 +28,6 @@ enum Clause {
     }
 
     boolean allowsAliases() {
-        return this == GROUP_BY || this == HAVING;
+        return this == GROUP_BY || this == HAVING || this == ORDER_BY;
     }
 }

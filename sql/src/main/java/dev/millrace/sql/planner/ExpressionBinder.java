@@ -155,25 +155,22 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
     @Override
     public Expr visitCall(SqlParser.CallContext call) {
         String function = Tokens.keyword(call.start);
-        if (call.star != null && !function.equals("COUNT")) {
-            throw SqlErrors.bad(call.star, "only COUNT takes *");
-        }
-        return switch (function) {
-            case "COUNT", "SUM", "AVG", "MIN", "MAX" -> bindAggregate(Aggregate.Kind.valueOf(function), call);
-            default -> Functions.call(function, bindAll(call.condition()), call.start);
-        };
+        Aggregates.checkClauses(function, call);
+        Aggregate.Kind kind = Aggregates.named(function);
+        return kind != null
+                ? bindAggregate(kind, call)
+                : Functions.call(function, bindAll(call.condition()), call.start);
     }
 
     private Expr bindAggregate(Aggregate.Kind kind, SqlParser.CallContext call) {
         if (!clause.allowsAggregates()) {
-            throw SqlErrors.bad(call.start, kind + " cannot be used in " + clause.description);
+            throw SqlErrors.bad(call.start, Tokens.keyword(call.start) + " cannot be used in " + clause.description);
         }
         Clause outer = clause;
         clause = Clause.AGGREGATE_ARGUMENT;
-        List<Expr> arguments = call.star != null ? List.of(Literals.TRUE) : bindAll(call.condition());
+        Aggregate aggregate = Aggregates.call(kind, call, this::bind);
         clause = outer;
-        Functions.checkArity(kind.name(), arguments, 1, 1, call.start);
-        return scope.aggregate(kind, arguments.get(0), call.start);
+        return scope.aggregate(aggregate, call.start);
     }
 
     @Override

@@ -9,9 +9,11 @@ import dev.millrace.sql.plan.TableLookup;
 import dev.millrace.sql.syntax.SqlErrors;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.antlr.v4.runtime.Token;
 
 /** A windowed query's keys and aggregates, and the check that SELECT and HAVING use nothing else of a record. */
@@ -23,6 +25,7 @@ final class Grouping {
     private final Sources sources;
     private final List<Expr> keys = new ArrayList<>();
     private final Map<Aggregate, Integer> aggregateIndexes = new LinkedHashMap<>();
+    private final Set<Expr> keptArguments = new HashSet<>();
 
     Grouping(StreamColumns columns, Sources sources) {
         this.sources = sources;
@@ -41,6 +44,14 @@ final class Grouping {
     Expr addAggregate(Aggregate aggregate, Token place) {
         int index = aggregateIndexes.computeIfAbsent(aggregate, unseen -> aggregateIndexes.size());
         RequestPlanner.checkCount(aggregateIndexes.size(), Limits.AGGREGATES, "aggregates in a query", place);
+        if (aggregate.kind().keepsValues()) {
+            keptArguments.add(aggregate.argument());
+            RequestPlanner.checkCount(
+                    keptArguments.size(),
+                    Limits.KEPT_ARGUMENTS,
+                    "different arguments of COUNT(DISTINCT) and percentiles",
+                    place);
+        }
         return new Expr.Input(columns.firstAggregate() + index, aggregate.type());
     }
 

@@ -8,6 +8,7 @@ import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.QueryPlan;
+import dev.millrace.sql.plan.Ranking;
 import dev.millrace.sql.syntax.SqlErrors;
 import dev.millrace.sql.syntax.SqlLexer;
 import dev.millrace.sql.syntax.SqlParser.ConditionContext;
@@ -75,6 +76,10 @@ final class QueryPlanner {
             throw SqlErrors.bad(
                     select.source().start, "GROUP BY and HAVING need a window: select FROM TUMBLE(...) or HOP(...)");
         }
+        if (Rankings.isRanked(select)) {
+            throw SqlErrors.bad(
+                    select.source().start, "ORDER BY and LIMIT need a window: select FROM TUMBLE(...) or HOP(...)");
+        }
         bindOutputs(Clause.ALERT_SELECT);
         List<Expr> exprs = new ArrayList<>();
         for (Output output : outputs) {
@@ -88,6 +93,7 @@ final class QueryPlanner {
         Expr filter = bindFilter();
         bindKeys();
         Expr having = bindCondition(select.having, Clause.HAVING);
+        Ranking ranking = Rankings.plan(select, key -> grouping.toGroupRow(bindKey(key, Clause.ORDER_BY), key.start));
         List<Expr> exprs = new ArrayList<>();
         for (Output output : outputs) {
             exprs.add(grouping.toGroupRow(output.expr, output.place));
@@ -99,7 +105,8 @@ final class QueryPlanner {
                 grouping.keys(),
                 grouping.aggregates(),
                 select.having == null ? having : grouping.toGroupRow(having, select.having.start),
-                List.copyOf(exprs));
+                List.copyOf(exprs),
+                ranking);
     }
 
     private void bindOutputs(Clause clause) {
@@ -137,12 +144,7 @@ final class QueryPlanner {
     private void bindKeys() {
         boolean byWindow = false;
         for (ConditionContext key : select.keys) {
-            boolean isPosition = key.start.getType() == SqlLexer.INTEGER
-                    && key.getSourceInterval().length() == 1;
-            Expr expr = bind(key, Clause.GROUP_BY);
-            if (isPosition) {
-                expr = outputAt(((Expr.LongLiteral) expr).value(), key.start);
-            }
+            Expr expr = bindKey(key, Clause.GROUP_BY);
             if (columns.isWindowBound(expr)) {
                 byWindow = true;
             } else {
@@ -155,9 +157,17 @@ final class QueryPlanner {
         }
     }
 
-    private Expr outputAt(long position, Token place) {
+    /** A lone integer is a position in the SELECT list. */
+    private Expr bindKey(ConditionContext key, Clause clause) {
+        Expr expr = bind(key, clause);
+        boolean isPosition = key.start.getType() == SqlLexer.INTEGER
+                && key.getSourceInterval().length() == 1;
+        return isPosition ? outputAt(((Expr.LongLiteral) expr).value(), clause, key.start) : expr;
+    }
+
+    private Expr outputAt(long position, Clause clause, Token place) {
         if (position < 1 || position > outputs.size()) {
-            throw SqlErrors.bad(place, "GROUP BY " + position + " is not a position in the SELECT list");
+            throw SqlErrors.bad(place, clause.description + " " + position + " is not a position in the SELECT list");
         }
         return budget.charge(outputs.get((int) position - 1).expr, place);
     }

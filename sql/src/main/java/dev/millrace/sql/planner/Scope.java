@@ -1,6 +1,5 @@
 package dev.millrace.sql.planner;
 
-import dev.millrace.records.ColumnType;
 import dev.millrace.records.Name;
 import dev.millrace.sql.plan.Aggregate;
 import dev.millrace.sql.plan.Expr;
@@ -30,7 +29,7 @@ final class Scope {
         aliases.put(alias.key(), expr);
     }
 
-    /** A column goes before an alias of the same name, unless it is one that HAVING cannot use. */
+    /** A column goes before an alias of the same name, except in ORDER BY, or if it is one that HAVING cannot use. */
     Expr resolve(ReferenceContext reference, Clause clause) {
         Token place = reference.start;
         boolean qualified = reference.qualifier != null;
@@ -38,11 +37,15 @@ final class Scope {
         Name name = Tokens.name(reference.columnName);
         Expr column = sources.find(reference);
         Expr aliased = clause.allowsAliases() && !qualified ? aliases.get(name.key()) : null;
-        if (aliased != null && (column == null || (clause == Clause.HAVING && !grouping.groupsBy(column)))) {
+        if (aliased != null
+                && (column == null
+                        || clause == Clause.ORDER_BY
+                        || (clause == Clause.HAVING && !grouping.groupsBy(column)))) {
             return budget.charge(aliased, place);
         }
         if (column == null) {
-            String hint = aliases.containsKey(name.key()) ? "; an alias works only in GROUP BY and HAVING" : "";
+            String hint =
+                    aliases.containsKey(name.key()) ? "; an alias works only in GROUP BY, HAVING and ORDER BY" : "";
             throw SqlErrors.bad(place, "unknown column " + SqlErrors.quote(name.written()) + hint);
         }
         if (columns.isWindowBound(column) && !clause.allowsWindowBounds()) {
@@ -51,17 +54,8 @@ final class Scope {
         return column;
     }
 
-    Expr aggregate(Aggregate.Kind kind, Expr argument, Token place) {
-        Expr checked = budget.charge(argument, place);
-        if (kind == Aggregate.Kind.SUM || kind == Aggregate.Kind.AVG) {
-            checked = Types.requireNumber(checked, kind.name(), place);
-        }
-        ColumnType type = switch (kind) {
-            case COUNT -> ColumnType.BIGINT;
-            case SUM -> Types.widened(checked.type());
-            case AVG -> ColumnType.DOUBLE;
-            case MIN, MAX -> checked.type();
-        };
-        return grouping.addAggregate(new Aggregate(kind, checked, type), place);
+    Expr aggregate(Aggregate aggregate, Token place) {
+        budget.charge(aggregate.argument(), place);
+        return grouping.addAggregate(aggregate, place);
     }
 }

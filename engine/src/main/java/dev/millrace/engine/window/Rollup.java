@@ -1,0 +1,131 @@
+package dev.millrace.engine.window;
+
+import dev.millrace.engine.aggregate.Arguments;
+import dev.millrace.engine.aggregate.CellLayout;
+import dev.millrace.engine.aggregate.ValueCounts;
+import dev.millrace.engine.group.GroupScratch;
+import dev.millrace.engine.group.Groups;
+import dev.millrace.engine.sharing.FoldShape;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.ColumnVector;
+import dev.millrace.sql.plan.Aggregate;
+import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.QueryPlan;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Gives COUNT(DISTINCT) and the percentiles. Their fold keeps <em>fine</em> groups, whose keys are the query's and then
+ * these aggregates' arguments, so sliding, merging, limits and checkpoints need nothing new. When a window closes, this
+ * merges the fine groups into the query's own. Each of those gets its extra aggregates as the one value of an extra MAX.
+ */
+final class Rollup {
+    private static final int[] FIRST_ROW = {0};
+
+    /** An aggregate of the values of the fine groups' key at this position after the query's own. */
+    record Summary(Aggregate.Kind kind, int argument, double fraction, ColumnType type) {}
+
+    /** The fine groups' only finisher, if they have one, counts their records. */
+    record Shape(GroupRows.Shape fine, int keyCount, List<Summary> summaries) {
+        static Shape of(QueryPlan.Windowed plan, FoldShape fold) {
+            List<Expr> arguments =
+                    fold.columns().subList(plan.keys().size(), fold.columns().size());
+            List<Summary> summaries = new ArrayList<>();
+            for (Aggregate aggregate : plan.aggregates()) {
+                if (aggregate.kind().keepsValues()) {
+                    double fraction = aggregate.fraction() == null
+                            ? 0
+                            : aggregate.fraction().value();
+                    summaries.add(new Summary(
+                            aggregate.kind(), arguments.indexOf(aggregate.argument()), fraction, aggregate.type()));
+                }
+            }
+            int count = fold.states().indexOf(FoldShape.State.RECORD_COUNT);
+            GroupRows.Shape fine = new GroupRows.Shape(
+                    fold.columns().stream().map(Expr::type).toList(),
+                    fold.states().stream().map(FoldShape.State::kind).toList(),
+                    count < 0
+                            ? List.of()
+                            : List.of(new GroupRows.Finisher(Aggregate.Kind.COUNT, count, ColumnType.BIGINT)));
+            return new Shape(fine, plan.keys().size(), summaries);
+        }
+    }
+
+    final GroupRows fine;
+    private final Shape shape;
+    private final int[] rowGroups = new int[GroupRows.CAPACITY];
+    private final int[] rowCells = new int[GroupRows.CAPACITY];
+
+    Rollup(Shape shape) {
+        this.shape = shape;
+        fine = new GroupRows(shape.fine);
+    }
+
+    /** The query's own groups in its oldest open window. The layout is the fold's, and then a MAX for each summary. */
+    Groups of(Groups groups, CellLayout layout, StandingQuery query, GroupScratch scratch) {
+        groups.sort();
+        Gathering gathering = new Gathering(layout);
+        long seesFrom = query.seesFrom();
+        for (int next = 0; next < groups.size(); ) {
+            int count = 0;
+            for (; next < groups.size() && count < GroupRows.CAPACITY; next++) {
+                if (groups.hasRowsSince(next, seesFrom)) {
+                    rowGroups[count++] = next;
+                }
+            }
+            fine.set(groups, rowGroups, count, query, scratch);
+            for (int row = 0; row < count; row++) {
+                rowCells[row] = gathering.coarse.cellOfLeadingKeys(groups, rowGroups[row], shape.keyCount, seesFrom);
+                gathering.add(row, rowCells[row]);
+            }
+            fine.mergeInto(gathering.coarse, rowCells, count);
+        }
+        gathering.finishGroup();
+        return gathering.coarse;
+    }
+
+    /** One window's work. The fine groups come in order, so those of one coarse group are together. */
+    private final class Gathering {
+        private static final int NO_CELL = -1;
+
+        final Groups coarse;
+        private final CellLayout layout;
+        private final List<ValueCounts> values;
+        private final List<Arguments> results;
+        private final int[] cell = {NO_CELL};
+
+        Gathering(CellLayout layout) {
+            this.layout = layout;
+            coarse = new Groups(layout);
+            values = shape.fine.keyTypes().stream()
+                    .skip(shape.keyCount)
+                    .map(ValueCounts::new)
+                    .toList();
+            results = shape.summaries.stream()
+                    .map(summary -> new Arguments(new ColumnVector(summary.type, 1), row -> 0))
+                    .toList();
+        }
+
+        void add(int row, int coarseCell) {
+            if (coarseCell != cell[0]) {
+                finishGroup();
+                cell[0] = coarseCell;
+            }
+            long records = shape.fine.finishers().isEmpty() ? 1 : fine.aggregate(0).longs[row];
+            for (int i = 0; i < values.size(); i++) {
+                values.get(i).add(fine.key(shape.keyCount + i), row, records);
+            }
+        }
+
+        void finishGroup() {
+            for (int i = 0; cell[0] != NO_CELL && i < results.size(); i++) {
+                Summary summary = shape.summaries.get(i);
+                if (values.get(summary.argument)
+                        .finish(summary.kind, summary.fraction, results.get(i).values())) {
+                    layout.accumulate(shape.fine.states().size() + i, results.get(i), FIRST_ROW, cell, 1, coarse);
+                }
+            }
+            values.forEach(ValueCounts::clear);
+        }
+    }
+}

@@ -1,0 +1,116 @@
+package dev.millrace.sql.planner;
+
+import dev.millrace.records.ColumnType;
+import dev.millrace.sql.plan.Aggregate;
+import dev.millrace.sql.plan.Aggregate.Kind;
+import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Literals;
+import dev.millrace.sql.syntax.SqlErrors;
+import dev.millrace.sql.syntax.SqlParser.CallContext;
+import dev.millrace.sql.syntax.SqlParser.ConditionContext;
+import dev.millrace.sql.syntax.Tokens;
+import java.util.List;
+import java.util.function.Function;
+import org.antlr.v4.runtime.Token;
+import org.jspecify.annotations.Nullable;
+
+/** Checks and builds a call of an aggregate function. */
+final class Aggregates {
+    private static final Expr.DoubleLiteral HALF = new Expr.DoubleLiteral(0.5);
+
+    private Aggregates() {}
+
+    /** Null if the name, which is in capitals, is no aggregate's. */
+    static @Nullable Kind named(String function) {
+        return switch (function) {
+            case "COUNT",
+                    "SUM",
+                    "AVG",
+                    "MIN",
+                    "MAX",
+                    "VAR_SAMP",
+                    "VAR_POP",
+                    "STDDEV_SAMP",
+                    "STDDEV_POP",
+                    "FIRST_VALUE",
+                    "LAST_VALUE",
+                    "PERCENTILE_CONT",
+                    "PERCENTILE_DISC" -> Kind.valueOf(function);
+            case "VARIANCE" -> Kind.VAR_SAMP;
+            case "STDDEV" -> Kind.STDDEV_SAMP;
+            case "FIRST" -> Kind.FIRST_VALUE;
+            case "LAST" -> Kind.LAST_VALUE;
+            case "MEDIAN" -> Kind.PERCENTILE_CONT;
+            default -> null;
+        };
+    }
+
+    /** Refuses the clauses of a call that its function does not take. */
+    static void checkClauses(String function, CallContext call) {
+        if (call.star != null && !function.equals("COUNT")) {
+            throw SqlErrors.bad(call.star, "only COUNT takes *");
+        } else if (call.DISTINCT() != null && !function.equals("COUNT")) {
+            throw SqlErrors.bad(call.DISTINCT().getSymbol(), "only COUNT takes DISTINCT");
+        } else if (call.filter() != null && named(function) == null) {
+            throw SqlErrors.bad(call.filter().start, "only an aggregate takes FILTER");
+        }
+        boolean needsOrder = function.equals("PERCENTILE_CONT") || function.equals("PERCENTILE_DISC");
+        if (needsOrder && call.withinGroup() == null) {
+            throw SqlErrors.bad(call.start, "write " + function + "(0.95) WITHIN GROUP (ORDER BY value)");
+        } else if (!needsOrder && call.withinGroup() != null) {
+            throw SqlErrors.bad(call.withinGroup().start, "only PERCENTILE_CONT and PERCENTILE_DISC take WITHIN GROUP");
+        }
+    }
+
+    static Aggregate call(Kind named, CallContext call, Function<ConditionContext, Expr> binder) {
+        String function = Tokens.keyword(call.start);
+        Kind kind = call.DISTINCT() != null ? Kind.COUNT_DISTINCT : named;
+        List<Expr> arguments = call.star != null
+                ? List.of(Literals.TRUE)
+                : call.condition().stream().map(binder).toList();
+        Functions.checkArity(function, arguments, 1, 1, call.start);
+        Expr argument = arguments.get(0);
+        Expr.DoubleLiteral fraction = kind.isPercentile() ? HALF : null;
+        if (call.withinGroup() != null) {
+            fraction = fraction(argument, call.condition(0).start);
+            argument = binder.apply(call.withinGroup().condition());
+        }
+        if (needsNumber(kind, argument)) {
+            argument = Types.requireNumber(argument, function, call.start);
+        }
+        if (call.filter() != null) {
+            Token place = call.filter().start;
+            Expr condition =
+                    Types.require(binder.apply(call.filter().condition()), ColumnType.BOOLEAN, "FILTER", place);
+            argument = Calls.choose(List.of(condition), List.of(argument, Types.BARE_NULL), place);
+        }
+        return new Aggregate(kind, argument, typeOf(kind, argument.type()), fraction);
+    }
+
+    private static Expr.DoubleLiteral fraction(Expr written, Token place) {
+        if (Types.isNumber(written.type())
+                && Types.cast(written, ColumnType.DOUBLE) instanceof Expr.DoubleLiteral fraction
+                && fraction.value() >= 0
+                && fraction.value() <= 1) {
+            return fraction;
+        }
+        throw SqlErrors.bad(place, "a percentile's fraction must be a number from 0 to 1, such as 0.95");
+    }
+
+    private static boolean needsNumber(Kind kind, Expr argument) {
+        return switch (kind) {
+            case SUM, AVG, VAR_SAMP, VAR_POP, STDDEV_SAMP, STDDEV_POP, PERCENTILE_CONT -> true;
+            case PERCENTILE_DISC -> argument.type() != ColumnType.TIMESTAMP;
+            case COUNT, COUNT_DISTINCT, MIN, MAX, FIRST_VALUE, LAST_VALUE -> false;
+        };
+    }
+
+    private static ColumnType typeOf(Kind kind, ColumnType argument) {
+        return switch (kind) {
+            case COUNT, COUNT_DISTINCT -> ColumnType.BIGINT;
+            case SUM -> Types.widened(argument);
+            case AVG, VAR_SAMP, VAR_POP, STDDEV_SAMP, STDDEV_POP, PERCENTILE_CONT -> ColumnType.DOUBLE;
+            case MIN, MAX, FIRST_VALUE, LAST_VALUE, PERCENTILE_DISC -> argument;
+        };
+    }
+}

@@ -1,0 +1,49 @@
+package dev.millrace.sql.planner;
+
+import dev.millrace.records.Limits;
+import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Ranking;
+import dev.millrace.sql.syntax.SqlErrors;
+import dev.millrace.sql.syntax.SqlParser.ConditionContext;
+import dev.millrace.sql.syntax.SqlParser.SelectContext;
+import dev.millrace.sql.syntax.SqlParser.SortKeyContext;
+import dev.millrace.sql.syntax.Tokens;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Plans ORDER BY and LIMIT. */
+final class Rankings {
+    private Rankings() {}
+
+    static boolean isRanked(SelectContext select) {
+        return !select.sortKey().isEmpty() || select.limit() != null;
+    }
+
+    /** The binder gives an expression over the group row. */
+    static @Nullable Ranking plan(SelectContext select, Function<ConditionContext, Expr> binder) {
+        if (!isRanked(select)) {
+            return null;
+        }
+        List<Ranking.SortKey> keys = new ArrayList<>();
+        for (SortKeyContext key : select.sortKey()) {
+            RequestPlanner.checkCount(keys.size() + 1, Limits.SORT_KEYS, "ORDER BY keys", key.start);
+            boolean descending = key.DESC() != null;
+            keys.add(new Ranking.SortKey(binder.apply(key.condition()), descending, nullsFirst(key, descending)));
+        }
+        return new Ranking(List.copyOf(keys), Types.limit(select.limit()));
+    }
+
+    /** NULL is the least value, as it is among GROUP BY keys. */
+    private static boolean nullsFirst(SortKeyContext key, boolean descending) {
+        if (key.nulls == null) {
+            return !descending;
+        }
+        return switch (Tokens.keyword(key.nulls)) {
+            case "FIRST" -> true;
+            case "LAST" -> false;
+            default -> throw SqlErrors.bad(key.nulls, "NULLS takes FIRST or LAST");
+        };
+    }
+}
