@@ -106,7 +106,7 @@ public final class Node implements Backend {
         log = new Log(environment, messenger, ticks, memory);
         Transfers transfers = new Transfers(environment, messenger);
         tables = new TableHost(environment, ticks, log, transfers, memory);
-        ShardMail mail = new ShardMail(messenger, ticks.view());
+        ShardMail mail = new ShardMail(environment.loop(), messenger, ticks.view());
         partials = new PartialRouter(messenger, environment.clock(), ticks, mail);
         folds = new FoldStage(environment, ticks, Remit.ordinary(environment, memory, tables), partials::send);
         HeavyFolds heavyFolds = new HeavyFolds(environment, ticks, mail, tables, memory);

@@ -10,6 +10,8 @@ final class Node {
     /** Best first. */
     enum Health {
         WELL,
+        /** It is well again after an outage, and it is too soon for the one who asks to go back. */
+        RETURNING,
         /** It answers, but has lately been unable to serve. */
         AILING,
         SILENT
@@ -17,6 +19,7 @@ final class Node {
 
     private static final long PROBE_GAP_MS = 200;
     private static final long AILING_MS = 1000;
+    private static final long LEAST_OUTAGE_MS = 2000;
     private static final long BACKLOG_HALF_LIFE_MS = 2000;
 
     private final URI url;
@@ -25,6 +28,8 @@ final class Node {
     private volatile boolean everAnswered;
     private volatile long heardAtMs = Long.MIN_VALUE / 2;
     private volatile long nextProbeAtMs = Long.MIN_VALUE / 2;
+    private volatile long unwellSinceMs;
+    private volatile long returnedAtMs = Long.MIN_VALUE / 2;
     private volatile long backlogMs;
     private volatile long backlogAtMs = Dispatcher.nowMs();
 
@@ -43,6 +48,12 @@ final class Node {
         return health;
     }
 
+    /** As it looks to someone who stays away for this long after an outage. */
+    Health health(long returnDelayMs) {
+        Health now = health;
+        return now == Health.WELL && Dispatcher.nowMs() < returnedAtMs + returnDelayMs ? Health.RETURNING : now;
+    }
+
     boolean everAnswered() {
         return everAnswered;
     }
@@ -57,13 +68,13 @@ final class Node {
     }
 
     void onServed() {
-        health = Health.WELL;
+        become(Health.WELL);
     }
 
     /** It may go on passing probes, so it is left alone for a while first. */
     void onFailedToServe() {
         if (health == Health.WELL) {
-            health = Health.AILING;
+            become(Health.AILING);
             nextProbeAtMs = Dispatcher.nowMs() + AILING_MS;
         }
     }
@@ -72,7 +83,7 @@ final class Node {
         if (health == Health.WELL) {
             nextProbeAtMs = Dispatcher.nowMs();
         }
-        health = Health.SILENT;
+        become(Health.SILENT);
     }
 
     /** If true, the caller must probe the node and then call {@link #onProbed}. */
@@ -81,7 +92,7 @@ final class Node {
     }
 
     void onProbed(Health found) {
-        health = found;
+        become(found);
         nextProbeAtMs = Dispatcher.nowMs() + PROBE_GAP_MS;
         probing.set(false);
     }
@@ -94,5 +105,16 @@ final class Node {
     /** An old report fades, or a node that everyone has left would never be tried again. */
     long backlogMs() {
         return backlogMs >> Math.min(Long.SIZE - 1, (Dispatcher.nowMs() - backlogAtMs) / BACKLOG_HALF_LIFE_MS);
+    }
+
+    private void become(Health next) {
+        if (health == Health.WELL && next != Health.WELL) {
+            unwellSinceMs = Dispatcher.nowMs();
+        } else if (health != Health.WELL
+                && next == Health.WELL
+                && Dispatcher.nowMs() - unwellSinceMs >= LEAST_OUTAGE_MS) {
+            returnedAtMs = Dispatcher.nowMs();
+        }
+        health = next;
     }
 }

@@ -15,9 +15,13 @@ public final class Route {
     /** Only this share of a busy node's producers leave at a time, so that they do not flood another together. */
     private static final double MOVE_CHANCE = 0.125;
 
+    /** Routes go back to a node over this time, few at first, so that its code is compiled before it has much to do. */
+    private static final long RETURN_OVER_MS = 20_000;
+
     private final Dispatcher dispatcher;
     private final List<Node> nodes;
     private final int standIn;
+    private final long returnDelayMs;
     private Node home;
     private long nextMoveAtMs = Dispatcher.nowMs();
 
@@ -26,6 +30,8 @@ public final class Route {
         this.nodes = nodes;
         home = nodes.get(Math.floorMod(turn, nodes.size()));
         standIn = Math.floorMod(standInTurn, nodes.size());
+        returnDelayMs =
+                (long) (RETURN_OVER_MS * Math.sqrt(ThreadLocalRandom.current().nextDouble()));
     }
 
     /** The thread on which this route is used. */
@@ -43,10 +49,10 @@ public final class Route {
             if (excluded.test(node)) {
                 continue;
             }
-            if (node.health() == Node.Health.WELL) {
+            if (healthOf(node) == Node.Health.WELL) {
                 return node;
             }
-            if (best == null || node.health().compareTo(best.health()) < 0) {
+            if (best == null || healthOf(node).compareTo(healthOf(best)) < 0) {
                 best = node;
             }
         }
@@ -78,10 +84,14 @@ public final class Route {
         nextMoveAtMs = nowMs + MOVE_GAP_MS;
         ThreadLocalRandom random = ThreadLocalRandom.current();
         Node other = nodes.get(random.nextInt(nodes.size()));
-        if (other.health() == Node.Health.WELL
+        if (healthOf(other) == Node.Health.WELL
                 && home.backlogMs() > 2 * other.backlogMs() + LEAST_GAIN_MS
                 && random.nextDouble() < MOVE_CHANCE) {
             home = other;
         }
+    }
+
+    private Node.Health healthOf(Node node) {
+        return node.health(returnDelayMs);
     }
 }

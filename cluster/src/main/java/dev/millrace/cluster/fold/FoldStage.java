@@ -64,12 +64,14 @@ public final class FoldStage {
     private final Environment environment;
     private final TickLink ticks;
     private final Remit remit;
+    private final FoldPace pace;
     private final ClusterView view;
     private final Consumer<LanePartial> output;
 
     private final List<Folder> folders = new ArrayList<>();
     private final PriorityQueue<Job> live =
             new PriorityQueue<>(Comparator.comparingLong(job -> job.first().key()));
+    private final Deque<Job> liveInHand = new ArrayDeque<>();
     private final Deque<Job> spare = new ArrayDeque<>();
 
     /** Jobs that wait for a table to reach their tick, aside so that other streams go on. */
@@ -84,7 +86,6 @@ public final class FoldStage {
     private long moreExpectedFrom = Long.MAX_VALUE;
     private long unfinishedWork;
     private long queuedBytes;
-    private double nanosPerRow = 100;
 
     public FoldStage(Environment environment, TickLink ticks, Remit remit, Consumer<LanePartial> output) {
         this.environment = environment;
@@ -92,6 +93,7 @@ public final class FoldStage {
         this.output = output;
         view = ticks.view();
         this.remit = remit;
+        pace = new FoldPace(environment.clock());
         remit.tables().onProgress(() -> {
             if (!awaitingTables.isEmpty()) {
                 run();
@@ -163,18 +165,19 @@ public final class FoldStage {
         return queuedBytes > remit.budgetBytes();
     }
 
-    /** How long a new job would wait. */
+    /** How long a new job would wait. A node that has just turned slow knows it first by the age of its jobs. */
     public double backlogMs() {
-        return unfinishedWork * msPerRow() + (awaitingTables.isEmpty() ? 0 : waitMs(awaitingTables.element()));
+        return Math.max(queueMs(), ageMs(liveInHand.peek()));
     }
 
-    /** With all folders at work. It is measured from hand-over to result, so it grows when the node is short of CPU. */
+    /** With all folders at work. */
     public double msPerRow() {
-        return nanosPerRow / 1e6 / folderCount();
+        return pace.msPerRow() / folderCount();
     }
 
-    public long oldestWaitMs() {
-        return live.isEmpty() ? 0 : waitMs(live.element());
+    /** The backlog that routing has not relieved. One job that is stuck in a folder is no reason to refuse records. */
+    public double queueMs() {
+        return Math.max(unfinishedWork * msPerRow() + ageMs(awaitingTables.peek()), ageMs(live.peek()));
     }
 
     /** Builds the graphs. In a large cluster most nodes never fold, so it waits for a sign that this one will. */
@@ -208,15 +211,19 @@ public final class FoldStage {
         if (!live.isEmpty() || !spare.isEmpty()) {
             prepare();
         }
-        double share = recentWork.perMsAt(environment.clock().steadyMs()) * nanosPerRow / 1e6;
+        double share = recentWork.perMsAt(environment.clock().steadyMs()) * pace.msPerRow();
+        double backlogMs = unfinishedWork * pace.msPerRow();
+        int needed = 1 + (int) Math.max(share / SHARE_PER_FOLDER, backlogMs / BACKLOG_PER_FOLDER_MS);
         for (int index = 0; index < folders.size(); index++) {
-            Folder folder = folders.get(index);
-            if (folder.isIdle()) {
-                Job job = takeNext(index * SHARE_PER_FOLDER <= share
-                        || index * BACKLOG_PER_FOLDER_MS <= unfinishedWork * nanosPerRow / 1e6);
-                if (job != null) {
-                    start(job, folder);
-                }
+            Job job = folders.get(index).taskCount() == 0 ? takeNext(index < needed) : null;
+            if (job != null) {
+                start(job, folders.get(index));
+            }
+        }
+        // With its next job in hand, a folder need not stand idle until the loop has heard of the last.
+        for (Folder folder : folders.subList(0, Math.min(needed, folders.size()))) {
+            if (folder.taskCount() == 1 && spare.isEmpty() && isNextReady(live)) {
+                start(live.remove(), folder);
             }
         }
         long closedThrough = closedThrough();
@@ -256,7 +263,7 @@ public final class FoldStage {
 
     private boolean isNextReady(Queue<Job> queue) {
         while (!queue.isEmpty() && knowsQueriesOf(queue.element())) {
-            if (hasTablesOf(queue.element()) || waitMs(queue.element()) > MOST_TABLE_WAIT_MS) {
+            if (hasTablesOf(queue.element()) || ageMs(queue.element()) > MOST_TABLE_WAIT_MS) {
                 return true;
             }
             awaitingTables.add(queue.remove());
@@ -265,7 +272,7 @@ public final class FoldStage {
     }
 
     private void requeueAwaitingTables() {
-        awaitingTables.removeIf(job -> (hasTablesOf(job) || waitMs(job) > MOST_TABLE_WAIT_MS)
+        awaitingTables.removeIf(job -> (hasTablesOf(job) || ageMs(job) > MOST_TABLE_WAIT_MS)
                 && queueOf(job).add(job));
     }
 
@@ -277,10 +284,6 @@ public final class FoldStage {
         return job.batches().stream().allMatch(batch -> remit.tables().joinedTo(batch.ref()) != null);
     }
 
-    private long waitMs(Job job) {
-        return environment.clock().steadyMs() - job.queuedAtMs();
-    }
-
     /** A tick's own changes take effect after its batches, so the tick before it is enough. */
     private boolean knowsQueriesOf(Job job) {
         return job.newestTickIndex() <= view.tickIndex() + 1;
@@ -289,7 +292,10 @@ public final class FoldStage {
     private void start(Job job, Folder folder) {
         long startedNanos = environment.clock().steadyNanos();
         Consumer<List<LanePartial>> finish = partials -> {
-            measure(job.work(), environment.clock().steadyNanos() - startedNanos);
+            pace.measure(
+                    job.work(),
+                    folder.busyNanos(startedNanos, environment.clock().steadyNanos()));
+            liveInHand.remove(job);
             unfinishedWork -= job.work();
             queuedBytes -= job.bytes();
             job.then().accept(partials);
@@ -302,15 +308,13 @@ public final class FoldStage {
         } else if (job.spareLanes() != null) {
             folder.foldAlone(job.batches(), view.catalog(), job.spareLanes(), finish);
         } else {
+            liveInHand.add(job);
             folder.fold(job.batches(), view.catalog(), closedThrough(), finish);
         }
     }
 
-    /** Large jobs and long ones weigh more, so a node that turns slow soon knows it, and one pause moves the estimate only so far. */
-    private void measure(long work, long elapsedNanos) {
-        double sample = Math.min((double) elapsedNanos / work, 8 * nanosPerRow);
-        double weight = Math.min(1.0 / 16, Math.max(work / 250_000.0, elapsedNanos / 250e6));
-        nanosPerRow = Math.max(1, nanosPerRow + (sample - nanosPerRow) * weight);
+    private double ageMs(@Nullable Job job) {
+        return job == null ? 0 : (double) (environment.clock().steadyMs() - job.queuedAtMs());
     }
 
     private long closedThrough() {

@@ -59,6 +59,7 @@ final class Folder {
     private final Remit remit;
     private final MegaGraph graph = Engine.newGraph(ClusterView.PARTITIONS);
     private final List<OpenPartial> open = new ArrayList<>();
+    private long lastEndedNanos = Long.MIN_VALUE;
 
     Folder(Remit remit, ClusterView view) {
         this.remit = remit;
@@ -75,8 +76,15 @@ final class Folder {
                 () -> {});
     }
 
-    boolean isIdle() {
-        return queue.size() == 0;
+    int taskCount() {
+        return queue.size();
+    }
+
+    /** Notes that a job has ended, and says how long it took, apart from its wait for the job before. */
+    long busyNanos(long handedOverNanos, long endedNanos) {
+        long beganNanos = Math.max(handedOverNanos, lastEndedNanos);
+        lastEndedNanos = endedNanos;
+        return endedNanos - beganNanos;
     }
 
     void apply(List<Change> changes) {

@@ -72,7 +72,7 @@ public final class HeavyFolds implements Ticks.Listener {
     }
 
     private void offer(List<LoadedBatch> batches, FoldStage stage) {
-        if (!stage.isFull() && stage.oldestWaitMs() < LONGEST_WAIT_MS) {
+        if (!stage.isFull() && stage.queueMs() < LONGEST_WAIT_MS) {
             stage.fold(batches, () -> {});
             environment.loop().execute(stage::run);
         }

@@ -1,22 +1,34 @@
 package dev.millrace.cluster.fold;
 
 import dev.millrace.cluster.coverage.LanePartial;
+import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.ShardId;
+import dev.millrace.engine.Lane;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
 /** Sends a partial to every replica of its lane, each getting only its own partitions. */
 public final class ShardMail {
+    /** Replicas that wait for their turn get their pieces once subscribers have had the first replica's results. */
+    private static final long LATER_TURNS_MS = 50;
+
+    /** Owners, by the mask of the partitions that they are sent. */
+    private record Recipients(Map<Integer, List<String>> atOnce, Map<Integer, List<String>> later) {}
+
+    private final Loop loop;
     private final Messenger messenger;
     private final ClusterView view;
-    private final Map<Integer, List<String>> ownersByPartitionMask = new TreeMap<>();
+    private final Map<Lane, Recipients> recipientsByLane = new EnumMap<>(Lane.class);
     private long layoutVersion = -1;
 
-    public ShardMail(Messenger messenger, ClusterView view) {
+    public ShardMail(Loop loop, Messenger messenger, ClusterView view) {
+        this.loop = loop;
         this.messenger = messenger;
         this.view = view;
     }
@@ -25,27 +37,37 @@ public final class ShardMail {
     public void send(LanePartial partial) {
         if (layoutVersion != view.layoutVersion()) {
             layoutVersion = view.layoutVersion();
-            findOwners();
+            recipientsByLane.clear();
         }
-        ownersByPartitionMask.forEach((mask, owners) -> {
+        Recipients recipients = recipientsByLane.computeIfAbsent(
+                partial.lane(), lane -> new Recipients(ownersOf(lane, true), ownersOf(lane, false)));
+        send(partial, recipients.atOnce());
+        if (!recipients.later().isEmpty()) {
+            long waitMs = Math.min(LATER_TURNS_MS, partial.epochEnd() + LATER_TURNS_MS - view.time());
+            loop.schedule(Math.max(0, waitMs), () -> send(partial, recipients.later()));
+        }
+    }
+
+    private void send(LanePartial partial, Map<Integer, List<String>> ownersByMask) {
+        ownersByMask.forEach((mask, owners) -> {
             if ((mask & partial.partitionMask()) != 0) {
                 messenger.sendAll(owners, partial.only(mask));
             }
         });
     }
 
-    private void findOwners() {
+    private Map<Integer, List<String>> ownersOf(Lane lane, boolean firstTurn) {
         Map<String, Integer> masks = new TreeMap<>();
-        for (int partition = 0; partition < ClusterView.PARTITIONS; partition++) {
-            for (Member replica : view.replicaMembers(partition)) {
-                if (replica.up()) {
-                    masks.merge(replica.address(), 1 << partition, Integer::sum);
+        ShardId.allOf(lane).forEach(shard -> {
+            for (Member replica : view.replicaMembers(shard.partition())) {
+                if (replica.up() && (view.roles().turnOf(replica.address(), shard) == 0) == firstTurn) {
+                    masks.merge(replica.address(), 1 << shard.partition(), Integer::sum);
                 }
             }
-        }
-        ownersByPartitionMask.clear();
-        masks.forEach((owner, mask) -> ownersByPartitionMask
-                .computeIfAbsent(mask, unused -> new ArrayList<>())
-                .add(owner));
+        });
+        Map<Integer, List<String>> ownersByMask = new TreeMap<>();
+        masks.forEach((owner, mask) ->
+                ownersByMask.computeIfAbsent(mask, unused -> new ArrayList<>()).add(owner));
+        return ownersByMask;
     }
 }

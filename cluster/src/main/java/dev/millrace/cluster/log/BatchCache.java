@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The batches that queries are about to run on. Each goes soon after its tick, so that few outlive a collection. */
 final class BatchCache {
-    private static final long AFTER_TICK_MS = 400;
+    private static final long AFTER_TICK_MS = 150;
     private static final long WITHOUT_TICK_MS = 5_000;
 
     private record Held(Bytes rows, long arrivedMs) {}

@@ -107,7 +107,7 @@ public final class Dispatcher implements Ticks.Listener {
 
     /** How long a new job would wait on this node. The neighbours that are working for it share what is unrouted. */
     public double waitMs() {
-        double waitMs = Math.max(load.now().backlogMs(), (double) stage.oldestWaitMs());
+        double waitMs = load.queueMs();
         if (unrouted.isEmpty()) {
             return waitMs;
         }

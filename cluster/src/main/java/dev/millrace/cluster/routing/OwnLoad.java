@@ -30,6 +30,11 @@ public final class OwnLoad {
         return new Load(stage.backlogMs() + parseWaitMs.getAsDouble(), stage.msPerRow());
     }
 
+    /** What admission goes by. */
+    double queueMs() {
+        return stage.queueMs() + parseWaitMs.getAsDouble();
+    }
+
     /** With the requests that have been let in, and will soon be folded. */
     public Load soon() {
         Load now = now();

@@ -9,6 +9,7 @@ import dev.millrace.cluster.ticks.Envelope;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Root;
 import dev.millrace.cluster.ticks.TickLink;
+import dev.millrace.cluster.view.Roles;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
@@ -55,6 +56,7 @@ public final class Sequencer implements Root {
     private @Nullable String knownLeader;
     private long reviewAtMs;
     private long proposedAtMs;
+    private long busyUntilMs = Long.MIN_VALUE;
     private long lastReviewTime;
 
     public Sequencer(Environment environment, Messenger messenger, long shardBudget) {
@@ -161,13 +163,15 @@ public final class Sequencer implements Root {
         if (agreed.isEmpty() || unapplied.size() >= MOST_UNAPPLIED_PROPOSALS) {
             return 2;
         }
-        long periodMs = state.view().roles().tickPeriodMs();
+        Roles roles = state.view().roles();
+        boolean busy = !waiting.isEmpty() || environment.clock().steadyMs() < busyUntilMs;
+        long periodMs = busy ? roles.busyTickPeriodMs() : roles.tickPeriodMs();
         long sinceRoundTimeMs = Math.floorMod(agreed.getAsLong(), periodMs);
         long roundTime = agreed.getAsLong() - sinceRoundTimeMs;
         long lastTime = unapplied.isEmpty() ? state.view().time() : unapplied.lastKey();
         if (roundTime > lastTime) {
             propose(raft, roundTime);
-        } else if (environment.clock().steadyMs() - proposedAtMs >= 2 * periodMs) {
+        } else if (environment.clock().steadyMs() - proposedAtMs >= 2 * roles.tickPeriodMs()) {
             // The clocks have gone back. Time creeps until they catch up, so that records are still taken.
             propose(raft, lastTime + 1);
         }
@@ -179,6 +183,9 @@ public final class Sequencer implements Root {
         waiting.values().removeIf(envelope -> !state.isNew(envelope));
         List<Decision> decisions = new ArrayList<>(admissions.values());
         proposedAtMs = environment.clock().steadyMs();
+        if (!waiting.isEmpty()) {
+            busyUntilMs = proposedAtMs + state.view().roles().tickPeriodMs();
+        }
         // A review must see what the previous one decided.
         if (proposedAtMs >= reviewAtMs && state.view().time() >= lastReviewTime) {
             reviewAtMs = proposedAtMs + REVIEW_GAP_MS;

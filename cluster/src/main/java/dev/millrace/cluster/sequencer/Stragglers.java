@@ -16,7 +16,7 @@ import java.util.function.ToLongFunction;
  * work, so one that trails the best is short of CPU, whatever the load is. A new leader starts with no suspicions.
  */
 final class Stragglers {
-    /** Lags move in steps of an epoch, and healthy replicas may be seen one apart. */
+    /** Healthy replicas take turns, and so may be almost this far apart. */
     private static final long TRAILING_MS = 200;
 
     private static final long BACKLOGGED_MS = 100;
@@ -80,7 +80,7 @@ final class Stragglers {
                 .limit(ClusterView.COPIES)
                 .filter(member -> member.up() && reports.of(member) != null)
                 .toList();
-        addWorseThanBest(replicas, member -> lagMs(member, partition), TRAILING_MS, slow);
+        addWorseThanBest(replicas, member -> healthOf(member).strain().overdueMs()[partition], TRAILING_MS, slow);
         addWorseThanBest(replicas, member -> healthOf(member).backlogMs(), BACKLOGGED_MS, slow);
     }
 
@@ -90,15 +90,6 @@ final class Stragglers {
         members.stream()
                 .filter(member -> delayMs.applyAsLong(member) > 2 * bestMs + marginMs)
                 .forEach(member -> slow.add(member.id()));
-    }
-
-    private long lagMs(Member member, int partition) {
-        return healthOf(member).shards().stream()
-                .filter(progress -> progress.shard().partition() == partition
-                        && !progress.shard().lane().isHeavy())
-                .mapToLong(NodeReport.ShardProgress::lagMs)
-                .max()
-                .orElse(0);
     }
 
     private NodeReport.Health healthOf(Member member) {

@@ -16,6 +16,7 @@ import dev.millrace.engine.ResultBlock;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -186,6 +187,7 @@ final class Replica {
         List<Member> others = new ArrayList<>(view.replicaMembers(shard.partition()));
         others.removeIf(member -> member.address().equals(context.environment().address()));
         Collections.rotate(others, shard.partition());
+        others.sort(Comparator.comparing(member -> view.warming().contains(member.id())));
         List<String> up =
                 others.stream().filter(Member::up).map(Member::address).toList();
         context.transfer().search(up, new CheckpointTransfer.CheckpointRequest(shard, laterThan), outcome -> {

@@ -49,7 +49,7 @@ final class ShardRun {
     private static final Pace HEAVY = new Pace(400, 500_000);
 
     /** How much later each turn closes an epoch. It is about as long as the first takes to close and deliver it. */
-    private static final long TURN_MS = 60;
+    private static final long TURN_MS = 80;
 
     /** So far into a long epoch, the last one's results are out. Partitions then prepare their windows in turn. */
     private static final long LULL_MS = 300;

@@ -61,4 +61,7 @@ public sealed interface Change {
 
     /** What one SQL statement writes to a table. It is no part of the view: every node's copy of the table takes it. */
     record RowsWritten(int tableId, Bytes rows, int[] kept) implements Change {}
+
+    /** The owners that are down, or have not long been back. They leave the first turn to other replicas. */
+    record WarmingChanged(List<Integer> memberIds) implements Change {}
 }

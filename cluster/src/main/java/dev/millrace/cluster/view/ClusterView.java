@@ -34,6 +34,7 @@ public final class ClusterView {
     private final List<List<Integer>> replicas = new ArrayList<>(Collections.nCopies(PARTITIONS, List.of()));
     private final Map<Lane, HeavyLane> heavyLanes = new EnumMap<>(Lane.class);
     private List<String> voters = List.of();
+    private List<Integer> warming = List.of();
     private Change.Cut cut = new Change.Cut(0, 1);
     private boolean overloaded;
     private long producerLimit;
@@ -103,6 +104,11 @@ public final class ClusterView {
 
     public List<String> voters() {
         return voters;
+    }
+
+    /** See {@link Change.WarmingChanged}. */
+    public List<Integer> warming() {
+        return warming;
     }
 
     public Change.Cut cut() {
@@ -194,6 +200,8 @@ public final class ClusterView {
             membersByAddress.put(member.address(), member);
         } else if (change instanceof Change.ReplicasChanged changed) {
             replicas.set(changed.partition(), changed.memberIds());
+        } else if (change instanceof Change.WarmingChanged changed) {
+            warming = changed.memberIds();
         } else {
             voters = ((Change.VotersChanged) change).addresses();
         }
@@ -206,6 +214,7 @@ public final class ClusterView {
         changes.add(new Change.ProducerLimitChanged(producerLimit));
         changes.add(new Change.LossAccepted(lossAcceptedThrough));
         changes.add(new Change.VotersChanged(voters));
+        changes.add(new Change.WarmingChanged(warming));
         tokens.all().forEach(token -> changes.add(new Change.TokenChanged(token)));
         members.forEach(member -> changes.add(new Change.MemberChanged(member)));
         for (int partition = 0; partition < PARTITIONS; partition++) {

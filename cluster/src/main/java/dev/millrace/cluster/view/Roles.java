@@ -24,6 +24,8 @@ public final class Roles {
     private static final int DIRECT_PARTIAL_NODES = 8;
 
     private static final int MOST_OWNERS_TAKING_TURNS = 12;
+    private static final int QUICK_TICK_NODES = 5;
+
     private static final long SHORTEST_TICK_MS = 20;
 
     private final ClusterView view;
@@ -73,16 +75,26 @@ public final class Roles {
      */
     public int turnOf(String address, ShardId shard) {
         refresh();
-        if (shard.lane() != Lane.WHOLE_SECONDS || owners.size() > MOST_OWNERS_TAKING_TURNS) {
+        if (shard.lane() != Lane.WHOLE_SECONDS || !ownersTakeTurns()) {
             return 0;
         }
         return Math.max(0, turns.get(shard.partition()).indexOf(address));
+    }
+
+    public boolean ownersTakeTurns() {
+        refresh();
+        return owners.size() <= MOST_OWNERS_TAKING_TURNS;
     }
 
     /** Each divides 200, so that the long panes close on a tick. Large clusters trade delay for fewer messages. */
     public long tickPeriodMs() {
         int nodes = active().size();
         return nodes <= FLAT_TREE_NODES ? SHORTEST_TICK_MS : nodes <= 64 ? 25 : nodes <= 400 ? 40 : 50;
+    }
+
+    /** While records keep coming. Each waits for a tick, and between a few nodes ticks cost little. */
+    public long busyTickPeriodMs() {
+        return active().size() <= QUICK_TICK_NODES ? tickPeriodMs() / 2 : tickPeriodMs();
     }
 
     /**
@@ -115,7 +127,7 @@ public final class Roles {
         return member.isReserve() ? CHECK_IN_PERIOD_MS : reportPeriodMs();
     }
 
-    /** First turns are shared out evenly. A replica that is down, or was added to take another's place, goes last. */
+    /** First turns are shared out evenly. A replica that is down, warming up or added in another's place goes last. */
     private List<List<String>> shareOutTurns() {
         List<List<String>> byPartition = new ArrayList<>();
         Map<Integer, Integer> firstTurns = new HashMap<>();
@@ -124,6 +136,7 @@ public final class Roles {
             List<Member> ordered = new ArrayList<>(replicas);
             ordered.sort(Comparator.comparing(
                             (Member member) -> !member.up() || replicas.indexOf(member) >= ClusterView.COPIES)
+                    .thenComparing(member -> view.warming().contains(member.id()))
                     .thenComparing(member -> firstTurns.getOrDefault(member.id(), 0)));
             ordered.stream().limit(1).forEach(first -> firstTurns.merge(first.id(), 1, Integer::sum));
             byPartition.add(ordered.stream().map(Member::address).toList());
