@@ -60,6 +60,23 @@ class RepeatedRequestsTest {
         assertRefused(scene.node(1).sql("DROP QUERY later", new ProducerNumber("p", 1)), ErrorCode.UNKNOWN_QUERY);
     }
 
+    @Test
+    void aNumberedStatementKeepsItsReplyWhateverBecomesOfItsStream() {
+        String create = "CREATE QUERY late AS SELECT extra FROM t";
+        assertRefused(scene.node(0).sql(create, new ProducerNumber("p", 0)), ErrorCode.UNKNOWN_STREAM);
+        scene.await(scene.node(0).sql("CREATE STREAM t (k INT)", null));
+        assertRefused(scene.node(0).sql(create, new ProducerNumber("p", 1)), ErrorCode.BAD_SQL);
+        scene.await(scene.node(0).sql("ALTER STREAM t ADD COLUMN extra INT", null));
+
+        assertRefused(scene.node(1).sql(create, new ProducerNumber("p", 0)), ErrorCode.UNKNOWN_STREAM);
+        assertRefused(scene.node(1).sql(create, new ProducerNumber("p", 1)), ErrorCode.BAD_SQL);
+
+        var created = scene.await(scene.node(1).sql(create, new ProducerNumber("p", 2)));
+        scene.await(scene.node(0).sql("DROP QUERY late; DROP STREAM t", null));
+        assertThat(scene.await(scene.node(2).sql(create, new ProducerNumber("p", 2))))
+                .isEqualTo(created);
+    }
+
     private CompletableFuture<Ack> send(int node, long number, long id) {
         Bytes body = Bytes.of(("{\"id\": " + id + "}").getBytes(StandardCharsets.UTF_8));
         return scene.node(node).ingest("s", RecordFormat.NDJSON, body, new ProducerNumber("p", number));

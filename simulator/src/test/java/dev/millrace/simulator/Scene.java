@@ -76,11 +76,16 @@ final class Scene {
     }
 
     void subscribe(int node, String query) {
+        subscribe(node, query, 0);
+    }
+
+    void subscribe(int node, String query, long after) {
         Subscriber subscriber = (more, sent) -> {
             lines.addAll(more);
             sent.run();
         };
-        await(node(node).subscribe(List.of(new Cursor(query, 0L)), subscriber)).start();
+        await(node(node).subscribe(List.of(new Cursor(query, after)), subscriber))
+                .start();
     }
 
     /** The query must select one integer, and give one row in each window. */

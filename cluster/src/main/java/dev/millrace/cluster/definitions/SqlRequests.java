@@ -28,9 +28,11 @@ import dev.millrace.sql.plan.QueryPlan;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -97,12 +99,21 @@ public final class SqlRequests {
     /** Safe on any thread. Gives what is left to do on the loop. */
     private Runnable compileNow(Request request, Map<String, Schema> schemas, boolean viewIsFresh) {
         List<Statement> statements;
+        Set<String> consulted = new HashSet<>();
         try {
-            statements = SqlCompiler.compile(request.text(), name -> schemas.get(name.key()));
+            statements = SqlCompiler.compile(request.text(), name -> {
+                consulted.add(name.key());
+                return schemas.get(name.key());
+            });
             if (!(statements.get(0) instanceof Statement.Ask)) {
                 request.caller().require(Role.DEFINE);
             }
         } catch (MillraceException error) {
+            if (request.number() != null
+                    && !consulted.isEmpty()
+                    && request.caller().has(Role.DEFINE)) {
+                return () -> refuseForGood(request, error, viewIsFresh);
+            }
             return viewIsFresh
                     ? () -> request.reply().completeExceptionally(error)
                     : () -> refuseUnlessChanged(request, schemas, error);
@@ -124,6 +135,16 @@ public final class SqlRequests {
                 reply(request, outcome, notices);
             }
         });
+    }
+
+    /** A copy that is held up elsewhere might compile later, and one may have been applied already. The sequencer knows. */
+    private void refuseForGood(Request request, MillraceException error, boolean viewIsFresh) {
+        if (viewIsFresh) {
+            Definition refusal = new Definition.OfRefusal(new Outcome.Refused(error.code(), error.getMessage()));
+            ticks.submit(asSubmission(request, List.of(refusal)), outcome -> reply(request, outcome, Map.of()));
+        } else {
+            ticks.afterFreshTick(() -> compile(request, true), request.reply()::completeExceptionally);
+        }
     }
 
     /** A statement may be bad only because this node has yet to hear of a new stream or column. */
@@ -164,6 +185,10 @@ public final class SqlRequests {
                 definitions.add(new Definition.OfDrop((Statement.DropQuery) statement));
             }
         }
+        return asSubmission(request, definitions);
+    }
+
+    private static Submission asSubmission(Request request, List<Definition> definitions) {
         Bytes text = Bytes.of(request.text().getBytes(StandardCharsets.UTF_8));
         long digest = ~((long) text.checksum() << Integer.SIZE | text.length());
         return new Submission.Definitions(request.caller(), definitions, request.number(), digest);

@@ -42,6 +42,9 @@ record Start(List<QueryInfo> lives, long after, boolean fromNow) {
         if (after < 0) {
             throw new MillraceException(ErrorCode.BAD_REQUEST, "\"after\" of query " + cursor.name() + " is negative");
         }
+        if (after > 0) {
+            lives = view.catalog().rememberedLives(lives.get(0).name());
+        }
         QueryInfo oldest = lives.get(0);
         if (after > 0 && after < Math.min(view.catalog().forgottenThrough(oldest.name()), oldest.givesAfter())) {
             throw new MillraceException(

@@ -87,7 +87,7 @@ final class Track {
 
     /** Takes in the drops and new lives that the catalog shows. */
     void refresh(Catalog catalog) {
-        for (QueryInfo known : catalog.lives(life.name())) {
+        for (QueryInfo known : catalog.rememberedLives(life.name())) {
             if (known.id() > newestId || lives.containsKey(known.id())) {
                 lives.put(known.id(), known);
                 newestId = Math.max(newestId, known.id());

@@ -54,7 +54,8 @@ final class SpanCopy {
         reader = new ReplicaReader(context.messenger());
         from = span.from();
         to = span.to();
-        List<QueryInfo> queries = view.catalog().queries().stream()
+        List<QueryInfo> queries = view.catalog()
+                .rememberedQueries()
                 .filter(query -> query.shard().equals(context.shard())
                         && query.registration().startsAt() < to
                         && query.endsAt() > from)

@@ -58,6 +58,8 @@ final class Draft {
             results.add(dropStream(drop.statement()));
         } else if (definition instanceof Definition.OfQuery query) {
             results.add(resultOf(queries.create(query)));
+        } else if (definition instanceof Definition.OfRefusal refusal) {
+            throw refusal.refused().toException();
         } else {
             Statement.DropQuery drop = ((Definition.OfDrop) definition).statement();
             QueryInfo dropped = queries.drop(drop.name(), drop.line());

@@ -15,11 +15,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The streams and queries. A dropped query stays until its results expire and the log is cut past its end. A name's lives
- * are forgotten oldest first, so those that remain have no gap between them.
+ * The streams and queries. A dropped query stays until its results expire and the log is cut past its end. It is
+ * then among the {@link ExpiredLives} for a while. A name's lives go oldest first, so those that remain have no gap.
  */
 public final class Catalog {
     private record Expiry(long time, QueryInfo query) {}
@@ -32,6 +33,7 @@ public final class Catalog {
     private final PriorityQueue<Expiry> droppedByExpiry = new PriorityQueue<>(Comparator.comparingLong(Expiry::time)
             .thenComparingLong(expiry -> expiry.query().id()));
     private final ForgottenLives forgotten = new ForgottenLives();
+    private final ExpiredLives expired = new ExpiredLives(forgotten::add);
 
     private final Map<String, QueryInfo> understudiesByKey = new LinkedHashMap<>();
     private final Map<Integer, TableInfo> tables = new LinkedHashMap<>();
@@ -83,8 +85,16 @@ public final class Catalog {
         return Collections.unmodifiableCollection(queries.values());
     }
 
+    /** Those of {@link #queries}, and the expired lives that are remembered, in order of id. */
+    public Stream<QueryInfo> rememberedQueries() {
+        return Stream.concat(expired.all().stream(), queries.values().stream())
+                .sorted(Comparator.comparingLong(QueryInfo::id));
+    }
+
+    /** It may have expired. */
     public @Nullable QueryInfo query(long id) {
-        return queries.get(id);
+        QueryInfo kept = queries.get(id);
+        return kept != null ? kept : expired.withId(id);
     }
 
     public int liveQueryCount() {
@@ -112,6 +122,14 @@ public final class Catalog {
     /** The registrations that have given windows under this name, oldest first. */
     public List<QueryInfo> lives(Name name) {
         return livesByKey.getOrDefault(name.key(), List.of());
+    }
+
+    /** As {@link #lives}, after any expired ones that are remembered. */
+    public List<QueryInfo> rememberedLives(Name name) {
+        List<QueryInfo> earlier = expired.named(name);
+        return earlier.isEmpty()
+                ? lives(name)
+                : Stream.concat(earlier.stream(), lives(name).stream()).toList();
     }
 
     /** As {@link #lives}, for a name from a subscription. */
@@ -185,11 +203,11 @@ public final class Catalog {
             if (query.isUnderstudy()) {
                 continue;
             }
-            forgotten.add(query);
             List<QueryInfo> lives = new ArrayList<>();
             for (QueryInfo life : lives(query.name())) {
                 if (life.startsAt() == query.startsAt() && life.id() <= query.id()) {
                     queries.remove(life.id());
+                    expired.add(life);
                 } else {
                     lives.add(life);
                 }

@@ -228,7 +228,7 @@ public final class ClusterView {
             }
         }
         catalog.tables().forEach(table -> changes.add(new Change.TableChanged(table)));
-        catalog.queries().forEach(query -> changes.add(new Change.QueryCreated(query)));
+        catalog.rememberedQueries().forEach(query -> changes.add(new Change.QueryCreated(query)));
         changes.add(catalog.forgotten().snapshot());
         return new Snapshot(tickIndex, time, nextOffsets.clone(), changes);
     }
@@ -240,6 +240,7 @@ public final class ClusterView {
         members.clear();
         membersByAddress.clear();
         snapshot.changes().forEach(this::apply);
+        catalog.forgetExpiredBy(cut.time());
         nextOffsets = snapshot.nextOffsets().clone();
         tickIndex = standingsSinceTick = snapshot.tickIndex();
         time = snapshot.time();

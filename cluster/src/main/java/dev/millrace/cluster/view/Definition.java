@@ -42,4 +42,7 @@ public sealed interface Definition {
     record OfJoin(int line, Name stream, Name table, int schemaChecksum) implements Definition {}
 
     record OfRows(Name table, int line, int schemaChecksum, Bytes rows, int[] kept) implements Definition {}
+
+    /** Stands for numbered statements that did not compile against the catalog, so that every copy gets one reply. */
+    record OfRefusal(Outcome.Refused refused) implements Definition {}
 }

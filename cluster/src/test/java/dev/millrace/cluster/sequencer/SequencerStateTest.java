@@ -121,7 +121,9 @@ class SequencerStateTest {
             assertThat(ticks.encode(copy.apply(proposal))).isEqualTo(ticks.encode(state.apply(proposal)));
             assertThat(snapshots.encode(copy.snapshot())).isEqualTo(snapshots.encode(state.snapshot()));
         }
-        assertThat(copy.view().catalog().forgottenThrough(Name.unquoted("q0"))).isPositive();
+        Name name = Name.unquoted("q0");
+        assertThat(copy.view().catalog().rememberedLives(name))
+                .hasSizeGreaterThan(copy.view().catalog().lives(name).size());
     }
 
     private Proposal randomProposal(Random random, int step) {

@@ -90,14 +90,14 @@ final class QueryLivesTest {
     }
 
     @Test
-    void aCursorInsideAForgottenLifeIsRefused() {
+    void aCursorInsideAnExpiredLifeIsRefused() {
         QueryInfo brief = rig.script.create("r", Rig.ALERTS, 1_000);
         rig.world.runFor(2_000);
         rig.script.drop(brief);
         long endsAt = rig.script.lives("r").get(0).endsAt();
         rig.cutEverySecond(500);
         rig.world.runFor(5_000);
-        assertThat(rig.script.view.catalog().query(brief.id())).isNull();
+        assertThat(rig.script.view.catalog().lives(brief.name())).isEmpty();
         rig.script.create("r", Rig.ALERTS, Rig.DAY_MS);
         rig.world.runFor(1_000);
         rig.node(3).machine.execute(rig.node(3)::replaceView);

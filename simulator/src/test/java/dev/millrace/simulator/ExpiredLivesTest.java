@@ -1,0 +1,62 @@
+package dev.millrace.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.records.Ack;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ExpiredLivesTest {
+    private static final String CREATE = "CREATE QUERY brief WITH (retention = '1 second') AS SELECT id FROM s";
+
+    private final Scene scene = new Scene(3, "SELECT id FROM s");
+
+    @Test
+    void aCursorInAnExpiredLifeIsRefusedOnlyIfItMissedAResult() {
+        long lastWindowEnd = liveExpireAndLiveAgain();
+        // Each replica in turn learns from the others what was deleted.
+        for (int node = 0; node < 3; node++) {
+            scene.machine(node).kill();
+            scene.machine(node).disk().wipe();
+            scene.world.runFor(5_000);
+        }
+
+        assertThatThrownBy(() -> scene.subscribe(0, "brief", lastWindowEnd - 1))
+                .hasMessageContaining("past its retention");
+        scene.subscribe(1, "brief", lastWindowEnd);
+        scene.world.runFor(1_000);
+
+        assertThat(scene.lines).filteredOn(ResultLine.Ended.class::isInstance).hasSize(1);
+        assertThat(scene.results()).containsExactly(2L);
+    }
+
+    @Test
+    void aThousandExpiredLivesLaterOnlyTheEndIsKnown() {
+        long lastWindowEnd = liveExpireAndLiveAgain();
+        for (String statement : List.of(CREATE, "DROP QUERY brief")) {
+            String forEach = IntStream.range(0, 1_000)
+                    .mapToObj(number -> statement.replace("brief", "other" + number))
+                    .collect(Collectors.joining(";"));
+            scene.await(scene.node(0).sql(forEach, null));
+        }
+        scene.world.runFor(25_000);
+
+        assertThatThrownBy(() -> scene.subscribe(0, "brief", lastWindowEnd))
+                .hasMessageContaining("a dropped query named brief");
+    }
+
+    private long liveExpireAndLiveAgain() {
+        scene.await(scene.node(0).sql(CREATE, null));
+        Ack first = scene.await(scene.ingest(0, 1, 1));
+        scene.world.runFor(1_000);
+        scene.await(scene.node(0).sql("DROP QUERY brief", null));
+        scene.world.runFor(35_000);
+        scene.await(scene.node(0).sql("CREATE QUERY brief AS SELECT id FROM s", null));
+        scene.await(scene.ingest(0, 2, 1));
+        return first.acceptedAt() + 1;
+    }
+}
