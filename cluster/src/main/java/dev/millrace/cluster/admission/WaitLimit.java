@@ -7,22 +7,27 @@ import dev.millrace.cluster.runtime.FadingSum;
  * loose until the queue has stood for a while. After a gap in the ticks, as in a failover, it is looser still.
  */
 final class WaitLimit {
-    private static final long LOOSE_MS = 200;
-    private static final long TIGHT_MS = 30;
-    private static final long STANDING_AFTER_MS = 800;
-    private static final long STAYS_TIGHT_MS = 300;
+    record Terms(long looseMs, long tightMs, long standingAfterMs, long staysTightMs) {
+        static final Terms USUAL = new Terms(200, 30, 800, 300);
+
+        /** For low priority. It has shortened a queue before the usual terms would call that standing. */
+        static final Terms STRICT = new Terms(100, 15, 200, 1000);
+    }
+
     private static final long USUAL_TICK_GAP_MS = 150;
     private static final long MOST_LEEWAY_MS = 1000;
 
     /** The work that a gap held up takes several times as long to clear, since new work keeps coming. */
     private final FadingSum leewayMs = new FadingSum(1500);
 
+    private final Terms terms;
     private long shortAtMs;
     private long tightUntilMs = Long.MIN_VALUE;
     private long tickAtMs;
     private boolean ticking;
 
-    WaitLimit(long nowMs) {
+    WaitLimit(Terms terms, long nowMs) {
+        this.terms = terms;
         shortAtMs = nowMs;
     }
 
@@ -39,11 +44,11 @@ final class WaitLimit {
     /** By how much this wait is over the limit. It is negative if under. */
     double excessMs(double waitMs, long nowMs) {
         double countedMs = waitMs - leewayMs.at(nowMs);
-        if (countedMs <= TIGHT_MS) {
+        if (countedMs <= terms.tightMs) {
             shortAtMs = nowMs;
-        } else if (nowMs < tightUntilMs || nowMs - shortAtMs > STANDING_AFTER_MS) {
-            tightUntilMs = nowMs + STAYS_TIGHT_MS;
+        } else if (nowMs < tightUntilMs || nowMs - shortAtMs > terms.standingAfterMs) {
+            tightUntilMs = nowMs + terms.staysTightMs;
         }
-        return countedMs - (nowMs < tightUntilMs ? TIGHT_MS : LOOSE_MS);
+        return countedMs - (nowMs < tightUntilMs ? terms.tightMs : terms.looseMs);
     }
 }

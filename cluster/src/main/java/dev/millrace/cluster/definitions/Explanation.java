@@ -114,7 +114,8 @@ final class Explanation {
         listing.add(
                 "groups",
                 !windowed.keptValues().isEmpty() ? "by_value" : windowed.keys().isEmpty() ? "1" : "by_key",
-                (windowed.keptValues().isEmpty() ? "" : "one for each distinct value under each key; ") + "each is read once for every window, which is every " + windowed.slideMs() + " ms");
+                (windowed.keptValues().isEmpty() ? "" : "one for each distinct value under each key; ")
+                        + "each is read once for every window, which is every " + windowed.slideMs() + " ms");
         listing.add("panes", String.valueOf(panes), "at most, for each group; a slide with no records has none");
         listing.add(
                 "bytes_per_group",

@@ -9,6 +9,7 @@ import dev.millrace.records.Ack;
 import dev.millrace.records.EncodedRows;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
+import dev.millrace.records.Priority;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
@@ -77,7 +78,8 @@ final class Intake {
             Bytes body,
             @Nullable ProducerNumber number,
             CompletableFuture<Ack> reply) {
-        MillraceException refusal = refusal();
+        MillraceException refusal =
+                refusal(StreamInfo.priorityOf(ticks.view().catalog().findStream(name)));
         if (refusal != null) {
             refuse(reply, refusal);
             return;
@@ -86,7 +88,7 @@ final class Intake {
         ticks.findStream(name, stream -> parse(stream, format, body, number, ticket), ticket::fail);
     }
 
-    private @Nullable MillraceException refusal() {
+    private @Nullable MillraceException refusal(Priority priority) {
         if (ticks.self() != null && ticks.silenceMs() > CUT_OFF_MS) {
             return new MillraceException(
                     ErrorCode.UNAVAILABLE,
@@ -95,7 +97,13 @@ final class Intake {
         if (store.isFull() || copier.areHoldersFull()) {
             return Copier.diskFull();
         }
-        if (unansweredBytes > unansweredLimitBytes || parsing.isFull()) {
+        // A flood of one priority leaves room for those above it.
+        double room = switch (priority) {
+            case LOW -> 0.5;
+            case NORMAL -> 1;
+            case HIGH -> 1.5;
+        };
+        if (unansweredBytes > room * unansweredLimitBytes || parsing.shareFilled() > room) {
             long retryMs = Math.max(MIN_RETRY_MS, Math.min(MAX_RETRY_MS, Math.round(answerMs)));
             return new MillraceException(ErrorCode.OVERLOADED, "too many records are waiting on this node", retryMs);
         }

@@ -39,8 +39,8 @@ final class ParseQueue {
         });
     }
 
-    boolean isFull() {
-        return waitingBytes > BYTES_PER_CPU * environment.cpuCount();
+    double shareFilled() {
+        return (double) waitingBytes / (BYTES_PER_CPU * environment.cpuCount());
     }
 
     /** The age of the oldest body would tell of a flood only once it had grown to several times the limit. */

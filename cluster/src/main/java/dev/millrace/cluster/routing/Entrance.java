@@ -1,9 +1,11 @@
 package dev.millrace.cluster.routing;
 
 import dev.millrace.cluster.admission.Admission;
+import dev.millrace.cluster.admission.Sender;
 import dev.millrace.cluster.log.Log;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.cluster.tables.TableHost;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.records.Ack;
@@ -20,6 +22,7 @@ public final class Entrance {
     private final Clock clock;
     private final Ticks ticks;
     private final Log log;
+    private final TableHost tables;
     private final Admission admission;
     private final Router router;
     private final Neighbourhood neighbourhood;
@@ -31,6 +34,7 @@ public final class Entrance {
 
     public Entrance(Router.Context node, Log log, Admission admission, Dispatcher dispatcher, OwnLoad load) {
         this.log = log;
+        tables = node.tables();
         this.admission = admission;
         this.load = load;
         clock = node.environment().clock();
@@ -53,14 +57,15 @@ public final class Entrance {
                     "this node has had no tick for 2 s; nothing was applied, so send it to another node"));
             return;
         }
-        MillraceException refusal = admission.clusterRefusal(request.number());
+        Sender sender = admission.senderOf(request.stream(), request.number());
+        MillraceException refusal = admission.clusterRefusal(sender);
         if (refusal != null) {
             reply.completeExceptionally(refusal);
             return;
         }
         load.onOffered(request.work());
         if (choose(request) instanceof Router.Choice.SendTo send) {
-            admission.charge(request.number(), request.work());
+            admission.charge(sender, request.work());
             forwarding.send(request, send.neighbour(), counting(reply, rows -> rowsRoutedOn += rows));
         } else {
             runHere(request, counting(reply, rows -> rowsRunHere += rows));
@@ -89,12 +94,14 @@ public final class Entrance {
     }
 
     private void runHere(Ingest request, CompletableFuture<Ack> reply) {
-        MillraceException refusal = admission.nodeRefusal(request.number());
+        Sender sender = admission.senderOf(request.stream(), request.number());
+        MillraceException tooManyChanges = tables.refusal(request.stream());
+        MillraceException refusal = tooManyChanges != null ? tooManyChanges : admission.nodeRefusal(sender);
         if (refusal != null) {
             reply.completeExceptionally(refusal);
             return;
         }
-        admission.charge(request.number(), request.work());
+        admission.charge(sender, request.work());
         load.onLetIn(request.work());
         log.ingest(request.stream(), request.format(), request.body(), request.number(), reply);
     }

@@ -2,9 +2,9 @@ package dev.millrace.cluster.routing;
 
 import dev.millrace.cluster.fold.LoadedBatch;
 import dev.millrace.cluster.fold.ShardMail;
-import dev.millrace.cluster.fold.TableSource;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.tables.TableHost;
 import dev.millrace.cluster.ticks.TickLink;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -38,7 +38,7 @@ public interface Router {
             Messenger messenger,
             TickLink ticks,
             ShardMail mail,
-            TableSource tables,
+            TableHost tables,
             Supplier<Load> load,
             long memoryBytes) {}
 

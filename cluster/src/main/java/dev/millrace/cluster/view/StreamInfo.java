@@ -3,6 +3,7 @@ package dev.millrace.cluster.view;
 import dev.millrace.records.Name;
 import dev.millrace.records.Priority;
 import dev.millrace.records.Schema;
+import org.jspecify.annotations.Nullable;
 
 public record StreamInfo(int id, Name name, Schema schema, long createdAt, long retentionMs, Priority priority) {
     public StreamInfo(int id, Name name, Schema schema, long createdAt, long retentionMs) {
@@ -11,5 +12,10 @@ public record StreamInfo(int id, Name name, Schema schema, long createdAt, long 
 
     public StreamInfo withSchema(Schema newSchema) {
         return new StreamInfo(id, name, newSchema, createdAt, retentionMs, priority);
+    }
+
+    /** A stream that this node has yet to hear of counts as normal. */
+    public static Priority priorityOf(@Nullable StreamInfo stream) {
+        return stream == null ? Priority.NORMAL : stream.priority;
     }
 }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class WaitLimitTest {
-    private final WaitLimit limit = new WaitLimit(0);
+    private final WaitLimit limit = new WaitLimit(WaitLimit.Terms.USUAL, 0);
     private long nowMs;
 
     @Test

@@ -13,6 +13,7 @@ import dev.millrace.records.ColumnType;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.MillraceException;
+import dev.millrace.records.Priority;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.encoding.RowsWriter;
 import dev.millrace.records.text.RecordFormat;
@@ -22,6 +23,7 @@ import dev.millrace.simulator.world.Machine;
 import dev.millrace.simulator.world.World;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +58,11 @@ public final class CountingCluster {
 
     /** A task of the fold step costs as much as {@code tasksPerFold} others. */
     public CountingCluster(long seed, int size, String router, int streams, int tasksPerFold) {
+        this(seed, size, router, Collections.nCopies(streams, Priority.NORMAL), tasksPerFold);
+    }
+
+    /** With a stream for each of these priorities. */
+    public CountingCluster(long seed, int size, String router, List<Priority> streams, int tasksPerFold) {
         world = new World(seed);
         List<String> founders = IntStream.range(0, Math.min(5, size))
                 .mapToObj(CountingCluster::addressOf)
@@ -159,12 +166,13 @@ public final class CountingCluster {
                 && status.join().nodes().size() == size;
     }
 
-    private void define(int streams) {
+    private void define(List<Priority> streams) {
         StringBuilder sql = new StringBuilder();
         List<Cursor> cursors = new ArrayList<>();
-        for (int number = 0; number < streams; number++) {
+        for (int number = 0; number < streams.size(); number++) {
             String name = streamName(number);
-            sql.append("CREATE STREAM %s (k BIGINT); CREATE QUERY n_%s AS SELECT COUNT(*) AS n".formatted(name, name))
+            sql.append("CREATE STREAM %s (k BIGINT) WITH (priority = '%s');".formatted(name, streams.get(number)))
+                    .append(" CREATE QUERY n_%s AS SELECT COUNT(*) AS n".formatted(name))
                     .append(" FROM TUMBLE(%s, accepted_at, INTERVAL '200' MILLISECOND) GROUP BY window_end;"
                             .formatted(name));
             cursors.add(new Cursor("n_" + name, null));
