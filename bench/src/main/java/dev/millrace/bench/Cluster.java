@@ -1,9 +1,14 @@
 package dev.millrace.bench;
 
+import dev.millrace.client.ClientOptions;
 import java.util.List;
 
 /** The cluster under test, already running. Nodes are named by their addresses, as in its status. */
 public interface Cluster extends Pausable {
+
+    /** What a client needs in order to be let in. */
+    ClientOptions clientOptions();
+
     /** The nodes' processes now, or none if they are not ours to see. */
     List<Long> pids();
 

@@ -17,7 +17,6 @@ import dev.millrace.bench.measure.ProcessMeter;
 import dev.millrace.bench.workload.Load;
 import dev.millrace.bench.workload.StormQuery;
 import dev.millrace.bench.workload.Workload;
-import dev.millrace.client.ClientOptions;
 import dev.millrace.client.MillraceClient;
 import dev.millrace.client.ProducerOptions;
 import dev.millrace.records.ErrorCode;
@@ -76,13 +75,13 @@ public final class StormRun {
         workload = Workload.of(settings.seed(), settings.load());
         ledger = new Ledger(workload.schedule(), scratch);
         client = MillraceClient.connect(
-                cluster.urls(), ClientOptions.DEFAULTS.withThreads(Math.min(cores, MOST_CLIENT_THREADS)));
+                cluster.urls(), cluster.clientOptions().withThreads(Math.min(cores, MOST_CLIENT_THREADS)));
         session = new Session(client, workload, ledger, share);
         standing = new StandingQueries(session);
         producers = new Producers(session, this::producerOptions, settings.format(), cores);
-        stall = new Stall(settings.scenario().stalledSubscribers(), cluster.urls());
+        stall = new Stall(settings.scenario().stalledSubscribers(), cluster);
         churn = new Churn(session, observer);
-        late = new LateQueries(session, cluster.urls(), observer);
+        late = new LateQueries(session, cluster, observer);
         nodeMeter = new ProcessMeter(cluster::pids);
     }
 

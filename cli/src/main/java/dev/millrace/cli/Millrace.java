@@ -2,14 +2,17 @@ package dev.millrace.cli;
 
 import dev.millrace.cli.client.AcceptLossCommand;
 import dev.millrace.cli.client.AlarmsCommand;
+import dev.millrace.cli.client.AuditCommand;
 import dev.millrace.cli.client.IngestCommand;
 import dev.millrace.cli.client.SqlCommand;
 import dev.millrace.cli.client.StandingCommand;
 import dev.millrace.cli.client.StatusCommand;
 import dev.millrace.cli.client.TailCommand;
 import dev.millrace.cli.client.Terminal;
+import dev.millrace.cli.client.TokenCommand;
 import dev.millrace.cli.local.ClusterCommand;
 import dev.millrace.cli.local.NodeCommand;
+import dev.millrace.cli.security.SecureCommand;
 import dev.millrace.cli.storm.BenchCommand;
 import dev.millrace.cli.storm.DemoCommand;
 import dev.millrace.records.MillraceException;
@@ -55,6 +58,9 @@ public final class Millrace {
             StandingCommand.DeclareLost.class,
             StandingCommand.Activate.class,
             AcceptLossCommand.class,
+            SecureCommand.class,
+            TokenCommand.class,
+            AuditCommand.class,
             DemoCommand.class,
             BenchCommand.class);
 

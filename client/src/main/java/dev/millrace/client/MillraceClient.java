@@ -40,7 +40,7 @@ public final class MillraceClient implements AutoCloseable {
 
     private MillraceClient(List<URI> nodes, ClientOptions options) {
         this.options = options;
-        transport = new Transport(nodes, options.threads(), options.connections());
+        transport = new Transport(nodes, options.threads(), options.connections(), options.credentials());
         route = transport.requestRoute(List.of());
         policy = new CallPolicy(options.timeout().toMillis(), COMPILED_BYTES_PER_MS, true, false);
     }

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * What an operator chooses for a node.
  *
  * @param join as in {@link NodeOptions}; empty for a node that runs alone
- * @param insecure whether it may listen beyond loopback
+ * @param security the folder of its certificate, or null to run without tokens and TLS
+ * @param insecure whether it may then listen beyond loopback
  * @param reserve as in {@link NodeOptions}
  */
 public record NodeConfig(
@@ -22,6 +23,7 @@ public record NodeConfig(
         List<Address> join,
         @Nullable String rack,
         String router,
+        @Nullable Path security,
         boolean insecure,
         boolean reserve) {
 
@@ -33,6 +35,7 @@ public record NodeConfig(
                 join.stream().map(Address::toString).collect(Collectors.joining(",")),
                 Objects.requireNonNullElse(rack, ""),
                 router,
+                Objects.toString(security, ""),
                 Boolean.toString(insecure),
                 Boolean.toString(reserve));
     }
@@ -40,6 +43,7 @@ public record NodeConfig(
     static NodeConfig fromArguments(List<String> arguments) {
         String join = arguments.get(2);
         String rack = arguments.get(3);
+        String security = arguments.get(5);
         return new NodeConfig(
                 Path.of(arguments.get(0)),
                 Address.parse(arguments.get(1)),
@@ -48,8 +52,9 @@ public record NodeConfig(
                         : Stream.of(join.split(",")).map(Address::parse).toList(),
                 rack.isEmpty() ? null : rack,
                 arguments.get(4),
-                Boolean.parseBoolean(arguments.get(5)),
-                Boolean.parseBoolean(arguments.get(6)));
+                security.isEmpty() ? null : Path.of(security),
+                Boolean.parseBoolean(arguments.get(6)),
+                Boolean.parseBoolean(arguments.get(7)));
     }
 
     NodeOptions toOptions(long memoryBytes) {

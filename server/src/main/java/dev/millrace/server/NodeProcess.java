@@ -1,6 +1,7 @@
 package dev.millrace.server;
 
 import dev.millrace.cluster.Node;
+import dev.millrace.cluster.access.Gate;
 import dev.millrace.cluster.access.OpenGate;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.records.MillraceException;
@@ -13,6 +14,8 @@ import dev.millrace.server.runtime.Pools;
 import dev.millrace.server.runtime.Sockets;
 import dev.millrace.server.runtime.StartFailure;
 import dev.millrace.server.runtime.SystemClock;
+import dev.millrace.server.security.Identity;
+import dev.millrace.server.security.Tls;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.ResourceLeakDetector;
 import java.io.UncheckedIOException;
@@ -48,6 +51,8 @@ public final class NodeProcess {
     /** Returns once the node listens. Its threads keep the process alive. Fails with {@link StartFailure}. */
     public static void start(NodeConfig config) {
         checkAddress(config);
+        Identity identity = config.security() == null ? null : Identity.read(config.security(), config.address());
+        Tls tls = identity == null ? null : new Tls(identity);
         if (config.reserve() && (config.join().isEmpty() || config.join().contains(config.address()))) {
             throw new StartFailure("a reserve needs a --join that names only other nodes");
         }
@@ -60,13 +65,13 @@ public final class NodeProcess {
         FileDisk disk = FileDisk.lock(config.dataDir());
         NettyLoop loop = new NettyLoop(Sockets.newLoops("loop", 1).next(), NodeProcess::halt);
         EventLoopGroup httpLoops = cores == 1 ? loop.thread() : Sockets.newLoops("http", Math.min((cores + 1) / 2, 8));
-        HttpServer http = new HttpServer(config.address(), httpLoops, HttpLimits.forMemory(memoryBytes));
+        HttpServer http = new HttpServer(config.address(), httpLoops, HttpLimits.forMemory(memoryBytes), tls);
         Environment environment = new Environment(
                 config.address().toString(),
                 new SystemClock(),
                 loop,
                 new SplittableRandom(new SecureRandom().nextLong()),
-                new PeerNetwork(config.address(), loop, memoryBytes),
+                new PeerNetwork(config.address(), loop, memoryBytes, tls),
                 disk,
                 // Spare threads keep a short fold from queueing behind the shards that close at a whole second.
                 Pools.newComputePool("cpu", 2 * cores - 1, NodeProcess::halt),
@@ -74,9 +79,12 @@ public final class NodeProcess {
                 Pools.newLowPriorityPool("background", Math.max(1, cores / 2), NodeProcess::halt),
                 Pools.newPool("disk", cores == 1 ? 2 : 8, NodeProcess::halt));
         loop.execute(() -> {
-            http.serve(new OpenGate(new Node(environment, config.toOptions(memoryBytes))));
+            Node node = new Node(environment, config.toOptions(memoryBytes));
+            Gate gate = identity == null ? new OpenGate(node) : node.newTokenGate(identity.firstToken());
+            http.serve(gate);
             LOG.info(
-                    "Listening on http://{}, with data in {}, {} cores and {} MiB",
+                    "Listening on {}://{}, with data in {}, {} cores and {} MiB",
+                    tls == null ? "http" : "https",
                     config.address(),
                     config.dataDir(),
                     cores,
@@ -93,9 +101,10 @@ public final class NodeProcess {
             throw new StartFailure(
                     config.address() + " cannot name a node: give an address that other nodes can reach");
         }
-        if (!host.isLoopbackAddress() && !config.insecure()) {
+        if (!host.isLoopbackAddress() && config.security() == null && !config.insecure()) {
             throw new StartFailure(config.address() + " is not a loopback address, and anyone who can reach it could"
-                    + " read and change everything. Pass --insecure to accept that");
+                    + " read and change everything. Pass --insecure to accept that, or --security with a folder"
+                    + " from 'millrace secure'");
         }
     }
 

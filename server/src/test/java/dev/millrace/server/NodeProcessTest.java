@@ -51,7 +51,7 @@ class NodeProcessTest {
                 System.getProperty("java.class.path"),
                 NodeProcess.class.getName()));
         command.addAll(
-                new NodeConfig(dataDir(), address, List.of(), null, Routers.DEFAULT, false, false).toArguments());
+                new NodeConfig(dataDir(), address, List.of(), null, Routers.DEFAULT, null, false, false).toArguments());
         Path log = scratch.resolve("log");
         Process process = new ProcessBuilder(command)
                 .redirectErrorStream(true)

@@ -1,13 +1,12 @@
 package dev.millrace.bench.driver;
 
+import dev.millrace.bench.Cluster;
 import dev.millrace.bench.LoadClock;
 import dev.millrace.bench.Observer;
 import dev.millrace.bench.reference.LiveQuery;
 import dev.millrace.bench.workload.StormQuery;
-import dev.millrace.client.ClientOptions;
 import dev.millrace.client.MillraceClient;
 import dev.millrace.client.Subscription;
-import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -22,14 +21,14 @@ public final class LateQueries implements AutoCloseable {
 
     private final Session session;
     private final Catalog catalog;
-    private final List<URI> urls;
+    private final Cluster cluster;
     private final Observer observer;
     private final List<Followed> followed = new CopyOnWriteArrayList<>();
     private volatile @Nullable MillraceClient client;
 
-    public LateQueries(Session session, List<URI> urls, Observer observer) {
+    public LateQueries(Session session, Cluster cluster, Observer observer) {
         this.session = session;
-        this.urls = urls;
+        this.cluster = cluster;
         this.observer = observer;
         catalog = new Catalog(session);
     }
@@ -39,7 +38,8 @@ public final class LateQueries implements AutoCloseable {
         if (byTime.isEmpty()) {
             return;
         }
-        MillraceClient own = MillraceClient.connect(urls, ClientOptions.DEFAULTS.withThreads(CLIENT_THREADS));
+        MillraceClient own =
+                MillraceClient.connect(cluster.urls(), cluster.clientOptions().withThreads(CLIENT_THREADS));
         client = own;
         for (Map.Entry<Long, List<StormQuery>> due : byTime.entrySet()) {
             List<String> statements = catalog.createStatements(due.getValue());

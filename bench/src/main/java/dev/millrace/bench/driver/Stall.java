@@ -1,10 +1,9 @@
 package dev.millrace.bench.driver;
 
+import dev.millrace.bench.Cluster;
 import dev.millrace.bench.LoadClock;
 import dev.millrace.bench.workload.Load;
 import dev.millrace.client.MillraceClient;
-import java.net.URI;
-import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -14,13 +13,13 @@ public final class Stall implements AutoCloseable {
     private static final long LOOK_EVERY_NANOS = 50_000_000;
 
     private final int subscribers;
-    private final List<URI> urls;
+    private final Cluster cluster;
     private @Nullable MillraceClient client;
     private volatile BooleanSupplier isOn = () -> false;
 
-    public Stall(int subscribers, List<URI> urls) {
+    public Stall(int subscribers, Cluster cluster) {
         this.subscribers = subscribers;
-        this.urls = urls;
+        this.cluster = cluster;
     }
 
     public void during(Load load, LoadClock clock) {
@@ -33,7 +32,7 @@ public final class Stall implements AutoCloseable {
 
     MillraceClient client() {
         if (client == null) {
-            client = MillraceClient.connect(urls);
+            client = MillraceClient.connect(cluster.urls(), cluster.clientOptions());
         }
         return client;
     }

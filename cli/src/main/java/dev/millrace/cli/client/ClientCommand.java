@@ -1,6 +1,7 @@
 package dev.millrace.cli.client;
 
 import dev.millrace.cli.local.LocalCluster;
+import dev.millrace.cli.security.CredentialFlags;
 import dev.millrace.client.ClientOptions;
 import dev.millrace.client.MillraceClient;
 import dev.millrace.server.runtime.Address;
@@ -17,6 +18,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -43,6 +45,9 @@ abstract class ClientCommand implements Callable<Integer> {
             description = "How long to keep trying a request. Default: ${DEFAULT-VALUE}.")
     private int timeoutSeconds = 10;
 
+    @Mixin
+    private CredentialFlags credentials = new CredentialFlags();
+
     /** Returns the exit code. */
     abstract int run(MillraceClient client) throws IOException;
 
@@ -51,7 +56,8 @@ abstract class ClientCommand implements Callable<Integer> {
         if (timeoutSeconds < 1) {
             throw misuse("--timeout must be at least 1");
         }
-        ClientOptions options = ClientOptions.DEFAULTS.withThreads(1).withTimeout(timeout());
+        ClientOptions options =
+                ClientOptions.DEFAULTS.withThreads(1).withTimeout(timeout()).withCredentials(credentials.read());
         try (MillraceClient client =
                 MillraceClient.connect(urls.stream().map(this::parseUrl).toList(), options)) {
             return run(client);
@@ -87,9 +93,10 @@ abstract class ClientCommand implements Callable<Integer> {
 
     private URI parseUrl(String text) {
         try {
-            return URI.create("http://" + Address.parse(text.replaceAll("^http://|/$", "")));
+            String scheme = text.startsWith("https://") ? "https://" : "http://";
+            return URI.create(scheme + Address.parse(text.replaceAll("^https?://|/$", "")));
         } catch (IllegalArgumentException e) {
-            throw misuse("'" + text + "' is not a URL of the form http://host:port");
+            throw misuse("'" + text + "' is not a URL of the form http://host:port or https://host:port");
         }
     }
 }

@@ -1,5 +1,7 @@
 package dev.millrace.cli.local;
 
+import dev.millrace.cli.security.CredentialFlags;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -53,6 +55,9 @@ public final class ClusterCommand {
                         "How many nodes work from the start. The others wait in reserve. Default: all, unless they are over 32 and outnumber the cores.")
         private @Nullable Integer working;
 
+        @Option(names = "--secure", description = "Use tokens and TLS from now on, with keys made in DIR/security.")
+        private boolean secure;
+
         @Mixin
         private NodeFlags flags = new NodeFlags();
 
@@ -62,17 +67,22 @@ public final class ClusterCommand {
             if (working != null) {
                 cluster.putToWork(working);
             }
+            if (secure) {
+                cluster.secure();
+            }
             cluster.start();
             List<LocalNode> all = cluster.nodes();
-            Objects.requireNonNull(spec)
-                    .commandLine()
-                    .getOut()
-                    .println(
-                            nodes == 1
-                                    ? "1 node is ready at " + all.get(0).url()
-                                    : nodes + " nodes are ready, from "
-                                            + all.get(0).url() + " to "
-                                            + all.get(nodes - 1).url());
+            PrintWriter out = Objects.requireNonNull(spec).commandLine().getOut();
+            out.println(
+                    nodes == 1
+                            ? "1 node is ready at " + all.get(0).url()
+                            : nodes + " nodes are ready, from "
+                                    + all.get(0).url() + " to "
+                                    + all.get(nodes - 1).url());
+            if (cluster.keyring().exists()) {
+                out.println("For the commands: " + CredentialFlags.exports(cluster.keyring()) + " MILLRACE_URL="
+                        + all.get(0).url());
+            }
         }
     }
 

@@ -1,6 +1,8 @@
 package dev.millrace.cli.local;
 
 import dev.millrace.cli.CommandFailure;
+import dev.millrace.cli.security.Keyring;
+import dev.millrace.client.Credentials;
 import dev.millrace.server.NodeConfig;
 import dev.millrace.server.runtime.Address;
 import dev.millrace.server.runtime.IoErrors;
@@ -86,12 +88,32 @@ public final class LocalCluster {
         working = count;
     }
 
+    /** Gives the cluster certificates and a first token. From then on, its nodes always start with them. */
+    public void secure() {
+        if (!keyring().exists()
+                && nodes().stream()
+                        .anyMatch(node ->
+                                Machine.busyPort(Address.parse(node.address())).isPresent())) {
+            throw new CommandFailure("the cluster in " + dir + " runs without security; stop it first");
+        }
+        keyring().equip(HOST, List.of("localhost"), false);
+    }
+
+    /** Where the certificates and first token are, if the cluster is secure. */
+    public Keyring keyring() {
+        return new Keyring(dir.toAbsolutePath().resolve("security"));
+    }
+
+    public Credentials credentials() {
+        return keyring().exists() ? keyring().credentials() : Credentials.NONE;
+    }
+
     /** Starts each node that is not running, and waits until the cluster is ready. */
     public void start() {
         try {
             Path home = Files.createDirectories(dir).toRealPath();
             NodeProcesses processes = new NodeProcesses(home);
-            Readiness readiness = new Readiness(processes);
+            Readiness readiness = new Readiness(processes, new Probe(credentials()));
             try (FileChannel turn = FileChannel.open(
                     home.resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
                 turn.lock();
@@ -209,11 +231,13 @@ public final class LocalCluster {
         List<Address> join =
                 IntStream.range(0, founders).mapToObj(this::addressOf).toList();
         String rack = racks == 0 ? null : "rack-" + id % racks;
-        return new NodeConfig(dataDirOf(home, id), addressOf(id), join, rack, flags.router(), false, reserve);
+        Path security = keyring().exists() ? keyring().folderOf(HOST) : null;
+        return new NodeConfig(dataDirOf(home, id), addressOf(id), join, rack, flags.router(), security, false, reserve);
     }
 
     private LocalNode describe(Path home, int id, long pid) {
-        return new LocalNode(id, URI.create("http://" + addressOf(id)), pid, dataDirOf(home, id));
+        String scheme = keyring().exists() ? "https://" : "http://";
+        return new LocalNode(id, URI.create(scheme + addressOf(id)), pid, dataDirOf(home, id));
     }
 
     private Address addressOf(int id) {

@@ -1,5 +1,6 @@
 package dev.millrace.cli.local;
 
+import dev.millrace.cli.CommandFailure;
 import dev.millrace.server.NodeConfig;
 import dev.millrace.server.NodeProcess;
 import dev.millrace.server.runtime.Address;
@@ -20,7 +21,7 @@ import picocli.CommandLine.Option;
         footerHeading = "%nExamples:%n",
         footer = {
             "  millrace node --data-dir data",
-            "  millrace node --data-dir /srv/millrace --address a:7400 --join a:7400,b:7400,c:7400 --insecure"
+            "  millrace node --data-dir /srv/millrace --address a:7400 --join a:7400,b:7400,c:7400 --security keys"
         })
 public final class NodeCommand implements Callable<Integer> {
     @Option(names = "--data-dir", required = true, paramLabel = "DIR", description = "Where it stores everything.")
@@ -45,6 +46,12 @@ public final class NodeCommand implements Callable<Integer> {
     @Option(names = "--rack", paramLabel = "NAME", description = "Its failure domain. Default: one of its own.")
     private @Nullable String rack;
 
+    @Option(
+            names = "--security",
+            paramLabel = "DIR",
+            description = "Its host's folder from 'millrace secure'. Turns on tokens and TLS.")
+    private @Nullable Path security;
+
     @Option(names = "--insecure", description = "Allow an address beyond loopback, with no tokens and no TLS.")
     private boolean insecure;
 
@@ -58,7 +65,11 @@ public final class NodeCommand implements Callable<Integer> {
     public Integer call() throws InterruptedException {
         // A list of only itself is no use to a node that has lost its disk, so it counts as none.
         List<Address> known = join.stream().allMatch(address::equals) ? List.of() : join;
-        NodeProcess.start(new NodeConfig(dataDir, address, known, rack, flags.router(), insecure, reserve));
+        
+        if (insecure && security != null) {
+            throw new CommandFailure("give either --security or --insecure");
+        }
+        NodeProcess.start(new NodeConfig(dataDir, address, known, rack, flags.router(), security, insecure, reserve));
         new CountDownLatch(1).await();
         return CommandLine.ExitCode.OK;
     }

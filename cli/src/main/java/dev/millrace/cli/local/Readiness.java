@@ -2,10 +2,9 @@ package dev.millrace.cli.local;
 
 import dev.millrace.cli.CommandFailure;
 import dev.millrace.client.transport.Json;
+import dev.millrace.records.ErrorCode;
 import dev.millrace.records.wire.Bytes;
 import java.io.IOException;
-import java.net.HttpURLConnection;
-import java.net.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -19,19 +18,16 @@ import java.util.function.BooleanSupplier;
 final class Readiness {
     private static final Duration STALL_LIMIT = Duration.ofMinutes(2);
     private static final Duration STATUS_GAP = Duration.ofSeconds(1);
-    private static final int PROBE_TIMEOUT_MS = 3_000;
-    private static final int NO_ANSWER = 0;
-    private static final int OK = 200;
-
-    private record Answer(int status, byte[] body) {}
 
     private final NodeProcesses processes;
+    private final Probe probe;
     private final Map<Integer, Process> started = new TreeMap<>();
     private final List<String> problems = new ArrayList<>();
     private final Set<String> statesSeen = new HashSet<>();
     private long progressAtNanos;
 
-    Readiness(NodeProcesses processes) {
+    Readiness(NodeProcesses processes, Probe probe) {
+        this.probe = probe;
         this.processes = processes;
     }
 
@@ -40,12 +36,12 @@ final class Readiness {
     }
 
     void awaitListening(LocalNode node) throws IOException {
-        await(node, "listen", () -> get(node, "/v1/ready").status() != NO_ANSWER);
+        await(node, "listen", () -> probe.get(node, "/v1/ready").status() != Probe.NO_ANSWER);
     }
 
     void awaitReady(List<LocalNode> nodes) throws IOException {
         for (LocalNode node : nodes) {
-            await(node, "become ready", () -> get(node, "/v1/ready").status() == OK);
+            await(node, "become ready", () -> probe.get(node, "/v1/ready").status() == Probe.OK);
         }
         await(nodes.get(0), "find the cluster ready", () -> readStatus(nodes.get(0)));
     }
@@ -90,8 +86,11 @@ final class Readiness {
 
     /** Whether the cluster is ready. A state not seen before counts as progress, and going round in circles does not. */
     private boolean readStatus(LocalNode via) {
-        Answer answer = get(via, "/v1/status");
-        if (answer.status() != OK) {
+        Probe.Answer answer = probe.get(via, "/v1/status");
+        if (answer.status() == ErrorCode.UNAUTHENTICATED.httpStatus()) {
+            throw new CommandFailure("the nodes run, but refuse security/admin.token; put a valid token in that file");
+        }
+        if (answer.status() != Probe.OK) {
             return false;
         }
         Map<String, Object> status = Json.parseObject(Bytes.of(answer.body()));
@@ -107,21 +106,5 @@ final class Readiness {
         List<?> reported = Json.field(status, "problems", List.class);
         reported.forEach(problem -> problems.add(problem.toString()));
         return Json.field(status, "ready", Boolean.class);
-    }
-
-    /** One try at one node, where the client library would try again and elsewhere. */
-    private static Answer get(LocalNode node, String path) {
-        try {
-            HttpURLConnection call =
-                    (HttpURLConnection) node.url().resolve(path).toURL().openConnection(Proxy.NO_PROXY);
-            call.setConnectTimeout(PROBE_TIMEOUT_MS);
-            call.setReadTimeout(PROBE_TIMEOUT_MS);
-            int status = call.getResponseCode();
-            byte[] body = status == OK ? call.getInputStream().readAllBytes() : new byte[0];
-            call.disconnect();
-            return new Answer(status, body);
-        } catch (IOException e) {
-            return new Answer(NO_ANSWER, new byte[0]);
-        }
     }
 }

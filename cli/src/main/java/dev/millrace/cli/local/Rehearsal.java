@@ -33,7 +33,7 @@ public final class Rehearsal {
         Path folder = Path.of(arguments[0]);
         Address address = freeAddress();
         NodeProcess.start(new NodeConfig(
-                folder.resolve("data"), address, List.of(), null, new NodeFlags().router(), false, false));
+                folder.resolve("data"), address, List.of(), null, new NodeFlags().router(), null, false, false));
         String url = "--url=http://" + address;
         Path records = Files.writeString(folder.resolve("records.ndjson"), "{\"k\": 1, \"v\": 2.5}\n");
         Millrace.run("sql", url, STATEMENTS);

@@ -2,11 +2,18 @@ package dev.millrace.cli.storm;
 
 import dev.millrace.bench.Cluster;
 import dev.millrace.cli.CommandFailure;
+import dev.millrace.client.ClientOptions;
+import dev.millrace.client.Credentials;
 import java.net.URI;
 import java.util.List;
 
 /** Someone else's running cluster, whose processes are left alone. */
-record GivenCluster(List<URI> urls) implements Cluster {
+record GivenCluster(List<URI> urls, Credentials credentials) implements Cluster {
+    @Override
+    public ClientOptions clientOptions() {
+        return ClientOptions.DEFAULTS.withCredentials(credentials);
+    }
+
     @Override
     public List<Long> pids() {
         return List.of();

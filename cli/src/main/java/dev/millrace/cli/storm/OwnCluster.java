@@ -4,6 +4,7 @@ import dev.millrace.bench.Cluster;
 import dev.millrace.cli.CommandFailure;
 import dev.millrace.cli.local.LocalCluster;
 import dev.millrace.cli.local.LocalNode;
+import dev.millrace.client.ClientOptions;
 import java.net.URI;
 import java.util.List;
 
@@ -12,6 +13,11 @@ record OwnCluster(LocalCluster local, Signals signals) implements Cluster {
     @Override
     public List<URI> urls() {
         return local.nodes().stream().map(LocalNode::url).toList();
+    }
+
+    @Override
+    public ClientOptions clientOptions() {
+        return ClientOptions.DEFAULTS.withCredentials(local.credentials());
     }
 
     @Override

@@ -6,10 +6,8 @@ import dev.millrace.bench.StormRun;
 import dev.millrace.bench.driver.Share;
 import dev.millrace.cli.CommandFailure;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import picocli.CommandLine.Option;
 
 /** The flags that make a driver one of several. They are given all together, or not at all. */
@@ -30,8 +28,8 @@ final class ShareFlags {
     @Option(names = "--ledger", required = true, paramLabel = "DIR", description = "A new folder, for --merge.")
     private Path folder = Path.of("");
 
-    void run(Settings settings, List<URI> urls, Observer observer) {
-        if (urls.isEmpty()) {
+    void run(Settings settings, GivenCluster cluster, Observer observer) {
+        if (cluster.urls().isEmpty()) {
             throw new CommandFailure("--share needs --urls");
         }
         if (count < 2 || count > Math.min(Share.MOST, settings.subscribers())) {
@@ -39,7 +37,7 @@ final class ShareFlags {
         }
         Share share = new Share(number - 1, count, startSecond * 1000);
         try {
-            StormRun.runShare(settings, share, new GivenCluster(urls), Files.createDirectory(folder), observer);
+            StormRun.runShare(settings, share, cluster, Files.createDirectory(folder), observer);
         } catch (IOException e) {
             throw new CommandFailure("cannot make the new folder " + folder);
         } catch (InterruptedException e) {

@@ -12,6 +12,7 @@ import dev.millrace.bench.scenario.PlainStorm;
 import dev.millrace.bench.scenario.Scenario;
 import dev.millrace.bench.workload.Load;
 import dev.millrace.cli.CommandFailure;
+import dev.millrace.cli.security.CredentialFlags;
 import dev.millrace.records.text.RecordFormat;
 import java.net.URI;
 import java.nio.file.Path;
@@ -22,6 +23,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** An option that is null was left out, and takes the scenario's default. */
@@ -102,6 +104,12 @@ final class StormCommand implements Callable<Integer> {
     @Option(names = "--urls", paramLabel = "URL", split = ",", description = "Use this running cluster.")
     private List<URI> urls = new ArrayList<>();
 
+    @Option(names = "--secure", description = "Start the nodes with tokens and TLS.")
+    private boolean secure;
+
+    @Mixin
+    private CredentialFlags credentials = new CredentialFlags();
+
     @Option(names = "--fault", paramLabel = "KIND", description = "kill or pause a node in the storm.")
     private FaultPlan.@Nullable Kind fault;
 
@@ -133,14 +141,14 @@ final class StormCommand implements Callable<Integer> {
     public Integer call() {
         Scenario scenario = Scenario.named(scenarioName);
         Settings settings = settings(scenario);
-        if (!urls.isEmpty() && (nodes != null || router != null || port != null || fault != null)) {
+        if (!urls.isEmpty() && (nodes != null || router != null || port != null || fault != null || secure)) {
             throw new CommandFailure(
-                    "--urls names a running cluster, so --nodes, --router, --port and --fault do not apply");
+                    "--urls names a running cluster, so --nodes, --router, --port, --fault and --secure do not apply");
         }
         Observer observer = progressOnStandardError();
         observer.say("Seed " + seed);
         if (share != null) {
-            share.run(settings, urls, observer);
+            share.run(settings, new GivenCluster(urls, credentials.read()), observer);
             return 0;
         }
         Report report = shareFolders.isEmpty() ? run(scenario, settings, observer) : merge(settings, observer);
@@ -165,9 +173,12 @@ final class StormCommand implements Callable<Integer> {
         try (Testbed testbed = new Testbed(dir, keep, observer)) {
             if (urls.isEmpty()) {
                 List<String> nodeOptions = router == null ? List.of() : List.of("--router", router);
+                if (secure) {
+                    testbed.useSecurity();
+                }
                 testbed.startCluster(nodeCount, port, nodeCpus, pinned, nodeOptions);
             } else {
-                testbed.useCluster(urls);
+                testbed.useCluster(new GivenCluster(urls, credentials.read()));
             }
             return testbed.run(settings);
         }

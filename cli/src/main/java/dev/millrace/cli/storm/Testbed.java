@@ -8,10 +8,10 @@ import dev.millrace.bench.Shares;
 import dev.millrace.bench.StormRun;
 import dev.millrace.cli.CommandFailure;
 import dev.millrace.cli.local.LocalCluster;
+import dev.millrace.client.Credentials;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -36,7 +36,8 @@ final class Testbed implements AutoCloseable {
     private final boolean keep;
     private final Observer observer;
     private final CountDownLatch closed = new CountDownLatch(1);
-    private volatile Cluster cluster = new GivenCluster(List.of());
+    private boolean secure;
+    private volatile Cluster cluster = new GivenCluster(List.of(), Credentials.NONE);
 
     /** Makes a new folder inside the parent, which by default is the system's temporary folder. */
     Testbed(@Nullable Path parent, boolean keep, Observer observer) {
@@ -60,12 +61,20 @@ final class Testbed implements AutoCloseable {
         if (coreEach) {
             local.holdEachToOneCore();
         }
+        if (secure) {
+            local.secure();
+        }
         cluster = new OwnCluster(local, new Signals());
         local.start();
     }
 
-    void useCluster(List<URI> urls) {
-        cluster = new GivenCluster(urls);
+    /** The cluster that is started next uses tokens and TLS. */
+    void useSecurity() {
+        secure = true;
+    }
+
+    void useCluster(GivenCluster given) {
+        cluster = given;
     }
 
     Report run(Settings settings) {

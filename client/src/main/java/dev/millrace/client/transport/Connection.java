@@ -6,14 +6,21 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.NotSslRecordException;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.security.cert.CertificateException;
+import java.util.Objects;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP/1.1 connection, carrying one exchange at a time. Used only on its dispatcher's thread. */
@@ -32,6 +39,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     private final Dispatcher dispatcher;
     private final Node node;
     private final ConnectionPool pool;
+    private final @Nullable SslHandler tls;
     private final ChannelFuture connected;
     private @Nullable Receiver receiver;
     private boolean reusable;
@@ -42,23 +50,26 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         this.dispatcher = dispatcher;
         this.node = node;
         this.pool = pool;
-        int port = node.url().getPort();
+        tls = node.security().newHandler(node.url());
         connected = dispatcher
                 .newBootstrap()
                 .handler(new ChannelInitializer<Channel>() {
                     @Override
                     protected void initChannel(Channel channel) {
+                        if (tls != null) {
+                            channel.pipeline().addLast(tls);
+                        }
                         channel.pipeline().addLast(new HttpClientCodec(4096, 8192, 1 << 16), Connection.this);
                     }
                 })
-                .connect(node.url().getHost(), port < 0 ? 80 : port);
+                .connect(node.url().getHost(), Security.portOf(node.url()));
         afterConnecting(pool::onConnectEnded);
     }
 
     /** The receiver is never called before this returns. */
     void send(Request request, Receiver replyReceiver) {
         receiver = replyReceiver;
-        if (connected.isSuccess()) {
+        if (opening().isSuccess()) {
             write(request);
         } else {
             afterConnecting(() -> write(request));
@@ -67,8 +78,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
     @SuppressWarnings("FutureReturnValueIgnored") // A failed write reaches exceptionCaught.
     private void write(Request request) {
-        if (!connected.isSuccess()) {
-            fail(connected.cause());
+        if (!opening().isSuccess()) {
+            fail(opening().cause());
         } else if (!closed) {
             connected
                     .channel()
@@ -78,12 +89,31 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
     /** If no socket could even be opened, Netty calls back on a thread of its own. */
     private void afterConnecting(Runnable task) {
-        connected.addListener(done -> dispatcher.execute(task));
+        connected.addListener(done -> opening().addListener(opened -> dispatcher.execute(task)));
+    }
+
+    /** The step that must end before a request is sent: connecting, and then any handshake. */
+    private Future<?> opening() {
+        return tls != null && connected.isSuccess() ? tls.handshakeFuture() : connected;
     }
 
     static String describe(Node node, Throwable cause) {
-        String what = cause instanceof ConnectException ? "could not connect" : cause.getMessage();
-        return node.url() + ": " + (what != null ? what : cause.getClass().getSimpleName());
+        return node.url() + ": " + reason(cause);
+    }
+
+    private static String reason(Throwable failure) {
+        if (failure instanceof ConnectException) {
+            return "could not connect";
+        } else if (failure instanceof NotSslRecordException) {
+            return "it does not speak TLS";
+        } else if (failure instanceof CertificateException) {
+            return "its certificate is not trusted: " + failure.getMessage();
+        } else if (failure.getCause() != null
+                && (failure instanceof SSLException || failure instanceof DecoderException)) {
+            return reason(failure.getCause());
+        }
+        return Objects.requireNonNullElse(
+                failure.getMessage(), failure.getClass().getSimpleName());
     }
 
     long idleForMs() {

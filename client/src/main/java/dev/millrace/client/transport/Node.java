@@ -23,6 +23,7 @@ final class Node {
     private static final long BACKLOG_HALF_LIFE_MS = 2000;
 
     private final URI url;
+    private final Security security;
     private final AtomicBoolean probing = new AtomicBoolean();
     private volatile Health health = Health.WELL;
     private volatile boolean everAnswered;
@@ -33,15 +34,21 @@ final class Node {
     private volatile long backlogMs;
     private volatile long backlogAtMs = Dispatcher.nowMs();
 
-    Node(URI url) {
-        if (!"http".equals(url.getScheme()) || url.getHost() == null) {
+    Node(URI url, Security security) {
+        if (!("http".equals(url.getScheme()) || Security.isEncrypted(url)) || url.getHost() == null) {
             throw new MillraceException(ErrorCode.BAD_REQUEST, url + " is not a node's URL, such as http://host:port");
         }
+        security.prepareFor(url);
         this.url = url;
+        this.security = security;
     }
 
     URI url() {
         return url;
+    }
+
+    Security security() {
+        return security;
     }
 
     Health health() {

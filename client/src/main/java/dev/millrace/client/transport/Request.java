@@ -48,6 +48,10 @@ public record Request(
             headers.add(HttpHeaderNames.CONTENT_TYPE, contentType)
                     .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length());
         }
+        String authorization = node.security().authorization();
+        if (authorization != null) {
+            headers.add(HttpHeaderNames.AUTHORIZATION, authorization);
+        }
         if (number != null) {
             headers.add("Producer-Id", number.producerId()).add("Producer-Seq", Long.toString(number.sequence()));
         }

@@ -1,5 +1,6 @@
 package dev.millrace.client.transport;
 
+import dev.millrace.client.Credentials;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.wire.Bytes;
@@ -22,14 +23,16 @@ public final class Transport implements AutoCloseable {
     private static final int MOST_FEED_HOMES = 32;
 
     private final Map<URI, Node> nodesByUrl = new ConcurrentHashMap<>();
+    private final Security security;
     private final List<Node> nodes;
     private final Threads requestThreads;
     private final Threads feedThreads;
 
-    public Transport(List<URI> urls, int threads, int connections) {
+    public Transport(List<URI> urls, int threads, int connections, Credentials credentials) {
         if (urls.isEmpty()) {
             throw new IllegalArgumentException("the client needs the URL of at least one node");
         }
+        security = new Security(credentials);
         nodes = nodesAt(urls);
         requestThreads = new Threads("millrace-requests", threads, connections, Integer.MAX_VALUE);
         feedThreads = new Threads("millrace-feeds", threads, connections, MOST_FEED_HOMES);
@@ -47,7 +50,7 @@ public final class Transport implements AutoCloseable {
     private List<Node> nodesAt(List<URI> urls) {
         return urls.stream()
                 .distinct()
-                .map(url -> nodesByUrl.computeIfAbsent(url, Node::new))
+                .map(url -> nodesByUrl.computeIfAbsent(url, key -> new Node(key, security)))
                 .toList();
     }
 

@@ -11,7 +11,7 @@ import java.net.InetAddress;
  * Keeps web pages out. A page on another site shows itself by its {@code Origin}. One that has pointed its own name at
  * the loopback address shows itself by its {@code Host}.
  */
-record BrowserGuard(String ownHost, boolean checksHost) {
+record BrowserGuard(String ownHost, boolean checksHost, String scheme) {
     void check(HttpHeaders headers) {
         String host = headers.get(HttpHeaderNames.HOST);
         if (checksHost && host != null && !isLocal(withoutPort(host))) {
@@ -19,7 +19,7 @@ record BrowserGuard(String ownHost, boolean checksHost) {
                     ErrorCode.FORBIDDEN, "this node listens on loopback, and refuses the Host '" + host + "'");
         }
         String origin = headers.get(HttpHeaderNames.ORIGIN);
-        if (origin != null && !origin.equalsIgnoreCase("http://" + host)) {
+        if (origin != null && !origin.equalsIgnoreCase(scheme + host)) {
             throw new MillraceException(ErrorCode.FORBIDDEN, "this node refuses the foreign Origin '" + origin + "'");
         }
     }

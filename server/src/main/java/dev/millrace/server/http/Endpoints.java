@@ -19,6 +19,7 @@ final class Endpoints {
             post("/v1/subscribe", QueryEndpoints::subscribe, READ),
             get("/v1/alarms", QueryEndpoints::raised, READ),
             get("/v1/status", NodeEndpoints::status, READ),
+            get("/metrics", NodeEndpoints::metrics, READ),
             get("/v1/health", NodeEndpoints::health),
             get("/v1/ready", NodeEndpoints::ready),
             post("/v1/nodes/{address}/drain", NodeEndpoints::drain, ADMIN),

@@ -55,7 +55,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
-        allow(limits.idleMs());
+        // The handshake and the first head get no longer than a body would.
+        allow(limits.bodyMs());
         long gapMs = limits.bodyMs() / 4;
         ScheduledFuture<?> timer =
                 channel.eventLoop().scheduleWithFixedDelay(this::checkDeadline, gapMs, gapMs, TimeUnit.MILLISECONDS);

@@ -3,6 +3,7 @@ package dev.millrace.server.http;
 import dev.millrace.cluster.access.Gate;
 import dev.millrace.server.runtime.Address;
 import dev.millrace.server.runtime.Sockets;
+import dev.millrace.server.security.Tls;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
@@ -19,19 +20,30 @@ public final class HttpServer {
 
     private final BrowserGuard guard;
     private final HttpLimits limits;
+    private final @Nullable Tls tls;
     private final Channel listener;
     private volatile @Nullable Site site;
 
-    public HttpServer(Address address, EventLoopGroup loops, HttpLimits limits) {
+    /** With TLS, the gate that is served must be one that needs tokens. */
+    public HttpServer(Address address, EventLoopGroup loops, HttpLimits limits, @Nullable Tls tls) {
+        this.tls = tls;
         InetSocketAddress socket = address.httpSocket();
         this.limits = limits;
-        guard = new BrowserGuard(address.host(), socket.getAddress().isLoopbackAddress());
+        guard = new BrowserGuard(
+                address.host(), socket.getAddress().isLoopbackAddress(), tls == null ? "http://" : "https://");
         listener = Sockets.listen(socket, loops, channel -> accept(channel, Objects.requireNonNull(site)));
     }
 
     public void serve(Gate gate) {
-        Connections connections = new Connections(false, limits.connections());
-        site = new Site(gate, guard, limits, new BodyBudget(limits.bodyBytes()), connections, new ReplyCounts());
+        Connections connections = new Connections(tls != null, limits.connections());
+        site = new Site(
+                gate,
+                guard,
+                limits,
+                new BodyBudget(limits.bodyBytes()),
+                connections,
+                new ReplyCounts(),
+                tls == null ? null : tls.expiresAt());
         Sockets.startAccepting(listener);
     }
 
@@ -49,5 +61,8 @@ public final class HttpServer {
                         new HttpRequestDecoder(decoding),
                         new HttpResponseEncoder(),
                         new HttpConnection(channel, served));
+        if (tls != null) {
+            channel.pipeline().addFirst(new TlsOnly(tls));
+        }
     }
 }

@@ -21,6 +21,12 @@ final class NodeEndpoints {
         return Call.withoutBody(() -> request.reply(request.node().status(), status -> status));
     }
 
+    static Call metrics(Request request) {
+        return Call.withoutBody(() -> request.node()
+                .vitals()
+                .thenApplyAsync(vitals -> MetricsPage.of(vitals, request.site()), request.thread()));
+    }
+
     /** Any answer will do: it shows that the node's loop is turning. */
     static Call health(Request request) {
         return Call.withoutBody(() -> request.reply(request.site().gate().isReady(), any -> new HealthReply(true)));

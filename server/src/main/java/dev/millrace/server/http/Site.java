@@ -1,6 +1,8 @@
 package dev.millrace.server.http;
 
 import dev.millrace.cluster.access.Gate;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 
 /** What all of a server's connections share. */
 record Site(
@@ -9,4 +11,5 @@ record Site(
         HttpLimits limits,
         BodyBudget budget,
         Connections connections,
-        ReplyCounts replies) {}
+        ReplyCounts replies,
+        @Nullable Instant certificateExpiresAt) {}

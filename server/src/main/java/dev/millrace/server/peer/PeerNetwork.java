@@ -7,6 +7,7 @@ import dev.millrace.server.runtime.Address;
 import dev.millrace.server.runtime.NettyLoop;
 import dev.millrace.server.runtime.Pools;
 import dev.millrace.server.runtime.Sockets;
+import dev.millrace.server.security.Tls;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -47,6 +48,7 @@ public final class PeerNetwork implements Network {
 
     private final Address self;
     private final NettyLoop loop;
+    private final @Nullable Tls tls;
     private final SendBudget budget;
     private final Executor nameLookups;
     private final Channel listener;
@@ -56,13 +58,13 @@ public final class PeerNetwork implements Network {
     private boolean warnedLately;
 
     /** Binds the port, so it must not be called on the loop. */
-    public PeerNetwork(Address self, NettyLoop loop, long memoryBytes) {
+    public PeerNetwork(Address self, NettyLoop loop, long memoryBytes, @Nullable Tls tls) {
+        this.tls = tls;
         this.self = self;
         this.loop = loop;
         budget = new SendBudget(memoryBytes);
         nameLookups = Pools.newPool("names", 4, loop::fail);
-        listener = Sockets.listen(
-                self.peerSocket(), loop.thread(), channel -> channel.pipeline().addLast(new Inbound(channel)));
+        listener = Sockets.listen(self.peerSocket(), loop.thread(), this::accept);
     }
 
     @Override
@@ -92,11 +94,18 @@ public final class PeerNetwork implements Network {
         warnedLately = false;
     }
 
+    private void accept(Channel channel) {
+        channel.pipeline().addLast(new Inbound(channel));
+        if (tls != null) {
+            tls.acceptPeer(channel);
+        }
+    }
+
     private void dial(Address peer, ChannelHandler handler, Consumer<@Nullable Channel> then) {
         Executor lookups = peer.isNumeric() ? loop : nameLookups;
         lookups.execute(() -> {
             InetSocketAddress socket = peer.peerSocket();
-            loop.execute(() -> connect(socket, handler, then));
+            loop.execute(() -> connect(socket, tls == null ? handler : tls.dialling(peer, handler), then));
         });
     }
 

@@ -44,7 +44,7 @@ abstract class HttpFixture {
 
     void serve(HttpLimits limits) throws IOException {
         address = FreePorts.address();
-        new HttpServer(address, threads, limits).serve(node);
+        new HttpServer(address, threads, limits, null).serve(node);
         client = connect();
     }
 

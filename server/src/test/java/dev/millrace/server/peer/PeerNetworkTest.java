@@ -46,7 +46,7 @@ class PeerNetworkTest {
         Peer(Address address) {
             this.address = address;
             peers.add(this);
-            network = new PeerNetwork(address, loop, 64 << 20);
+            network = new PeerNetwork(address, loop, 64 << 20, null);
             loop.execute(() -> network.listen((from, frame) -> arrivals.add(new Arrival(from, frame))));
         }
 

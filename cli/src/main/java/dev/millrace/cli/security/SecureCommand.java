@@ -1,0 +1,76 @@
+package dev.millrace.cli.security;
+
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "secure",
+        description = "Makes a cluster's certificates and first token. Run it again to add hosts.",
+        footerHeading = "%nExamples:%n",
+        footer = {
+            "  millrace secure --dir keys --hosts a,b,c",
+            "  millrace secure --dir keys --hosts a,b,c --aliases grid.example.org --renew"
+        })
+public final class SecureCommand implements Runnable {
+    private static final Pattern HOST = Pattern.compile("\\w[\\w.-]{0,252}|\\[[0-9a-fA-F:.]{2,45}]");
+
+    @Spec
+    private @Nullable CommandSpec spec;
+
+    @Option(names = "--dir", required = true, paramLabel = "DIR", description = "Where to keep them.")
+    private Path dir = Path.of("");
+
+    @Option(
+            names = "--hosts",
+            required = true,
+            split = ",",
+            paramLabel = "HOST",
+            description = "The nodes' hosts, spelt as in their --address, without the port.")
+    private List<String> hosts = new ArrayList<>();
+
+    @Option(
+            names = "--aliases",
+            split = ",",
+            paramLabel = "HOST",
+            description = "More names for all of these hosts, such as a load balancer's.")
+    private List<String> aliases = new ArrayList<>();
+
+    @Option(names = "--renew", description = "Replace the certificates that these hosts already have.")
+    private boolean renew;
+
+    @Option(names = "--new-first-token", description = "Replace admin.token, for when every administrator's is lost.")
+    private boolean newFirstToken;
+
+    @Override
+    public void run() {
+        Stream.concat(hosts.stream(), aliases.stream()).forEach(this::check);
+        PrintWriter out = Objects.requireNonNull(spec).commandLine().getOut();
+        Keyring keyring = new Keyring(dir);
+        if (newFirstToken && keyring.exists()) {
+            keyring.replaceFirstToken();
+        }
+        for (String host : hosts) {
+            out.println((keyring.equip(host, aliases, renew) ? "Made " : "Kept ") + keyring.folderOf(host));
+        }
+        out.println("Copy each host's folder to it, and start its node with --security FOLDER.");
+        out.println("For the commands: " + CredentialFlags.exports(keyring));
+    }
+
+    private void check(String host) {
+        if (!HOST.matcher(host).matches()) {
+            throw new ParameterException(
+                    Objects.requireNonNull(spec).commandLine(), "'" + host + "' is not a host name or IP address");
+        }
+    }
+}

@@ -1,0 +1,160 @@
+package dev.millrace.server.http;
+
+import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.cluster.status.DelayMeter;
+import dev.millrace.cluster.status.Vitals;
+import dev.millrace.cluster.ticks.NodeReport;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.time.Instant;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.DoubleStream;
+
+/**
+ * One node's figures in Prometheus's text format. No label holds the name of a query, stream, user or other node, so the
+ * page is the same size in any cluster. A node that is never scraped never loads the library.
+ */
+final class MetricsPage {
+    private static final double MS_PER_SECOND = 1000;
+
+    private final MetricSnapshots.Builder page = MetricSnapshots.builder();
+
+    private MetricsPage() {}
+
+    static Reply of(Vitals vitals, Site site) {
+        MetricsPage metrics = new MetricsPage();
+        metrics.addResults(vitals);
+        metrics.addIngest(vitals.health());
+        metrics.addCluster(vitals);
+        metrics.addHttp(site);
+        metrics.addProcess(vitals.health());
+        ByteArrayOutputStream text = new ByteArrayOutputStream();
+        try {
+            PrometheusTextFormatWriter.create().write(text, metrics.page.build());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return new Reply.Whole(200, PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray(), Map.of());
+    }
+
+    private void addResults(Vitals vitals) {
+        double[] bounds = DoubleStream.concat(
+                        DelayMeter.BOUNDS_MS.stream().mapToDouble(ms -> ms / MS_PER_SECOND),
+                        DoubleStream.of(Double.POSITIVE_INFINITY))
+                .toArray();
+        page.metricSnapshot(HistogramSnapshot.builder()
+                .name("millrace_result_delay_seconds")
+                .help("From a window's end until it is handed to a subscriber of this node that is keeping up.")
+                .dataPoint(HistogramSnapshot.HistogramDataPointSnapshot.builder()
+                        .classicHistogramBuckets(ClassicHistogramBuckets.of(
+                                bounds, vitals.resultDelays().byBucket()))
+                        .sum(vitals.resultDelays().sumMs() / MS_PER_SECOND)
+                        .build())
+                .build());
+        Map<Labels, Double> lags = new TreeMap<>();
+        for (NodeReport.ShardProgress shard : vitals.health().shards()) {
+            String lane = shard.shard().lane().name().toLowerCase(Locale.ROOT);
+            lags.merge(Labels.of("lane", lane), shard.lagMs() / MS_PER_SECOND, Math::max);
+        }
+        gauges("millrace_shard_lag_seconds", "How far this node's slowest shard of a lane is behind its ticks.", lags);
+    }
+
+    private void addIngest(NodeReport.Health health) {
+        counter("millrace_records_entered", "Records that entered the log through this node.", health.recordsEntered());
+        counter("millrace_requests_refused", "Ingest requests refused for overload or disk.", health.requestsRefused());
+        gauge("millrace_backlog_seconds", "How long new work would wait here.", health.backlogMs() / MS_PER_SECOND);
+        gauge(
+                "millrace_copies_short",
+                "Batches that this node should hold and has yet to fetch.",
+                health.copiesShort());
+        Map<Labels, Long> work = new TreeMap<>();
+        for (ClusterStatus.StepCounts step : health.steps()) {
+            work.put(Labels.of("step", step.step(), "where", "here"), step.ranHere());
+            work.put(Labels.of("step", step.step(), "where", "routed_on"), step.routedOn());
+            work.put(Labels.of("step", step.step(), "where", "for_others"), step.ranForOthers());
+        }
+        counters("millrace_step_work", "The work of each step that ran here, was sent on, or ran for others.", work);
+    }
+
+    private void addCluster(Vitals vitals) {
+        NodeReport.Health health = vitals.health();
+        gauge("millrace_ready", "1 if this node has caught up and holds all its copies.", health.ready() ? 1 : 0);
+        gauge("millrace_leader", "1 if this node leads the voters.", vitals.isLeader() ? 1 : 0);
+        gauge("millrace_overloaded", "1 if late windows make all nodes refuse ingest.", vitals.overloaded() ? 1 : 0);
+        gauge("millrace_tick_age_seconds", "Time since this node had a tick.", vitals.tickSilenceMs() / MS_PER_SECOND);
+        gauge("millrace_nodes_active", "Active nodes, up or down, as this node knows.", vitals.activeNodes());
+        gauge("millrace_nodes_down", "Active nodes that the leader has not heard from lately.", vitals.nodesDown());
+        gauge("millrace_streams", "Streams in the cluster.", vitals.streams());
+        gauge("millrace_queries", "Live queries in the cluster.", vitals.queries());
+        gauge(
+                "millrace_problems",
+                "This node's entries among the problems in status.",
+                health.problems().size());
+        counter("millrace_messages_sent", "Messages sent to other nodes.", health.messagesSent());
+    }
+
+    private void addHttp(Site site) {
+        Map<Labels, Long> replies = new TreeMap<>();
+        site.replies().forEach((status, count) -> replies.put(Labels.of("code", status.toString()), count));
+        counters("millrace_http_replies", "Replies to clients, by status.", replies);
+        gauge(
+                "millrace_http_connections",
+                "Open connections from clients.",
+                site.connections().count());
+        Instant expiry = site.certificateExpiresAt();
+        if (expiry != null) {
+            gauge("millrace_certificate_expiry_timestamp_seconds", "When this node's certificate expires.", (double)
+                    expiry.getEpochSecond());
+        }
+    }
+
+    private void addProcess(NodeReport.Health health) {
+        Runtime jvm = Runtime.getRuntime();
+        long collectingMs = ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+                .sum();
+        counter("process_cpu_seconds", "CPU time used by the process.", health.cpuMs() / MS_PER_SECOND);
+        counter("millrace_gc_seconds", "Time spent collecting garbage.", collectingMs / MS_PER_SECOND);
+        gauge("millrace_heap_used_bytes", "Heap in use, garbage included.", jvm.totalMemory() - jvm.freeMemory());
+        gauge("millrace_heap_max_bytes", "The most that the heap may grow to.", jvm.maxMemory());
+    }
+
+    private void gauge(String name, String help, Number value) {
+        gauges(name, help, Map.of(Labels.EMPTY, value));
+    }
+
+    private void counter(String name, String help, Number value) {
+        counters(name, help, Map.of(Labels.EMPTY, value));
+    }
+
+    private void gauges(String name, String help, Map<Labels, ? extends Number> values) {
+        GaugeSnapshot.Builder family = GaugeSnapshot.builder().name(name).help(help);
+        values.forEach((labels, value) -> family.dataPoint(GaugeSnapshot.GaugeDataPointSnapshot.builder()
+                .labels(labels)
+                .value(value.doubleValue())
+                .build()));
+        page.metricSnapshot(family.build());
+    }
+
+    /** The library adds {@code _total} to the name. */
+    private void counters(String name, String help, Map<Labels, ? extends Number> values) {
+        CounterSnapshot.Builder family = CounterSnapshot.builder().name(name).help(help);
+        values.forEach((labels, value) -> family.dataPoint(CounterSnapshot.CounterDataPointSnapshot.builder()
+                .labels(labels)
+                .value(value.doubleValue())
+                .build()));
+        page.metricSnapshot(family.build());
+    }
+}
