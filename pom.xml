@@ -9,6 +9,7 @@
 
   <!-- Each module uses only those above it. -->
   <modules>
+    <module>fuzz</module>
     <module>records</module>
     <module>sql</module>
     <module>engine</module>
@@ -45,6 +46,12 @@
         <version>5.14.5</version>
         <type>pom</type>
         <scope>import</scope>
+      </dependency>
+      <dependency>
+        <groupId>dev.millrace</groupId>
+        <artifactId>millrace-fuzz</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
       </dependency>
       <dependency>
         <groupId>dev.millrace</groupId>

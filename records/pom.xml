@@ -22,5 +22,10 @@
       <groupId>ch.randelshofer</groupId>
       <artifactId>fastdoubleparser</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.millrace</groupId>
+      <artifactId>millrace-fuzz</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

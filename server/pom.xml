@@ -52,5 +52,10 @@
       <artifactId>jackson-dataformat-yaml</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.millrace</groupId>
+      <artifactId>millrace-fuzz</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -24,7 +24,7 @@ class CommandsTest {
     @TempDir
     Path dir;
 
-    private record Outcome(int code, String out, String err) {}
+    record Outcome(int code, String out, String err) {}
 
     @AfterEach
     void stopNodes() {
@@ -101,18 +101,18 @@ class CommandsTest {
         assertThat(succeed("ingest", "--help")).contains("Examples:");
     }
 
-    private static void assertFails(Outcome outcome, int code, String text) {
+    static void assertFails(Outcome outcome, int code, String text) {
         assertThat(outcome.err()).startsWith("millrace: ").contains(text).hasLineCount(1);
         assertThat(outcome.code()).isEqualTo(code);
     }
 
-    private static String succeed(String... arguments) {
+    static String succeed(String... arguments) {
         Outcome outcome = run(arguments);
         assertThat(outcome.code()).as(outcome.toString()).isZero();
         return outcome.out();
     }
 
-    private static Outcome run(String... arguments) {
+    static Outcome run(String... arguments) {
         StringWriter out = new StringWriter();
         StringWriter err = new StringWriter();
         int code = Millrace.run(new PrintWriter(out, true), new PrintWriter(err, true), arguments);
@@ -120,7 +120,7 @@ class CommandsTest {
     }
 
     /** Looks below the range that the system hands out, where no outgoing connection takes a stopped node's port. */
-    private static int freePorts(int count) {
+    static int freePorts(int count) {
         int from = 20_000 + 10 * (int) (ProcessHandle.current().pid() % 1000);
         return IntStream.iterate(from, first -> first + count)
                 .filter(first -> IntStream.range(first, first + count).allMatch(CommandsTest::isFree))

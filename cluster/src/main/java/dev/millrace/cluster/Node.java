@@ -40,6 +40,7 @@ import dev.millrace.cluster.runtime.Transfers;
 import dev.millrace.cluster.sequencer.DefinitionTexts;
 import dev.millrace.cluster.sequencer.Sequencer;
 import dev.millrace.cluster.shards.ShardHost;
+import dev.millrace.cluster.status.Chronicle;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.cluster.status.DelayMeter;
 import dev.millrace.cluster.status.StandingChanges;
@@ -90,6 +91,7 @@ public final class Node implements Backend {
     private final Reserve reserve;
     private final Administration administration;
     private final DelayMeter delays;
+    private final Chronicle chronicle;
     private boolean needsTokens;
     private NodeReport.Health health = NodeReport.Health.UNKNOWN;
 
@@ -128,6 +130,8 @@ public final class Node implements Backend {
         administration = new Administration(environment.loop(), messenger, ticks, sequencer);
         delays = new DelayMeter(environment.clock());
         ticks.addListener(tables);
+        chronicle = new Chronicle(ticks);
+        ticks.addListener(chronicle);
         ticks.addListener(heavyFolds);
         ticks.addListener(admission);
         ticks.addListener(strain);
@@ -210,7 +214,8 @@ public final class Node implements Backend {
 
     @Override
     public CompletableFuture<Vitals> vitals() {
-        return evenDozing(reply -> reply.complete(Vitals.of(health, consensus.isLeader(), ticks, delays)));
+        return evenDozing(reply -> reply.complete(Vitals.of(
+                health, consensus.isLeader(), reserve.service() == NodeReport.Service.DOZING, ticks, delays)));
     }
 
     @Override
@@ -286,6 +291,7 @@ public final class Node implements Backend {
                 Stream.of(log.problems(), tables.problems(), shards.problems(), delivery.problems())
                         .flatMap(List::stream)
                         .toList());
+        chronicle.onHealth(health);
         return new NodeReport(
                 environment.address(),
                 rack,

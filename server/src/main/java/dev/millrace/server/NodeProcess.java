@@ -92,7 +92,7 @@ public final class NodeProcess {
         });
     }
 
-    private static void checkAddress(NodeConfig config) {
+    static void checkAddress(NodeConfig config) {
         InetAddress host = config.address().httpSocket().getAddress();
         if (host == null) {
             throw new StartFailure("cannot find the host " + config.address().host());

@@ -1,6 +1,7 @@
 package dev.millrace.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.millrace.cluster.routing.Routers;
 import dev.millrace.server.runtime.Address;
@@ -27,6 +28,18 @@ class NodeProcessTest {
         assertThat(exit.code()).isEqualTo(1);
         assertThat(exit.output()).contains("Pass --insecure").doesNotContain("Listening");
         assertThat(dataDir()).doesNotExist();
+    }
+
+    /** The check opens nothing. */
+    @Test
+    void eitherSecurityOrInsecureAllowsAnAddressBeyondLoopback() {
+        Address address = new Address("192.0.2.1", 7400);
+        assertThatNoException().isThrownBy(() -> {
+            NodeProcess.checkAddress(
+                    new NodeConfig(dataDir(), address, List.of(), null, Routers.DEFAULT, scratch, false, false));
+            NodeProcess.checkAddress(
+                    new NodeConfig(dataDir(), address, List.of(), null, Routers.DEFAULT, null, true, false));
+        });
     }
 
     @Test

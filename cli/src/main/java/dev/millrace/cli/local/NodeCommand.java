@@ -65,7 +65,7 @@ public final class NodeCommand implements Callable<Integer> {
     public Integer call() throws InterruptedException {
         // A list of only itself is no use to a node that has lost its disk, so it counts as none.
         List<Address> known = join.stream().allMatch(address::equals) ? List.of() : join;
-        
+
         if (insecure && security != null) {
             throw new CommandFailure("give either --security or --insecure");
         }

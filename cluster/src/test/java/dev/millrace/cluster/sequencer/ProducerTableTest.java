@@ -96,4 +96,19 @@ class ProducerTableTest {
     private static ProducerNumber number(long sequence) {
         return new ProducerNumber("p", sequence);
     }
+
+    @Test
+    void oneUserCannotFillTheTable() {
+        ProducerTable shared = new ProducerTable();
+        for (int id = 0; id < Limits.PRODUCERS_PER_USER; id++) {
+            shared.rememberRecords(new ProducerNumber("p" + id, 0).ofUser("ana"), 0, 1, 1, id);
+        }
+        ProducerTable restored = new ProducerTable();
+        restored.restore(shared.snapshot());
+        ProducerNumber another = new ProducerNumber("another", 0);
+        assertThat(restored.lookUp(another.ofUser("ana"), 0, 2)).isInstanceOf(ProducerTable.Lookup.Refusal.class);
+        assertThat(restored.lookUp(another.ofUser("bob"), 0, 2)).isInstanceOf(ProducerTable.Lookup.New.class);
+        restored.forgetIdle(26 * 3_600_000L);
+        assertThat(restored.lookUp(another.ofUser("ana"), 0, 3)).isInstanceOf(ProducerTable.Lookup.New.class);
+    }
 }

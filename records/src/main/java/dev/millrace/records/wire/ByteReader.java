@@ -1,12 +1,17 @@
 package dev.millrace.records.wire;
 
+import dev.millrace.records.Limits;
 import java.nio.charset.StandardCharsets;
 
 /** Reads what {@link ByteWriter} wrote. Reading past the end throws {@link MalformedBytesException}. */
 public final class ByteReader {
+    /** Room for the deepest expression, and for the plan and message around it. */
+    private static final int MOST_NESTING = Limits.EXPRESSION_DEPTH + 50;
+
     private final byte[] array;
     private final int end;
     private int position;
+    private int nesting;
 
     public ByteReader(Bytes bytes) {
         array = bytes.array();
@@ -74,6 +79,16 @@ public final class ByteReader {
     public String getText() {
         int length = getCount();
         return new String(array, advance(length), length, StandardCharsets.UTF_8);
+    }
+
+    /** Reads a value of a type that may contain itself, so that false bytes cannot overflow the stack. */
+    <T> T getNested(Codec<T> codec) {
+        if (++nesting > MOST_NESTING) {
+            throw new MalformedBytesException("values are nested over " + MOST_NESTING + " deep");
+        }
+        T value = codec.read(this);
+        nesting--;
+        return value;
     }
 
     private int advance(int count) {

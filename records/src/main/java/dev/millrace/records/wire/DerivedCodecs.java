@@ -80,7 +80,7 @@ final class DerivedCodecs {
                     }
                     of(cases.get(index)).write(value, out.putUnsigned(index));
                 },
-                in -> of(pick(cases, in)).read(in));
+                in -> in.getNested(of(pick(cases, in))));
     }
 
     private static <T> T pick(List<T> choices, ByteReader in) {

@@ -1,7 +1,9 @@
 package dev.millrace.records.text;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import dev.millrace.fuzz.Fuzzer;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.EncodedRows;
 import dev.millrace.records.ErrorCode;
@@ -10,7 +12,6 @@ import dev.millrace.records.Schema;
 import dev.millrace.records.encoding.RandomRows;
 import dev.millrace.records.encoding.RowsWriter;
 import dev.millrace.records.wire.Bytes;
-import dev.millrace.records.wire.Damage;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -36,28 +37,30 @@ class DamagedBodyTest {
     @ParameterizedTest
     @EnumSource(RecordFormat.class)
     void isRefusedOrSound(RecordFormat format) {
-        int refused = 0;
-        for (int seed = 0; seed < SEEDS; seed++) {
-            SplittableRandom random = new SplittableRandom(seed);
+        Fuzzer.refusing(MillraceException.class).run(SEEDS, random -> {
             Schema schema = format == RecordFormat.BINARY ? RandomRows.schema(random) : SCHEMA;
-            Bytes body = Damage.to(soundBody(format, schema, random), random);
-            EncodedRows rows;
-            try {
-                rows = format.parse(schema, body);
-            } catch (MillraceException e) {
-                assertThat(e.code()).isEqualTo(ErrorCode.BAD_RECORD);
-                refused++;
-                continue;
-            }
+            return new Fuzzer.Case(
+                    soundBody(format, schema, random).toArray(), body -> check(schema, parse(format, schema, body)));
+        });
+    }
+
+    private static EncodedRows parse(RecordFormat format, Schema schema, byte[] body) {
+        try {
+            return format.parse(schema, Bytes.of(body));
+        } catch (MillraceException e) {
+            assertThat(e.code()).isEqualTo(ErrorCode.BAD_RECORD);
+            throw e;
+        }
+    }
+
+    private static void check(Schema schema, EncodedRows rows) {
+        assertThatNoException().isThrownBy(() -> {
             List<List<Object>> decoded = RandomRows.decode(schema, rows.bytes());
-            assertThat(decoded).as("seed %d", seed).hasSize(rows.rowCount());
+            assertThat(decoded).hasSize(rows.rowCount());
             // The writer refuses or changes every value that is not allowed.
             EncodedRows again = RandomRows.encode(new RowsWriter(schema.types()), decoded);
-            assertThat(RandomRows.decode(schema, again.bytes()))
-                    .as("seed %d", seed)
-                    .isEqualTo(decoded);
-        }
-        assertThat(refused).isBetween(SEEDS / 100, SEEDS - SEEDS / 100);
+            assertThat(RandomRows.decode(schema, again.bytes())).isEqualTo(decoded);
+        });
     }
 
     private static Bytes soundBody(RecordFormat format, Schema schema, SplittableRandom random) {

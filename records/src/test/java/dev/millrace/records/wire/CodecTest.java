@@ -3,6 +3,7 @@ package dev.millrace.records.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.millrace.fuzz.Fuzzer;
 import dev.millrace.records.ColumnType;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -61,17 +62,11 @@ class CodecTest {
 
     @Test
     void damagedBytesFailOnlyAsMalformed() {
-        int refused = 0;
-        for (int seed = 0; seed < 20_000; seed++) {
-            SplittableRandom random = new SplittableRandom(seed);
-            try {
-                assertThat(CODEC.decode(Damage.to(CODEC.encode(tree(random, 3)), random)))
-                        .isNotNull();
-            } catch (MalformedBytesException e) {
-                refused++;
-            }
-        }
-        assertThat(refused).isBetween(1000, 19_000);
+        Fuzzer.refusing(MalformedBytesException.class)
+                .run(
+                        20_000,
+                        random -> new Fuzzer.Case(
+                                CODEC.encode(tree(random, 3)).toArray(), input -> CODEC.decode(Bytes.of(input))));
     }
 
     @Test

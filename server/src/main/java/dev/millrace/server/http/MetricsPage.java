@@ -37,7 +37,10 @@ final class MetricsPage {
         MetricsPage metrics = new MetricsPage();
         metrics.addResults(vitals);
         metrics.addIngest(vitals.health());
-        metrics.addCluster(vitals);
+        metrics.addNode(vitals);
+        if (!vitals.isDozing()) {
+            metrics.addCluster(vitals);
+        }
         metrics.addHttp(site);
         metrics.addProcess(vitals.health());
         ByteArrayOutputStream text = new ByteArrayOutputStream();
@@ -88,21 +91,24 @@ final class MetricsPage {
         counters("millrace_step_work", "The work of each step that ran here, was sent on, or ran for others.", work);
     }
 
-    private void addCluster(Vitals vitals) {
+    private void addNode(Vitals vitals) {
         NodeReport.Health health = vitals.health();
         gauge("millrace_ready", "1 if this node has caught up and holds all its copies.", health.ready() ? 1 : 0);
         gauge("millrace_leader", "1 if this node leads the voters.", vitals.isLeader() ? 1 : 0);
+        gauge(
+                "millrace_problems",
+                "This node's entries among the problems in status.",
+                health.problems().size());
+        counter("millrace_messages_sent", "Messages sent to other nodes.", health.messagesSent());
+    }
+
+    private void addCluster(Vitals vitals) {
         gauge("millrace_overloaded", "1 if late windows make all nodes refuse ingest.", vitals.overloaded() ? 1 : 0);
         gauge("millrace_tick_age_seconds", "Time since this node had a tick.", vitals.tickSilenceMs() / MS_PER_SECOND);
         gauge("millrace_nodes_active", "Active nodes, up or down, as this node knows.", vitals.activeNodes());
         gauge("millrace_nodes_down", "Active nodes that the leader has not heard from lately.", vitals.nodesDown());
         gauge("millrace_streams", "Streams in the cluster.", vitals.streams());
         gauge("millrace_queries", "Live queries in the cluster.", vitals.queries());
-        gauge(
-                "millrace_problems",
-                "This node's entries among the problems in status.",
-                health.problems().size());
-        counter("millrace_messages_sent", "Messages sent to other nodes.", health.messagesSent());
     }
 
     private void addHttp(Site site) {

@@ -1,12 +1,12 @@
 package dev.millrace.server.http;
 
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.SerializableString;
 import dev.millrace.cluster.tables.TableVersion;
 import dev.millrace.engine.table.TableCursor;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.text.JsonValues;
 import java.io.IOException;
-import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.SerializableString;
 
 /** Streams a table's rows as they were at one instant. */
 final class TableReply implements Reply.Streamed, LineStream.Source {

@@ -3,10 +3,13 @@ package dev.millrace.server.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.millrace.fuzz.Fuzzer;
+import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.server.runtime.Address;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.net.ProtocolException;
 import java.nio.charset.StandardCharsets;
@@ -53,6 +56,27 @@ class FrameCodingTest {
                 .isInstanceOf(ProtocolException.class)
                 .hasMessageContaining("checksum");
         assertThat(received).isEmpty();
+    }
+
+    @Test
+    void aDamagedConnectionGivesOnlyFramesThatWereSent() {
+        Fuzzer.refusing(ProtocolException.class).run(20_000, random -> {
+            List<Bytes> frames = Stream.generate(() -> new ByteWriter()
+                            .putUnsigned(random.nextLong() >>> random.nextInt(Long.SIZE))
+                            .view())
+                    .limit(1 + random.nextInt(4))
+                    .toList();
+            return new Fuzzer.Case(ByteBufUtil.getBytes(encode(frames)), input -> {
+                // Eight zero bytes are an empty frame with its right checksum.
+                FrameReader fresh =
+                        new FrameReader((from, frame) -> assertThat(frame.length() == 0 || frames.contains(frame))
+                                .isTrue());
+                ByteBuf stream = Unpooled.wrappedBuffer(input);
+                while (stream.isReadable()) {
+                    fresh.read(stream.readSlice(Math.min(stream.readableBytes(), 1 + random.nextInt(40))));
+                }
+            });
+        });
     }
 
     @Test

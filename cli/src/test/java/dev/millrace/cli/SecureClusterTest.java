@@ -1,0 +1,217 @@
+package dev.millrace.cli;
+
+import static dev.millrace.cli.CommandsTest.assertFails;
+import static dev.millrace.cli.CommandsTest.run;
+import static dev.millrace.cli.CommandsTest.succeed;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.millrace.cli.security.Keyring;
+import dev.millrace.client.ClientOptions;
+import dev.millrace.client.Credentials;
+import dev.millrace.client.Cursor;
+import dev.millrace.client.MillraceClient;
+import dev.millrace.client.Subscription;
+import dev.millrace.client.Window;
+import dev.millrace.server.security.NodeFiles;
+import java.io.File;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Three real nodes with tokens and TLS, used through the commands, the Java client, curl and promtool. */
+@Timeout(300)
+class SecureClusterTest {
+    @TempDir
+    static Path dir;
+
+    private static int port;
+    private static Keyring keys;
+
+    private record Exit(int code, String output) {}
+
+    @BeforeAll
+    static void startNodes() {
+        port = CommandsTest.freePorts(6);
+        keys = new Keyring(dir.resolve("security"));
+        assertThat(succeed("cluster", "start", "--dir=" + dir, "--port=" + port, "--secure"))
+                .contains("https://");
+        succeed(as(keys.adminToken(), "sql", "CREATE STREAM s (k INT)"));
+    }
+
+    @AfterAll
+    static void stopNodes() {
+        run("cluster", "stop", "--dir", dir.toString());
+    }
+
+    @Test
+    void aUserWorksWithinItsRolesUntilItsTokenIsRevoked() throws Exception {
+        Path ana = newToken("ana", "read,define");
+        Path gateway = newToken("gateway", "ingest");
+        String records =
+                Files.writeString(dir.resolve("one.ndjson"), "{\"k\":7}\n").toString();
+        ClientOptions options = ClientOptions.DEFAULTS.withCredentials(Credentials.read(ana, keys.authority()));
+        try (MillraceClient client = MillraceClient.connect(List.of(URI.create(url(2))), options)) {
+            client.sql("CREATE QUERY q AS SELECT k FROM s");
+            CompletableFuture<Window> first = new CompletableFuture<>();
+            Subscription subscription = client.subscribe(List.of(Cursor.fromStart("q")), first::complete);
+            assertFails(run(as(ana, "ingest", "s", records)), 1, "needs the role ingest");
+            succeed(as(gateway, "ingest", "s", records));
+            assertThat(first.join().query()).isEqualTo("q");
+            assertFails(run(as(newToken("bob", "define"), "sql", "DROP QUERY q")), 1, "its owner, ana");
+
+            succeed(as(keys.adminToken(), "token", "revoke", "ana"));
+            assertThatThrownBy(subscription.done()::join).hasMessageContaining("ana has been revoked");
+            assertThatThrownBy(client::status).hasMessageContaining("ana has been revoked");
+        }
+        assertThat(succeed(as(keys.adminToken(), "audit"))).contains("ana (ana)  create_query  q", "revoke_token  ana");
+        assertThat(succeed(as(keys.adminToken(), "token", "list"))).contains("read,define");
+        assertStoredNowhere(Files.readString(gateway).strip(), gateway);
+    }
+
+    @Test
+    void curlNeedsTheAuthorityAndAToken() throws Exception {
+        assertThat(curl(url(1) + "/v1/ready").output()).contains("\"ready\":true");
+        assertThat(curl(url(1) + "/v1/health").output()).contains("\"alive\":true");
+        assertThat(curl(url(1) + "/v1/status").output()).contains("unauthenticated");
+        assertThat(curl(url(1) + "/v1/status", "-H", "Authorization: Bearer guess")
+                        .output())
+                .contains("not known");
+        assertThat(curl(url(1) + "/v1/status", "-H", bearer(), "-H", "Origin: " + url(1))
+                        .output())
+                .contains("leader");
+        assertThat(curl(url(1).replace("https", "http") + "/v1/ready").output()).contains("use https://");
+        assertFails(run("status", "--url=" + url(0), "--timeout=5"), Millrace.EXIT_UNAVAILABLE, "not trusted");
+    }
+
+    @Test
+    void theNodesPortTakesOnlyThisAuthoritysCertificates() throws Exception {
+        Keyring foreign = new Keyring(dir.resolve("foreign"));
+        succeed("secure", "--dir=" + foreign.dir(), "--hosts=127.0.0.1");
+        String peerPort = "https://127.0.0.1:" + (port + 1);
+        Path log = dir.resolve("node-0.log");
+        curl(peerPort);
+        curl(showing(foreign, peerPort));
+        assertThat(Files.readString(log)).contains("TLS with a node").doesNotContain("not a Millrace node");
+
+        // Only with a real node's certificate do curl's bytes get as far as the reader of frames.
+        curl(showing(keys, peerPort));
+        assertThat(Files.readString(log)).contains("not a Millrace node");
+        assertThat(curl(url(0) + "/v1/health").code()).isZero();
+    }
+
+    @Test
+    void keysAreTheirOwnersAloneAndANodeChecksThemAtItsStart() throws IOException {
+        try (Stream<Path> files = Files.walk(keys.dir())) {
+            for (Path file : files.toList()) {
+                assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+                        .endsWith("------");
+            }
+        }
+        Keyring other = new Keyring(dir.resolve("other"));
+        assertThat(succeed("secure", "--dir=" + other.dir(), "--hosts=a")).contains("Made");
+        String token = Files.readString(other.adminToken());
+        assertThat(succeed("secure", "--dir=" + other.dir(), "--hosts=a,127.0.0.1"))
+                .contains("Kept", "Made");
+        assertThat(other.adminToken()).hasContent(token);
+
+        String[] node = {"node", "--data-dir=" + dir.resolve("unused"), "--address=127.0.0.1:" + port};
+        assertFails(run(plus(node, "--security=" + other.folderOf("a"))), 1, "not for the host 127.0.0.1");
+        NodeFiles files = new NodeFiles(other.folderOf("127.0.0.1"));
+        Files.setPosixFilePermissions(files.key(), PosixFilePermissions.fromString("rw-r--r--"));
+        assertFails(run(plus(node, "--security=" + files.dir())), 1, "chmod 600");
+    }
+
+    @Test
+    void metricsPassPromtoolAndHaveAllThatTheAlertRulesUse() throws Exception {
+        Path page = Files.writeString(
+                dir.resolve("metrics"),
+                curl(url(2) + "/metrics", "-H", bearer()).output());
+        Pattern.compile("millrace_\\w+")
+                .matcher(Files.readString(Path.of("../deploy/alerts.yml")))
+                .results()
+                .forEach(name -> assertThat(page).content().containsPattern("(?m)^" + name.group() + "[ {]"));
+        assertThat(page).content().contains("millrace_nodes_active 3", "le=\"0.3\"");
+        assertThat(execute(page, "promtool", "check", "metrics")).isEqualTo(new Exit(0, ""));
+        Exit rules = execute(page, "promtool", "test", "rules", "../deploy/alerts.test.yml");
+        assertThat(rules.code()).as(rules.output()).isZero();
+    }
+
+    private static void assertStoredNowhere(String secret, Path except) throws IOException {
+        try (Stream<Path> files = Files.walk(dir)) {
+            for (Path file : files.filter(Files::isRegularFile)
+                    .filter(file -> !file.equals(except))
+                    .toList()) {
+                try {
+                    assertThat(Files.readString(file, StandardCharsets.ISO_8859_1)
+                                    .contains(secret))
+                            .as(file.toString())
+                            .isFalse();
+                } catch (NoSuchFileException renamed) {
+                    // The nodes are running, and this was a draft.
+                }
+            }
+        }
+    }
+
+    private static Path newToken(String name, String roles) throws IOException {
+        String secret = succeed(as(keys.adminToken(), "token", "create", name, "--roles=" + roles));
+        return Files.writeString(dir.resolve(name + ".token"), secret);
+    }
+
+    private static String[] as(Path token, String... command) {
+        return plus(command, "--url=" + url(0), "--ca=" + keys.authority(), "--token-file=" + token);
+    }
+
+    private static String[] showing(Keyring keyring, String url) {
+        NodeFiles files = new NodeFiles(keyring.folderOf("127.0.0.1"));
+        return new String[] {
+            url, "--cert", files.certificate().toString(), "--key", files.key().toString()
+        };
+    }
+
+    private static String url(int node) {
+        return "https://127.0.0.1:" + (port + 2 * node);
+    }
+
+    private static String bearer() {
+        return "Authorization: Bearer " + keys.credentials().token();
+    }
+
+    private static Exit curl(String... arguments) throws IOException, InterruptedException {
+        String[] common = {
+            "curl", "-s", "--noproxy", "*", "--cacert", keys.authority().toString()
+        };
+        return execute(Path.of("/dev/null"), plus(common, arguments));
+    }
+
+    /** Skips the test where the program is not installed. CI installs it. */
+    private static Exit execute(Path input, String... command) throws IOException, InterruptedException {
+        assumeTrue(Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
+                .anyMatch(folder -> Files.isExecutable(Path.of(folder, command[0]))));
+        Process process = new ProcessBuilder(command)
+                .redirectInput(input.toFile())
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        return new Exit(process.waitFor(), output);
+    }
+
+    private static String[] plus(String[] first, String... more) {
+        return Stream.concat(Stream.of(first), Stream.of(more)).toArray(String[]::new);
+    }
+}

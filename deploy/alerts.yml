@@ -1,0 +1,56 @@
+# Example alert rules for Prometheus. docs/monitoring.md says what to do about each.
+groups:
+  - name: millrace
+    rules:
+      - alert: MillraceResultsLate
+        expr: |
+          sum by (job) (rate(millrace_result_delay_seconds_bucket{le="0.3"}[1m]))
+            / sum by (job) (rate(millrace_result_delay_seconds_count[1m])) < 0.99
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: Over 1% of results come later than 300 ms
+
+      # Windows that never come are in no histogram.
+      - alert: MillraceResultsStalled
+        expr: |
+          max by (job, instance) (millrace_shard_lag_seconds{lane!~".*heavy.*"}) > 5
+            or millrace_tick_age_seconds > 5
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is over 5 s behind, or has lost the leader"
+
+      - alert: MillraceRefusingRecords
+        expr: sum by (job) (rate(millrace_http_replies_total{code="429"}[1m])) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: Clients are being refused for overload or a full disk
+
+      - alert: MillraceCopiesShort
+        expr: millrace_copies_short > 0
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }} lacks copies that it should hold"
+
+      - alert: MillraceBacklog
+        expr: avg_over_time(millrace_backlog_seconds[1m]) > 0.1
+        for: 2m
+        labels: {severity: warn}
+        annotations:
+          summary: "Work waits over 100 ms at {{ $labels.instance }}"
+
+      - alert: MillraceNodeDown
+        expr: max by (job) (millrace_nodes_down) > 0 or max by (job) (up{job="millrace"}) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: A node is down, or none answers
+
+      - alert: MillraceCertificateExpiring
+        expr: millrace_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warn}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days"

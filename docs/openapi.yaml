@@ -1,0 +1,366 @@
+openapi: 3.1.0
+info:
+  title: Millrace
+  version: "1"
+  description: >-
+    Any node answers any request. Times are epoch milliseconds. Replies may gain fields, and streams may gain kinds of
+    line. On a node with tokens, an operation needs any one of its x-roles, or admin. http.md is the full reference.
+servers:
+  - url: http://localhost:7400
+  - url: https://localhost:7400
+security: [{token: []}, {}]
+
+paths:
+  /v1/sql:
+    post:
+      operationId: sql
+      summary: Run statements, all or none. Those that change something need the role define
+      x-roles: [read, define]
+      parameters:
+        - $ref: "#/components/parameters/ProducerId"
+        - $ref: "#/components/parameters/ProducerSeq"
+      requestBody: {required: true, content: {text/plain: {schema: {type: string}}}}
+      responses:
+        "200":
+          description: One entry for each statement
+          content: {application/json: {schema: {$ref: "#/components/schemas/SqlReply"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/streams/{stream}:
+    get:
+      operationId: describeStream
+      summary: Describe a stream
+      x-roles: [read, ingest, define]
+      parameters: [$ref: "#/components/parameters/Stream"]
+      responses:
+        "200":
+          description: Its columns
+          content: {application/json: {schema: {$ref: "#/components/schemas/Stream"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/streams/{stream}/records:
+    post:
+      operationId: ingest
+      summary: Append records, whole or not at all
+      x-roles: [ingest]
+      parameters:
+        - $ref: "#/components/parameters/Stream"
+        - $ref: "#/components/parameters/ProducerId"
+        - $ref: "#/components/parameters/ProducerSeq"
+      requestBody:
+        required: true
+        content: {application/x-ndjson: {}, text/csv: {}, application/x-millrace-rows: {}}
+      responses:
+        "200":
+          description: The records are saved
+          headers: {Backlog-Ms: {description: How long new work would wait on this node, schema: {type: integer}}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Ack"}}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: readLog
+      summary: Read records back
+      x-roles: [read]
+      parameters:
+        - $ref: "#/components/parameters/Stream"
+        - $ref: "#/components/parameters/From"
+        - {name: limit, in: query, schema: {type: integer, format: int64, minimum: 0}}
+      responses:
+        "200":
+          description: A line for each record, with its columns, _offset and accepted_at
+          content: {application/x-ndjson: {}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/subscribe:
+    post:
+      operationId: subscribe
+      summary: Follow queries
+      x-roles: [read]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Subscription"}}}
+      responses:
+        "200":
+          description: Lines without end
+          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/ResultLine"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/alarms:
+    get:
+      operationId: raisedAlarms
+      summary: List what is raised now
+      x-roles: [read]
+      parameters:
+        - {name: query, in: query, description: Only these alarms, schema: {type: array, items: {type: string}}}
+      responses:
+        "200":
+          description: Lines with query, as_of and raised
+          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/ResultLine"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/status:
+    get:
+      operationId: status
+      summary: Report on the cluster, as its leader sees it
+      x-roles: [read]
+      responses:
+        "200":
+          description: The cluster
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /metrics:
+    get:
+      operationId: metrics
+      summary: Give this node's figures to Prometheus
+      x-roles: [read]
+      responses:
+        "200": {description: Prometheus's text format, content: {text/plain: {}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/health:
+    get:
+      operationId: health
+      summary: Show that this node is alive
+      security: []
+      responses:
+        "200": {description: '{"alive": true}', content: {application/json: {}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/ready:
+    get:
+      operationId: ready
+      summary: Show that this node has caught up and holds all its copies. Otherwise it is 503
+      security: []
+      responses:
+        "200": {description: '{"ready": true}', content: {application/json: {}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/nodes/{address}/drain:
+    post:
+      operationId: drainNode
+      summary: Move a node's copies, shards and vote to others
+      x-roles: [admin]
+      parameters: [$ref: "#/components/parameters/Address"]
+      responses:
+        "200": {$ref: "#/components/responses/Standing"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/nodes/{address}/lost:
+    post:
+      operationId: declareNodeLost
+      summary: Stop waiting for a node whose data is gone
+      x-roles: [admin]
+      parameters: [$ref: "#/components/parameters/Address"]
+      responses:
+        "200": {$ref: "#/components/responses/Standing"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/nodes/{address}/activate:
+    post:
+      operationId: activateNode
+      summary: Take a node back into use
+      x-roles: [admin]
+      parameters: [$ref: "#/components/parameters/Address"]
+      responses:
+        "200": {$ref: "#/components/responses/Standing"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/accept-loss:
+    post:
+      operationId: acceptLoss
+      summary: Go on without data of which every copy is gone
+      x-roles: [admin]
+      responses:
+        "200": {description: '{"accepted": true}', content: {application/json: {}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/tokens:
+    get:
+      operationId: listTokens
+      summary: List the tokens, without their secrets
+      x-roles: [admin]
+      responses:
+        "200":
+          description: Oldest first
+          content:
+            application/json:
+              schema: {type: object, properties: {tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: createToken
+      summary: Create a token
+      x-roles: [admin]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name, roles]
+              additionalProperties: false
+              properties:
+                name: {type: string}
+                user: {type: string, description: Its name by default}
+                roles: {$ref: "#/components/schemas/Roles"}
+                sha256: {type: string, description: The hash of a secret that the client has made}
+      responses:
+        "200":
+          description: It holds the secret, unless sha256 was given
+          content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/tokens/{name}/revoke:
+    post:
+      operationId: revokeToken
+      summary: Revoke a token, and end its subscriptions
+      x-roles: [admin]
+      parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200": {description: '{"name", "revoked": true}', content: {application/json: {}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/audit:
+    get:
+      operationId: audit
+      summary: Read a page of the audit record
+      x-roles: [admin]
+      parameters: [$ref: "#/components/parameters/From"]
+      responses:
+        "200":
+          description: It is empty only at the end
+          content:
+            application/json:
+              schema:
+                type: object
+                properties: {entries: {type: array, items: {$ref: "#/components/schemas/AuditEntry"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+
+  parameters:
+    Stream: {name: stream, in: path, required: true, schema: {type: string}}
+    Address: {name: address, in: path, required: true, description: "host:port", schema: {type: string}}
+    From: {name: from, in: query, schema: {type: integer, format: int64, minimum: 0, default: 0}}
+    ProducerId:
+      {name: Producer-Id, in: header, description: With Producer-Seq it makes a retry safe, schema: {type: string}}
+    ProducerSeq: {name: Producer-Seq, in: header, schema: {type: integer, format: int64, minimum: 0}}
+
+  responses:
+    Error:
+      description: After any 4xx, nothing was applied
+      content:
+        application/json: {schema: {type: object, properties: {error: {$ref: "#/components/schemas/Error"}}}}
+    Standing:
+      description: The node's new standing
+      content:
+        application/json: {schema: {type: object, properties: {address: {type: string}, standing: {type: string}}}}
+
+  schemas:
+    Time: {type: integer, format: int64, description: Epoch milliseconds}
+    Texts: {type: array, items: {type: string}}
+    Objects: {type: array, items: {type: object}}
+    Roles: {type: array, items: {enum: [read, ingest, define, admin]}}
+    Error:
+      type: object
+      required: [code, message, retryable, retry_after_ms]
+      properties:
+        code: {type: string}
+        message: {type: string}
+        retryable: {type: boolean}
+        retry_after_ms: {type: integer}
+    Ack:
+      type: object
+      required: [accepted, accepted_at, first_offset, duplicate]
+      properties:
+        accepted: {type: integer}
+        accepted_at: {$ref: "#/components/schemas/Time"}
+        first_offset: {type: integer, format: int64}
+        duplicate: {type: boolean}
+    SqlReply:
+      type: object
+      properties:
+        results:
+          type: array
+          items:
+            type: object
+            description: A definition has a name. A statement that asks has columns, types and rows
+            properties:
+              name: {type: string}
+              starts_at: {$ref: "#/components/schemas/Time"}
+              ends_at: {$ref: "#/components/schemas/Time"}
+              notice: {type: string}
+              columns: {$ref: "#/components/schemas/Texts"}
+              types: {$ref: "#/components/schemas/Texts"}
+              rows: {type: array, items: {type: array}}
+    Stream:
+      type: object
+      properties:
+        name: {type: string}
+        columns: {type: array, items: {type: object, properties: {name: {type: string}, type: {type: string}}}}
+        unknown_fields: {enum: [reject, ignore]}
+        retention_ms: {type: integer, format: int64}
+    Subscription:
+      type: object
+      required: [queries]
+      properties:
+        queries:
+          type: array
+          items:
+            type: object
+            required: [name]
+            properties:
+              name: {type: string}
+              after:
+                type: [integer, "null"]
+                description: The last window_end or progress handled. 0 is the query's start, and none is now
+              raised: {type: boolean, description: Begin with what an alarm has raised}
+    ResultLine:
+      type: object
+      description: A window, progress, what is raised, a query's end, or an error
+      properties:
+        query: {type: string}
+        window_start: {$ref: "#/components/schemas/Time"}
+        window_end: {$ref: "#/components/schemas/Time"}
+        partial: {type: boolean}
+        rows: {$ref: "#/components/schemas/Objects"}
+        progress: {$ref: "#/components/schemas/Time"}
+        as_of: {$ref: "#/components/schemas/Time"}
+        raised: {$ref: "#/components/schemas/Objects"}
+        ends_at: {$ref: "#/components/schemas/Time"}
+        error: {$ref: "#/components/schemas/Error"}
+    Status:
+      type: object
+      properties:
+        node: {type: string}
+        leader: {type: string}
+        ready: {type: boolean}
+        time: {$ref: "#/components/schemas/Time"}
+        streams: {type: integer}
+        queries: {type: integer}
+        nodes: {$ref: "#/components/schemas/Objects"}
+        shards: {$ref: "#/components/schemas/Objects"}
+        heavy_queries: {$ref: "#/components/schemas/Objects"}
+        arithmetic_faults: {$ref: "#/components/schemas/Objects"}
+        problems: {$ref: "#/components/schemas/Texts"}
+    Token:
+      type: object
+      required: [name, user, roles]
+      properties:
+        name: {type: string}
+        user: {type: string}
+        roles: {$ref: "#/components/schemas/Roles"}
+        token: {type: string, description: The secret. It is given once}
+        created_at: {$ref: "#/components/schemas/Time"}
+        revoked_at: {$ref: "#/components/schemas/Time"}
+    AuditEntry:
+      type: object
+      required: [number, time, user, token, action, subjects]
+      properties:
+        number: {type: integer, format: int64}
+        time: {$ref: "#/components/schemas/Time"}
+        user: {type: string}
+        token: {type: string}
+        action: {type: string}
+        subjects: {$ref: "#/components/schemas/Texts"}

@@ -1,0 +1,232 @@
+package dev.millrace.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.cluster.Node;
+import dev.millrace.cluster.access.Gate;
+import dev.millrace.cluster.access.Role;
+import dev.millrace.cluster.access.Session;
+import dev.millrace.cluster.access.Token;
+import dev.millrace.cluster.delivery.Cursor;
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.status.DelayMeter;
+import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.records.Ack;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.Limits;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.simulator.fleet.Host;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Tokens, owners and the audit record on three nodes. A token's secret is its name. */
+class AccessTest {
+    private static final String FIRST = "the first";
+    private static final long PAST_A_SNAPSHOT_MS = 45_000;
+
+    private final Scene scene = new Scene(3, "SELECT id FROM s");
+    private final List<Gate> gates = new ArrayList<>(List.of(gate(0), gate(1), gate(2)));
+
+    @Test
+    void eachCallNeedsItsRoleAndANewTokenWorksOnAnyNodeAtOnce() {
+        Session reader = user("reader", Role.READ);
+        Session writer = user("writer", Role.INGEST);
+        Session definer = user("definer", Role.DEFINE);
+        assertRefused(gates.get(0).admit(null), ErrorCode.UNAUTHENTICATED);
+        assertRefused(gates.get(0).admit("guess"), ErrorCode.UNAUTHENTICATED);
+
+        scene.await(ingest(writer, 1, null));
+        scene.await(definer.sql("CREATE STREAM t (k INT)", null));
+        StreamInfo stream = scene.await(writer.stream("s"));
+        assertThat(scene.await(reader.read(stream, 0)).nextOffset()).isEqualTo(1);
+        for (CompletableFuture<?> call : List.of(
+                ingest(reader, 1, null),
+                ingest(definer, 1, null),
+                reader.sql("CREATE STREAM u (k INT)", null),
+                writer.sql("CREATE STREAM u (k INT)", null),
+                writer.read(stream, 0),
+                writer.subscribe(List.of(new Cursor("q", 0L)), (lines, sent) -> {}),
+                writer.status(),
+                writer.vitals(),
+                definer.setStanding(scene.machine(0).address(), Member.Standing.LOST),
+                definer.tokens(),
+                definer.revokeToken("reader"),
+                definer.createToken(token("mine", "definer", Role.ADMIN)),
+                reader.audit(0))) {
+            assertRefused(call, ErrorCode.FORBIDDEN);
+        }
+    }
+
+    @Test
+    void ownersAndTheAuditRecordSurviveASnapshotAndAPowerCut() {
+        scene.await(user("ana", Role.DEFINE)
+                .sql("CREATE QUERY a AS SELECT id FROM s; CREATE QUERY b AS SELECT id FROM s", null));
+        user("bob", Role.DEFINE);
+        scene.await(admit(0, FIRST).createToken(token("ana-2", "ana", Role.DEFINE)));
+        scene.world.runFor(PAST_A_SNAPSHOT_MS);
+        restart(0, 1, 2);
+
+        Session bob = admit(1, "bob");
+        assertRefused(bob.sql("CREATE STREAM t (k INT); DROP QUERY a", null), ErrorCode.FORBIDDEN);
+        assertRefused(bob.sql("CREATE OR REPLACE QUERY a AS SELECT v FROM s", null), ErrorCode.FORBIDDEN);
+        assertRefused(bob.sql("DROP QUERY q", null), ErrorCode.FORBIDDEN);
+        assertRefused(bob.stream("t"), ErrorCode.UNKNOWN_STREAM);
+        scene.await(admit(2, "ana-2").sql("DROP QUERY a", null));
+        scene.await(admit(0, FIRST).sql("DROP QUERY b", null));
+        scene.await(bob.sql("CREATE QUERY a AS SELECT v FROM s", null));
+        assertRefused(admit(2, "ana").sql("DROP QUERY a", null), ErrorCode.FORBIDDEN);
+
+        assertThat(scene.await(admit(1, FIRST).audit(1)))
+                .map(entry -> entry.number() + " " + entry.user() + " " + entry.action() + " " + entry.subjects())
+                .containsExactly(
+                        "1 admin create_token [ana]",
+                        "2 ana create_query [a, b]",
+                        "3 admin create_token [bob]",
+                        "4 admin create_token [ana-2]",
+                        "5 ana drop_query [a]",
+                        "6 admin drop_query [b]",
+                        "7 bob create_query [a]");
+    }
+
+    @Test
+    void producerIdsAreEachUsersOwnWhicheverTokenIsUsed() {
+        Session ana = user("ana", Role.INGEST);
+        Session bob = user("bob", Role.INGEST);
+        Ack first = scene.await(ingest(ana, 1, new ProducerNumber("p", 0)));
+        for (long sequence = 0; sequence < 2 * Limits.REMEMBERED_SEQUENCES; sequence++) {
+            assertThat(scene.await(ingest(bob, 2, new ProducerNumber("p", sequence)))
+                            .duplicate())
+                    .isFalse();
+        }
+        assertThat(scene.await(ingest(bob, 1, new ProducerNumber("ana\np", 0))).duplicate())
+                .isFalse();
+
+        scene.await(admit(0, FIRST).createToken(token("ana-2", "ana", Role.INGEST)));
+        Ack repeat = scene.await(ingest(admit(1, "ana-2"), 1, new ProducerNumber("p", 0)));
+        assertThat(repeat).isEqualTo(new Ack(1, first.acceptedAt(), first.firstOffset(), true));
+    }
+
+    @Test
+    void revokingEndsSubscriptionsAndOpenSessions() {
+        Session ana = user("ana", Role.READ);
+        List<ResultLine> lines = new ArrayList<>();
+        scene.await(ana.subscribe(List.of(new Cursor("q", 0L)), (more, sent) -> {
+                    lines.addAll(more);
+                    sent.run();
+                }))
+                .start();
+        scene.await(admit(0, FIRST).revokeToken("ana"));
+        scene.await(scene.ingest(0, 7, 1));
+        scene.world.runFor(1000);
+
+        assertThat(lines).noneMatch(ResultLine.Window.class::isInstance);
+        assertThat(lines).filteredOn(ResultLine.Failed.class::isInstance).containsExactly(lines.get(lines.size() - 1));
+        assertRefused(ana.status(), ErrorCode.UNAUTHENTICATED);
+        assertRefused(gates.get(1).admit("ana"), ErrorCode.UNAUTHENTICATED);
+        assertRefused(admit(0, FIRST).createToken(token("ana", "ana", Role.READ)), ErrorCode.NAME_IN_USE);
+    }
+
+    @Test
+    void aNodeThatIsCutOffServesOnlyItsOwnFigures() {
+        Session ana = user("ana", Role.READ);
+        scene.world.network().isolate(scene.machine(2).address());
+        scene.world.runFor(3000);
+        scene.await(admit(0, FIRST).revokeToken("ana"));
+        assertRefused(ana.stream("s"), ErrorCode.UNAVAILABLE);
+        assertThat(scene.await(ana.vitals()).tickSilenceMs()).isGreaterThan(2000);
+
+        scene.world.network().heal();
+        scene.world.runFor(3000);
+        assertRefused(ana.vitals(), ErrorCode.UNAUTHENTICATED);
+    }
+
+    @Test
+    void withNoLeaderARestartedNodeKnowsWhoMayDeclareAnotherLost() {
+        Session first = admit(0, FIRST);
+        assertRefused(first.revokeToken(first.caller().token()), ErrorCode.BAD_REQUEST);
+        scene.await(user("root", Role.ADMIN).revokeToken(first.caller().token()));
+        scene.world.runFor(1000);
+        Host gone = scene.fleet.hosts().get(2);
+        gone.hold();
+        gone.machine().kill();
+        restart(0, 1);
+
+        assertRefused(gates.get(0).admit(FIRST), ErrorCode.UNAUTHENTICATED);
+        Session root = admit(0, "root");
+        assertRefused(root.tokens(), ErrorCode.UNAVAILABLE);
+        scene.await(root.setStanding(gone.address(), Member.Standing.LOST));
+        assertThat(scene.await(root.tokens())).map(Token::isLive).containsExactly(false, true);
+    }
+
+    @Test
+    void resultDelaysLeaveOutWindowsFromBeforeTheSubscription() {
+        Session ana = user("ana", Role.READ);
+        scene.await(scene.ingest(0, 1, 1));
+        scene.world.runFor(5000);
+        scene.await(ana.subscribe(List.of(new Cursor("q", 0L)), (lines, sent) -> sent.run()))
+                .start();
+        scene.world.runFor(100);
+        scene.await(scene.ingest(0, 2, 1));
+        scene.world.runFor(1000);
+
+        DelayMeter.Counts delays = scene.await(ana.vitals()).resultDelays();
+        assertThat(LongStream.of(delays.byBucket()).sum()).isEqualTo(1);
+        assertThat(delays.sumMs()).isLessThan(300);
+    }
+
+    /** Made on one node, and used on another. */
+    private Session user(String name, Role role) {
+        scene.await(admit(0, FIRST).createToken(token(name, name, role)));
+        return admit(2, name);
+    }
+
+    private Session admit(int node, String secret) {
+        return scene.await(gates.get(node).admit(secret));
+    }
+
+    private Gate gate(int node) {
+        AtomicReference<Gate> gate = new AtomicReference<>();
+        scene.machine(node)
+                .execute(() -> gate.set(((Node) scene.node(node)).newTokenGate(Token.first(Token.hashOf(FIRST)))));
+        scene.world.runFor(200);
+        return gate.get();
+    }
+
+    private void restart(int... nodes) {
+        IntStream.of(nodes).forEach(node -> scene.machine(node).cutPower());
+        for (int node : nodes) {
+            scene.fleet.hosts().get(node).hold();
+            scene.fleet.hosts().get(node).release();
+        }
+        IntStream.of(nodes).forEach(node -> gates.set(node, gate(node)));
+        scene.world.runFor(10_000);
+    }
+
+    private static Token token(String name, String user, Role role) {
+        return Token.wanted(name, user, List.of(role), Token.hashOf(name));
+    }
+
+    private static CompletableFuture<Ack> ingest(Session session, long id, ProducerNumber number) {
+        Bytes body = Bytes.of(("{\"id\": " + id + "}").getBytes(StandardCharsets.UTF_8));
+        return session.ingest("s", RecordFormat.NDJSON, body, number);
+    }
+
+    private void assertRefused(CompletableFuture<?> call, ErrorCode code) {
+        Throwable failure = scene.await(call.handle((value, thrown) -> thrown));
+        assertThat(failure instanceof CompletionException ? failure.getCause() : failure)
+                .isInstanceOfSatisfying(
+                        MillraceException.class,
+                        error -> assertThat(error.code()).isEqualTo(code));
+    }
+}
