@@ -35,7 +35,7 @@ public final class Chronicle implements Ticks.Listener {
             LOG.info("This node is ready");
         } else if (ready && !health.ready()) {
             LOG.warn(
-                    "This node is not ready: its last tick came {} ms ago, and it is {} copies short",
+                    "This node is catching up. Its last tick came {} ms ago, and it is {} copies short",
                     ticks.silenceMs(),
                     health.copiesShort());
         }

@@ -48,11 +48,11 @@ public record Identity(
     }
 
     private static @Nullable Token firstToken(NodeFiles files) throws IOException {
-        if (!Files.exists(files.firstTokenHash())) {
-            return null;
-        }
+        String hash = Files.exists(files.firstTokenHash())
+                ? Files.readString(files.firstTokenHash()).strip()
+                : "";
         try {
-            return Token.first(Files.readString(files.firstTokenHash()).strip());
+            return hash.isEmpty() ? null : Token.first(hash);
         } catch (MillraceException e) {
             throw new StartFailure(files.firstTokenHash() + " is damaged: " + e.getMessage());
         }

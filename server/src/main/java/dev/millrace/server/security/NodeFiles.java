@@ -18,7 +18,7 @@ public record NodeFiles(Path dir) {
         return dir.resolve("node.key");
     }
 
-    /** It may be deleted once the first token has been used. */
+    /** It may be emptied or deleted once the first token has been used. */
     public Path firstTokenHash() {
         return dir.resolve("first-token.sha256");
     }
