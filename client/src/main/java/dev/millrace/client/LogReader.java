@@ -1,5 +1,7 @@
 package dev.millrace.client;
 
+import dev.millrace.records.Name;
+import dev.millrace.records.Watermark;
 import dev.millrace.client.transport.Json;
 import dev.millrace.client.transport.LineFeed;
 import dev.millrace.client.transport.Refusal;
@@ -14,7 +16,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** Reads a stream's log as lines. Offsets have no gaps, so counting the lines says where to resume. */
+/** Reads a stream's log as lines. Offsets have no gaps, so counting the lines says where to resume. Only late rows keep those of another stream. */
 final class LogReader implements LineFeed.Reader {
     private static final long SILENCE_MS = 5000;
     private static final byte[] ERROR_LINE = "{\"error\":{".getBytes(StandardCharsets.UTF_8);
@@ -22,6 +24,7 @@ final class LogReader implements LineFeed.Reader {
     private final String path;
     private final Consumer<String> records;
     private final long timeoutNs;
+    private final boolean maySkipOffsets;
     private final LineFeed feed;
     private long offset;
     private long advancedAtNs = System.nanoTime();
@@ -30,6 +33,7 @@ final class LogReader implements LineFeed.Reader {
         this.records = records;
         path = Request.streamPath(stream) + "/records?from=";
         offset = from;
+        maySkipOffsets = Watermark.ownerOf(Name.unquoted(stream)) != null;
         timeoutNs = timeout.toNanos();
         feed = new LineFeed(route, this, SILENCE_MS);
     }
@@ -67,7 +71,7 @@ final class LogReader implements LineFeed.Reader {
             }
             if (line.length() > 0) {
                 records.accept(new String(line.array(), line.offset(), line.length(), StandardCharsets.UTF_8));
-                offset++;
+                offset = 1 + (maySkipOffsets ? Json.field(Json.parseObject(line), "_offset", Long.class) : offset);
                 advancedAtNs = System.nanoTime();
             }
         }

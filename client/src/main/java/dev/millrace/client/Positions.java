@@ -60,6 +60,10 @@ final class Positions {
         awaitingRaised.clear(index);
     }
 
+    synchronized void skipThrough(int index, long windowEnd) {
+        after[index] = Math.max(after[index], windowEnd);
+    }
+
     synchronized long progress() {
         return progress;
     }

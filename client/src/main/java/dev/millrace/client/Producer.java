@@ -188,6 +188,7 @@ public final class Producer implements AutoCloseable {
                 Json.field(fields, "accepted", Long.class).intValue(),
                 Json.field(fields, "accepted_at", Long.class),
                 Json.field(fields, "first_offset", Long.class),
-                Json.field(fields, "duplicate", Boolean.class));
+                Json.field(fields, "duplicate", Boolean.class),
+ fields.containsKey("late") ? Json.field(fields, "late", Long.class).intValue() : null);
     }
 }

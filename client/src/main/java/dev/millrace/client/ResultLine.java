@@ -23,6 +23,8 @@ final class ResultLine {
     long windowEnd = ABSENT;
     long asOf = ABSENT;
     long progress = ABSENT;
+    long logProgress = ABSENT;
+    Map<String, Object> after = Map.of();
     long endsAt = ABSENT;
     boolean partial;
     boolean gap;
@@ -41,6 +43,8 @@ final class ResultLine {
                 case "gap" -> line.gap = value == JsonToken.VALUE_TRUE;
                 case "as_of" -> line.asOf = parser.getLongValue();
                 case "progress" -> line.progress = parser.getLongValue();
+                case "log_progress" -> line.logProgress = parser.getLongValue();
+                case "after" -> line.after = Json.readObject(parser);
                 case "ends_at" -> line.endsAt = parser.getLongValue();
                 case "error" ->
                     line.error = Refusal.of(

@@ -22,6 +22,7 @@ final class ResultReader implements LineFeed.Reader {
     private final LineFeed feed;
     private final Window window = new Window();
     private volatile boolean stale;
+    private long logProgress = ResultLine.ABSENT;
 
     ResultReader(Route route, Positions positions, SubscriptionListener listener) {
         this.positions = positions;
@@ -70,7 +71,7 @@ final class ResultReader implements LineFeed.Reader {
                 if (line.query != null) {
                     news |= onQueryLine(positions.indexOf(line.query), line);
                 } else if (line.progress != ResultLine.ABSENT) {
-                    news |= onProgress(line.progress);
+                    news |= onProgress(line);
                 } else if (line.error != null) {
                     feed.onRefused(line.error);
                     break;
@@ -113,8 +114,13 @@ final class ResultReader implements LineFeed.Reader {
         return true;
     }
 
-    private boolean onProgress(long time) {
-        boolean further = positions.onProgress(time);
+    /** A watermark may stand still while all is well, so the log's own progress is news too. */
+    private boolean onProgress(ResultLine line) {
+        for (String query : line.after.keySet()) {
+            positions.skipThrough(positions.indexOf(query), Json.field(line.after, query, Long.class));
+        }
+        boolean further = positions.onProgress(line.progress) || line.logProgress > logProgress;
+        logProgress = Math.max(logProgress, line.logProgress);
         if (further) {
             markLive();
         }

@@ -1,8 +1,8 @@
 package dev.millrace.engine;
 
 import dev.millrace.engine.fold.MergedPlans;
+import dev.millrace.engine.measured.TwoClockShard;
 import dev.millrace.engine.sharing.FoldShape;
-import dev.millrace.engine.window.Shard;
 import dev.millrace.engine.window.WindowLimits;
 import dev.millrace.sql.plan.QueryPlan;
 
@@ -16,7 +16,7 @@ public final class Engine {
     }
 
     public static WindowShard newShard(Lane lane) {
-        return new Shard(lane, WindowLimits.DEFAULT);
+        return new TwoClockShard(lane, WindowLimits.DEFAULT);
     }
 
     /** The same in every JVM. Queries that can share state go together. */

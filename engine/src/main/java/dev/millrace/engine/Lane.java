@@ -1,6 +1,9 @@
 package dev.millrace.engine;
 
+import dev.millrace.engine.time.WindowGrid;
+import dev.millrace.records.Watermark;
 import dev.millrace.sql.plan.QueryPlan;
+import dev.millrace.sql.plan.Timing;
 import java.util.List;
 
 /**
@@ -36,15 +39,17 @@ public enum Lane {
         this.epochMs = epochMs;
     }
 
+    /** A watermark on the clock closes windows a fixed time after their ends. One on the data may move at any tick. */
     public static Lane of(QueryPlan plan) {
-        if (plan.source() instanceof QueryPlan.Windowed windowed) {
-            return WHOLE_SECONDS.fits(windowed) ? WHOLE_SECONDS : LONG_PANES.fits(windowed) ? LONG_PANES : SHORT_PANES;
+        if (!(plan.source() instanceof QueryPlan.Windowed)) {
+            return ALERTS;
         }
-        return ALERTS;
-    }
-
-    private boolean fits(QueryPlan.Windowed plan) {
-        return plan.slideMs() % epochMs == 0 && plan.sizeMs() % epochMs == 0;
+        Watermark rule = Timing.of(plan).watermark();
+        long delayMs = rule == null ? 0 : rule.followsData() ? 1 : rule.delayMs();
+        long grainMs = WindowGrid.commonGrain(WindowGrid.of(plan).grainMs(), delayMs);
+        return grainMs % WHOLE_SECONDS.epochMs == 0
+                ? WHOLE_SECONDS
+                : grainMs % LONG_PANES.epochMs == 0 ? LONG_PANES : SHORT_PANES;
     }
 
     public boolean isHeavy() {

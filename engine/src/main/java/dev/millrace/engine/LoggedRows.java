@@ -8,5 +8,12 @@ import dev.millrace.records.wire.Bytes;
  *
  * @param firstOffset the offset of the first row that is not skipped; skipped rows have none
  * @param skipped rising pairs of (first row, row after the last) that are repeats and do not count
+ * @param watermark what the rows were judged by, if the stream has one
  */
-public record LoggedRows(int streamId, Schema schema, long acceptedAt, long firstOffset, Bytes rows, int[] skipped) {}
+public record LoggedRows(
+        int streamId, Schema schema, long acceptedAt, long firstOffset, Bytes rows, int[] skipped, long watermark) {
+    /** Of a stream with no watermark. */
+    public LoggedRows(int streamId, Schema schema, long acceptedAt, long firstOffset, Bytes rows, int[] skipped) {
+        this(streamId, schema, acceptedAt, firstOffset, rows, skipped, 0);
+    }
+}

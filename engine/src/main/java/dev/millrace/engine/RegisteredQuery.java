@@ -13,6 +13,7 @@ import java.util.List;
  * @param partition which of its lane's shards has its windows
  * @param startsAt it sees the records accepted at or after this instant, which may be inside an epoch
  * @param takesOver the query is moving here from another shard, which gives the windows that began before {@code startsAt}
+ * @param completeFrom a window that starts before this is partial. It differs from {@code startsAt} only in measured time
  */
 public record RegisteredQuery(
         long id,
@@ -22,9 +23,23 @@ public record RegisteredQuery(
         int partition,
         long startsAt,
         byte[] encodedPlan,
-        boolean takesOver) {
+        boolean takesOver,
+        long completeFrom) {
     private static final int ALARM_CASE =
             List.of(QueryPlan.class.getPermittedSubclasses()).indexOf(QueryPlan.Alarm.class);
+
+    /** A query on {@code accepted_at}. */
+    public RegisteredQuery(
+            long id,
+            int streamId,
+            int schemaVersion,
+            Lane lane,
+            int partition,
+            long startsAt,
+            byte[] encodedPlan,
+            boolean takesOver) {
+        this(id, streamId, schemaVersion, lane, partition, startsAt, encodedPlan, takesOver, startsAt);
+    }
 
     /** A query where it is created, on a stream as it was created. */
     public RegisteredQuery(long id, int streamId, Lane lane, int partition, long startsAt, byte[] encodedPlan) {

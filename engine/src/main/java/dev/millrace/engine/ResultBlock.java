@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Whole windows that have rows, in parallel arrays. One query's windows are in order of their ends.
  *
+ * @param windowEnds each window's <em>place</em>: the log's time at which it closed. That is its end, unless it is on
+ *     measured time; then its note has its end, and several of a query's windows may share a place
  * @param rowsEnds where each window's rows end in {@code rows}; they start where the previous window's end
  * @param rows in the encoding of {@link ResultValues}, perhaps behind a {@link WindowNote}
  */

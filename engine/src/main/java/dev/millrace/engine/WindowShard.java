@@ -28,6 +28,12 @@ public interface WindowShard {
     /** Comes before any advance past the gap's start. After a restore, one that the checkpoint was in may come again. */
     void gap(Gap gap);
 
+    /**
+     * The tick with this time moved a watermark that follows the data. Like any change, it comes in the log's order. Such
+     * queries are only in lanes whose epoch is one tick.
+     */
+    void moveWatermark(int streamId, long time, long watermark);
+
     /** Takes in a partial. Every earlier epoch with records has been advanced past. */
     void merge(long epochEnd, Bytes partial);
 

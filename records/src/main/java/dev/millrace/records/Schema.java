@@ -3,6 +3,7 @@ package dev.millrace.records;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A stream's declared columns. {@code accepted_at} is not among them: the log supplies it.
@@ -10,12 +11,12 @@ import java.util.stream.Stream;
  * @param version how many columns have been added, at the end, since the stream was created
  * @param key the columns of a table's primary key, and none for any other stream
  */
-public record Schema(List<Column> columns, boolean ignoresUnknownFields, int version, List<Integer> key) {
+public record Schema(List<Column> columns, boolean ignoresUnknownFields, int version, List<Integer> key, @Nullable Watermark watermark) {
     /** A table's last column. A row in which it is TRUE deletes the row with its key. */
     public static final Column DELETED = new Column(Name.unquoted("_deleted"), ColumnType.BOOLEAN);
 
     public Schema(List<Column> columns, boolean ignoresUnknownFields) {
-        this(columns, ignoresUnknownFields, 0, List.of());
+        this(columns, ignoresUnknownFields, 0, List.of(), null);
     }
 
     public static Schema ofTable(List<Column> declared, boolean ignoresUnknownFields, List<Integer> key) {
@@ -23,7 +24,7 @@ public record Schema(List<Column> columns, boolean ignoresUnknownFields, int ver
                 Stream.concat(declared.stream(), Stream.of(DELETED)).toList(),
                 ignoresUnknownFields,
                 0,
-                List.copyOf(key));
+                List.copyOf(key), null);
     }
 
     /** Whether the stream's records are changes to a table. */
@@ -46,7 +47,7 @@ public record Schema(List<Column> columns, boolean ignoresUnknownFields, int ver
 
     public Schema plus(Column column) {
         return new Schema(
-                Stream.concat(columns.stream(), Stream.of(column)).toList(), ignoresUnknownFields, version + 1, key);
+                Stream.concat(columns.stream(), Stream.of(column)).toList(), ignoresUnknownFields, version + 1, key, watermark);
     }
 
     /** How many columns it had at this version or an earlier one. */
@@ -55,7 +56,7 @@ public record Schema(List<Column> columns, boolean ignoresUnknownFields, int ver
     }
 
     public Schema asOf(int earlierVersion) {
-        return new Schema(columns.subList(0, widthAt(earlierVersion)), ignoresUnknownFields, earlierVersion, key);
+        return new Schema(columns.subList(0, widthAt(earlierVersion)), ignoresUnknownFields, earlierVersion, key, watermark);
     }
 
     public List<ColumnType> types() {

@@ -22,6 +22,7 @@ import dev.millrace.sql.plan.Aggregate;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Operator;
 import dev.millrace.sql.plan.QueryPlan;
+import dev.millrace.sql.plan.Timing;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -66,6 +67,7 @@ class SqlCompilerTest {
                         new Expr.Call(Operator.EQUAL, List.of(FEEDER, new Expr.LongLiteral(17, BIGINT)), BOOLEAN),
                         200,
                         30_000,
+                        Timing.PLAIN,
                         List.of(FEEDER),
                         List.of(new Aggregate(Aggregate.Kind.SUM, KW, DOUBLE)),
                         new Expr.Call(Operator.GREATER, List.of(total, new Expr.DoubleLiteral(900)), BOOLEAN),

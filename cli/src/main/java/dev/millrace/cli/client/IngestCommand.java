@@ -1,5 +1,6 @@
 package dev.millrace.cli.client;
 
+import java.util.Objects;
 import dev.millrace.client.MillraceClient;
 import dev.millrace.client.Producer;
 import dev.millrace.client.ProducerOptions;
@@ -53,6 +54,7 @@ public final class IngestCommand extends ClientCommand {
 
     private long accepted;
     private long duplicates;
+    private long late;
 
     @Override
     int run(MillraceClient client) throws IOException {
@@ -67,6 +69,9 @@ public final class IngestCommand extends ClientCommand {
         }
         out().println("Accepted " + accepted + (accepted == 1 ? " record" : " records")
                 + (duplicates > 0 ? ", of which " + duplicates + " had been sent before" : ""));
+        if (late > 0) {
+            out().println(late + " came too late for windows on measured time, and can be read from " + stream + "_late");
+        }
         return CommandLine.ExitCode.OK;
     }
 
@@ -75,6 +80,7 @@ public final class IngestCommand extends ClientCommand {
         try {
             Ack ack = producer.send(piece.body(), recordFormat()).join();
             accepted += ack.accepted();
+            late += Objects.requireNonNullElse(ack.late(), 0);
             duplicates += ack.duplicate() ? ack.accepted() : 0;
         } catch (CompletionException failure) {
             if (!(failure.getCause() instanceof MillraceException error)) {

@@ -136,14 +136,23 @@ final class RaisedRead {
             answer.stops().forEach(stop -> stops.put(stop.queryId(), stop));
             for (QueryInfo alarm : members) {
                 QueryStop stop = stops.get(alarm.id());
-                long asOf = Math.max(answer.asOf(), alarm.isDropped() ? alarm.endsAt() : alarm.startsAt());
                 RaisedNow rows = alarm.isDropped() ? RaisedNow.NONE : raised.getOrDefault(alarm.id(), RaisedNow.NONE);
                 linesById.put(
                         alarm.id(),
                         stop != null
                                 ? new ResultLine.Stopped(alarm, stop.message())
-                                : new ResultLine.Raised(alarm, asOf, rows));
+                                : new ResultLine.Raised(alarm, asOf(alarm, answer, rows), rows));
             }
+        }
+
+        /** The cursor that follows on from the rows, on the alarm's own clock. */
+        private long asOf(QueryInfo alarm, AskRaised.Answer answer, RaisedNow rows) {
+            if (alarm.measured() == null) {
+                return Math.max(answer.asOf(), alarm.isDropped() ? alarm.endsAt() : alarm.startsAt());
+            }
+            return Math.max(
+                    alarm.givesEndsAfter(),
+                    alarm.isDropped() ? alarm.clock().endAt(view.time(), view) : rows.watermark());
         }
     }
 }

@@ -15,6 +15,7 @@ import dev.millrace.records.ColumnType;
 import dev.millrace.records.wire.Codec;
 import dev.millrace.sql.Inquiry;
 import dev.millrace.sql.plan.QueryPlan;
+import dev.millrace.sql.plan.RowScope;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -35,7 +36,7 @@ final class Explanation {
     private Explanation(RegisteredQuery query) {
         this.query = query;
         plan = query.plan();
-        shape = FoldShape.of(plan);
+        shape = FoldShape.inGraph(plan);
     }
 
     static Listing of(Inquiry.ExplainQuery explain, Inventory inventory) {
@@ -66,7 +67,7 @@ final class Explanation {
                 stream.name().written(),
                 later <= 0 ? null : "as before its last " + later + " columns; shares nothing with newer queries");
         listing.add("shard", new ShardId(query.lane(), query.partition()).toString(), describe(query.lane()));
-        Lookup lookup = Lookup.of(plan.filter());
+        Lookup lookup = Lookup.of(RowScope.unwrap(plan.filter()));
         listing.add("filter", lookup.name().toLowerCase(Locale.ROOT), describe(lookup));
         addSharing(inventory);
         if (plan instanceof QueryPlan.Windowed windowed) {
@@ -88,7 +89,7 @@ final class Explanation {
             RegisteredQuery theirs = other.registration();
             if (theirs.id() != query.id() && theirs.readsSameRowsAs(query) && theirs.lane() == query.lane()) {
                 QueryPlan theirPlan = theirs.plan();
-                if (FoldShape.of(theirPlan).equals(shape)) {
+                if (FoldShape.inGraph(theirPlan).equals(shape)) {
                     alike++;
                     if (theirs.partition() == query.partition()
                             && theirPlan.filter().equals(plan.filter())) {

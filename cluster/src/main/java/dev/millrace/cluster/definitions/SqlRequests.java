@@ -25,6 +25,7 @@ import dev.millrace.sql.SqlCompiler;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.Notices;
 import dev.millrace.sql.plan.QueryPlan;
+import dev.millrace.sql.plan.Timing;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -207,6 +208,7 @@ public final class SqlRequests {
                 Codec.of(QueryPlan.class).encode(plan).toArray(),
                 query.columnNames(),
                 plan.source() instanceof QueryPlan.Windowed windowed ? windowed.sizeMs() : 1,
+                Timing.of(plan).watermark() != null,
                 query.retentionMs(),
                 query.replaces());
     }

@@ -112,8 +112,8 @@ final class Leg {
     private void read() {
         state = State.READING;
         List<QueryInfo> queries = tracks.values().stream().map(Track::life).toList();
-        long[] afters = tracks.values().stream().mapToLong(Track::after).toArray();
-        reader.read(queries, afters, subscription.pageBytes(), page -> onPage(queries, page), this::fail);
+        List<Bookmark> bookmarks = tracks.values().stream().map(Track::bookmark).toList();
+        reader.read(queries, bookmarks, subscription.pageBytes(), page -> onPage(queries, page), this::fail);
     }
 
     private void onPage(List<QueryInfo> queries, ReadReply.Page page) {

@@ -3,7 +3,9 @@ package dev.millrace.cluster.delivery;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
+import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -28,7 +30,7 @@ final class OpenSubscription implements Subscription {
     private final Set<Track> ending = new LinkedHashSet<>();
 
     private final boolean opensWithProgress;
-    private long progress;
+    private final Progress progress;
     private boolean started;
     private boolean closed;
 
@@ -39,9 +41,8 @@ final class OpenSubscription implements Subscription {
         this.view = view;
         outbox = new LineOutbox(subscriber, environment, () -> legs.forEach(Leg::resume));
         starts.forEach(start -> tracks.add(new Track(this, start.lives(), start.after())));
-        opensWithProgress = starts.stream().anyMatch(Start::fromNow);
-        progress = Math.min(
-                view.time(), starts.stream().mapToLong(Start::after).min().orElseThrow());
+        progress = new Progress(view, tracks, starts);
+        opensWithProgress = starts.stream().anyMatch(Start::fromNow) || progress.isMeasured();
     }
 
     @Override
@@ -53,7 +54,7 @@ final class OpenSubscription implements Subscription {
             started = true;
             all.add(this);
             if (opensWithProgress) {
-                send(new ResultLine.Progress(progress));
+                send(progress.opening());
             }
             refresh();
             openLegs(tracks);
@@ -98,6 +99,23 @@ final class OpenSubscription implements Subscription {
         tracks.forEach(track -> track.refresh(view.catalog()));
     }
 
+    ClusterView view() {
+        return view;
+    }
+
+    void onLivesChanged() {
+        progress.onLivesChanged();
+    }
+
+    /** Once a dropped query is forgotten, its name may be used on a clock that progress is far ahead of. */
+    void checkNotPassed(QueryInfo life, long firstEndAfter) {
+        if (life.measured() != null && firstEndAfter < progress.time()) {
+            fail(new MillraceException(
+                    ErrorCode.NAME_IN_USE,
+                    life.name().written() + " now names a query on an earlier clock; subscribe to it from its start"));
+        }
+    }
+
     void watchForEnd(Track track) {
         ending.add(track);
     }
@@ -124,8 +142,7 @@ final class OpenSubscription implements Subscription {
         for (Leg leg : legs) {
             through = Math.min(through, leg.through());
         }
-        progress = Math.max(progress, through);
-        send(new ResultLine.Progress(progress));
+        send(progress.reach(through));
     }
 
     private void openLegs(List<Track> candidates) {

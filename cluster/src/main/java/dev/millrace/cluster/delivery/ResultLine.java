@@ -5,6 +5,8 @@ import dev.millrace.engine.RaisedNow;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.Bytes;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One line of a subscription. The HTTP reference gives the meaning of each. */
 public sealed interface ResultLine {
@@ -16,14 +18,22 @@ public sealed interface ResultLine {
         }
 
         public boolean isPartial() {
-            return start < query.startsAt();
+            return start < query.completeFrom();
         }
     }
 
     /** What an alarm had raised after its result that ends at {@code asOf}. */
     record Raised(QueryInfo query, long asOf, RaisedNow keys) implements ResultLine {}
 
-    record Progress(long time) implements ResultLine {}
+    /**
+     * @param logTime only where a query is on measured time: all that the log had closed by then has been sent
+     * @param ahead in such a subscription's first line, the queries that begin later than {@code time}
+     */
+    record Progress(long time, @Nullable Long logTime, List<Cursor> ahead) implements ResultLine {
+        public Progress(long time) {
+            this(time, null, List.of());
+        }
+    }
 
     record Ended(QueryInfo query) implements ResultLine {}
 

@@ -2,6 +2,7 @@ package dev.millrace.cluster.delivery;
 
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.WindowClock;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import java.util.ArrayList;
@@ -38,7 +39,8 @@ record Start(List<QueryInfo> lives, long after, boolean fromNow) {
         if (lives.isEmpty()) {
             throw new MillraceException(ErrorCode.UNKNOWN_QUERY, "there is no query named " + cursor.name());
         }
-        long after = Objects.requireNonNullElse(cursor.after(), view.time());
+        long now = lives.get(lives.size() - 1).clock().endAt(view.time(), view);
+        long after = Objects.requireNonNullElse(cursor.after(), now);
         if (after < 0) {
             throw new MillraceException(ErrorCode.BAD_REQUEST, "\"after\" of query " + cursor.name() + " is negative");
         }
@@ -46,22 +48,24 @@ record Start(List<QueryInfo> lives, long after, boolean fromNow) {
             lives = view.catalog().rememberedLives(lives.get(0).name());
         }
         QueryInfo oldest = lives.get(0);
-        if (after > 0 && after < Math.min(view.catalog().forgottenThrough(oldest.name()), oldest.givesAfter())) {
+        if (after > 0 && after < Math.min(view.catalog().forgottenThrough(oldest.name()), oldest.givesEndsAfter())) {
             throw new MillraceException(
                     ErrorCode.PAST_RETENTION,
                     "results after " + after + " of a dropped query named " + cursor.name()
                             + " are past its retention, and were deleted; the name's next query starts at "
-                            + oldest.givesAfter());
+                            + oldest.givesEndsAfter());
         }
         int first = 0;
-        while (first < lives.size() - 1 && lives.get(first).endsAt() < after) {
+        while (first < lives.size() - 1 && hasPassed(after, lives.get(first), lives.get(first + 1), view)) {
             first++;
         }
         return new Start(lives.subList(first, lives.size()), after, cursor.after() == null);
     }
 
-    /** Where the subscription begins in one of the lives. */
-    long afterIn(QueryInfo life) {
-        return Math.max(after, life.givesAfter());
+    /** A watermark on the data may stand still for good, so a cursor that is level with it belongs to the later life. */
+    private static boolean hasPassed(long after, QueryInfo life, QueryInfo next, ClusterView view) {
+        return life.clock() instanceof WindowClock.OfData
+                ? after >= next.givesEndsAfter()
+                : life.endsAt() < life.clock().placeOf(after, view);
     }
 }

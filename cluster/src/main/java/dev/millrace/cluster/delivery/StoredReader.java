@@ -38,22 +38,24 @@ final class StoredReader {
     /**
      * Exactly one of the callbacks runs. A page is given only if nothing after the cursors was deleted.
      *
-     * @param queries in rising order of id, each with its cursor in {@code afters}
+     * @param queries in rising order of id
      */
     void read(
             List<QueryInfo> queries,
-            long[] afters,
+            List<Bookmark> bookmarks,
             int maxBytes,
             Consumer<ReadReply.Page> onPage,
             Consumer<MillraceException> onError) {
+        long[] afters = bookmarks.stream().mapToLong(Bookmark::place).toArray();
         long[] queryIds = queries.stream().mapToLong(QueryInfo::id).toArray();
         ReadResults request = new ReadResults(queries.get(0).shard(), queryIds, afters, maxBytes);
         long deadlineMs = environment.clock().steadyMs() + Delivery.CUT_OFF_MS;
         Consumer<ReadReply.Page> checked = page -> {
             for (int query = 0; query < afters.length; query++) {
                 // A life that is forgotten meanwhile counts as all deleted, which is nothing to a cursor past its end.
-                if (Math.min(page.lastDeleted()[query], queries.get(query).endsAt()) > afters[query]) {
-                    onError.accept(pastRetention(queries.get(query), afters[query]));
+                long end = bookmarks.get(query).end();
+                if (page.lastDeleted()[query] > end && queries.get(query).endsAt() > afters[query]) {
+                    onError.accept(pastRetention(queries.get(query), end));
                     return;
                 }
             }

@@ -139,29 +139,36 @@ final class Subscriptions implements Ticks.Listener {
 
     /** A 410 must come before the reply's head, so cursors old enough to have lost something are tried first. */
     private void checkRetention(List<Start> starts, Runnable then, Consumer<MillraceException> otherwise) {
-        Map<ShardId, Map<QueryInfo, Long>> doubtful = new LinkedHashMap<>();
+        Map<ShardId, Map<QueryInfo, Bookmark>> doubtful = new LinkedHashMap<>();
         for (Start start : starts) {
             for (QueryInfo life : start.lives()) {
-                long after = start.afterIn(life);
+                Bookmark bookmark = Bookmark.of(life, start.after(), view);
+                long after = bookmark.place();
                 if (after < view.time() - life.retentionMs()
                         && after < Math.min(view.cut().time(), life.endsAt())) {
                     doubtful.computeIfAbsent(
                                     life.shard(), shard -> new TreeMap<>(Comparator.comparingLong(QueryInfo::id)))
-                            .put(life, after);
+                            .put(life, bookmark);
                 }
             }
         }
         tryEach(doubtful.values().iterator(), then, otherwise);
     }
 
-    private void tryEach(Iterator<Map<QueryInfo, Long>> shards, Runnable then, Consumer<MillraceException> otherwise) {
+    private void tryEach(
+            Iterator<Map<QueryInfo, Bookmark>> shards, Runnable then, Consumer<MillraceException> otherwise) {
         if (!shards.hasNext()) {
             then.run();
             return;
         }
-        Map<QueryInfo, Long> cursors = shards.next();
-        long[] afters = cursors.values().stream().mapToLong(Long::longValue).toArray();
-        newReader().read(List.copyOf(cursors.keySet()), afters, 1, page -> tryEach(shards, then, otherwise), otherwise);
+        Map<QueryInfo, Bookmark> cursors = shards.next();
+        newReader()
+                .read(
+                        List.copyOf(cursors.keySet()),
+                        List.copyOf(cursors.values()),
+                        1,
+                        page -> tryEach(shards, then, otherwise),
+                        otherwise);
     }
 
     private boolean beat() {

@@ -2,10 +2,12 @@ package dev.millrace.cluster.delivery;
 
 import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.WindowClock;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.ResultBlock;
 import dev.millrace.engine.WindowNote;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +21,11 @@ final class Track {
 
     private QueryInfo life;
     private long newestId;
-    /** No window that ends at or before this is wanted. It is not kept up while the leg is live. */
+    /** No window whose place is at or before this is wanted. It is not kept up while the leg is live. */
     private long after;
+
+    /** Nor is any that ends at or before this. It matters only on measured time, where windows share places. */
+    private long afterEnd;
 
     private @Nullable Leg leg;
     private @Nullable QueryStop stop;
@@ -34,7 +39,7 @@ final class Track {
         newestId = lives.lastKey();
         key = life.name().key();
         clientAfter = after;
-        this.after = Math.max(after, life.givesAfter());
+        beginLife();
     }
 
     String key() {
@@ -51,6 +56,24 @@ final class Track {
 
     long after() {
         return after;
+    }
+
+    Bookmark bookmark() {
+        return new Bookmark(after, life.measured() == null ? after : afterEnd);
+    }
+
+    /** A cursor that gives what this track has yet to give. */
+    Cursor resumption() {
+        return new Cursor(life.name().written(), life.measured() == null ? after : clientAfter);
+    }
+
+    /** Between a DROP and the next CREATE, the name stays on its last clock. */
+    void addMeasuredClocksTo(Set<WindowClock> clocks) {
+        for (QueryInfo each : lives.isEmpty() ? List.of(life) : lives.values()) {
+            if (each.measured() != null) {
+                clocks.add(each.clock());
+            }
+        }
     }
 
     void skipThrough(long time) {
@@ -74,6 +97,10 @@ final class Track {
 
     void send(ResultBlock block, int window) {
         WindowNote note = block.describe(window, life.sizeMs());
+        if (note.end() <= afterEnd) {
+            return;
+        }
+        afterEnd = note.end();
         subscription.send(new ResultLine.Window(
                 life, note.start(), note.end(), note.gap(), block.rowCounts()[window], block.rowsOf(window)));
     }
@@ -91,6 +118,7 @@ final class Track {
             if (known.id() > newestId || lives.containsKey(known.id())) {
                 lives.put(known.id(), known);
                 newestId = Math.max(newestId, known.id());
+                subscription.onLivesChanged();
             }
         }
         life = lives.getOrDefault(life.id(), life);
@@ -127,11 +155,19 @@ final class Track {
             boolean sameQuery = life.ending() == QueryInfo.Ending.MOVED;
             life = lives.firstEntry().getValue();
             // A page may have taken the old life far past its end, which says nothing about this one.
-            after = Math.max(clientAfter, life.givesAfter());
+            beginLife();
+            subscription.onLivesChanged();
+            subscription.checkNotPassed(life, afterEnd);
             stop = null;
             stopped &= sameQuery;
         }
         return life.isDropped() || (stop != null && !stopped);
+    }
+
+    private void beginLife() {
+        Bookmark first = Bookmark.of(life, clientAfter, subscription.view());
+        after = first.place();
+        afterEnd = first.end();
     }
 
     void leaveLeg() {

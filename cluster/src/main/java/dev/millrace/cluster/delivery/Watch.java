@@ -2,7 +2,7 @@ package dev.millrace.cluster.delivery;
 
 import dev.millrace.cluster.delivery.FeedMessages.FollowShard;
 import dev.millrace.cluster.delivery.FeedMessages.ResultSpan;
-import dev.millrace.cluster.results.BlockBuilder;
+import dev.millrace.engine.BlockBuilder;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.ResultBlock;
 import java.util.ArrayList;

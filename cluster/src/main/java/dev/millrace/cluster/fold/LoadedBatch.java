@@ -69,6 +69,13 @@ public record LoadedBatch(BatchRef ref, Bytes rows) {
     LoggedRows toLoggedRows(Catalog catalog) {
         TickBatch batch = ref.batch();
         Schema schema = catalog.stream(batch.streamId()).schema();
-        return new LoggedRows(batch.streamId(), schema, ref.acceptedAt(), batch.firstOffset(), rows, batch.skipped());
+        return new LoggedRows(
+                batch.streamId(),
+                schema,
+                ref.acceptedAt(),
+                batch.firstOffset(),
+                rows,
+                batch.skipped(),
+                batch.watermark());
     }
 }

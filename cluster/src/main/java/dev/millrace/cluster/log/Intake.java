@@ -5,6 +5,8 @@ import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
+import dev.millrace.engine.time.StampSummary;
+import dev.millrace.engine.time.Stamps;
 import dev.millrace.records.Ack;
 import dev.millrace.records.EncodedRows;
 import dev.millrace.records.ErrorCode;
@@ -119,23 +121,33 @@ final class Intake {
 
     private void parse(
             StreamInfo stream, RecordFormat format, Bytes body, @Nullable ProducerNumber number, Ticket ticket) {
+        long now = ticks.view().time();
         if (body.length() <= (format == RecordFormat.BINARY ? BINARY_BYTES_ON_LOOP : TEXT_BYTES_ON_LOOP)) {
-            parseNow(stream, format, body, number, ticket).run();
+            parseNow(stream, format, body, number, ticket, now).run();
             return;
         }
-        parsing.submit(body.length(), () -> parseNow(stream, format, body, number, ticket));
+        parsing.submit(body.length(), () -> parseNow(stream, format, body, number, ticket, now));
     }
 
     /** Safe on any thread. Gives what is left to do on the loop. */
     private Runnable parseNow(
-            StreamInfo stream, RecordFormat format, Bytes body, @Nullable ProducerNumber number, Ticket ticket) {
+            StreamInfo stream,
+            RecordFormat format,
+            Bytes body,
+            @Nullable ProducerNumber number,
+            Ticket ticket,
+            long now) {
         try {
             EncodedRows rows = format.parse(stream.schema(), body);
             long digest =
                     number == null ? 0 : (long) body.length() << Integer.SIZE | Integer.toUnsignedLong(body.checksum());
-            Parcel parcel = new Parcel(rows.bytes(), new Submission.Request(rows.rowCount(), number, digest), ticket);
+            Stamps stamps = Stamps.of(stream.schema(), rows);
+            StampSummary summary = stamps == null ? null : stamps.summarize(now);
+            Parcel parcel =
+                    new Parcel(rows.bytes(), new Submission.Request(rows.rowCount(), number, digest, summary), ticket);
             return () -> {
-                ticket.charge(rows.bytes().length());
+                ticket.stamps = stamps;
+                ticket.charge(rows.bytes().length() + (stamps == null ? 0 : stamps.bytes()));
                 packer.add(stream, parcel);
             };
         } catch (MillraceException badBody) {
@@ -163,6 +175,7 @@ final class Intake {
         private final CompletableFuture<Ack> reply;
         private final long arrivedMs = environment.clock().steadyMs();
         private long chargedBytes;
+        private @Nullable Stamps stamps;
 
         Ticket(CompletableFuture<Ack> reply, int bodyBytes) {
             this.reply = reply;
@@ -176,11 +189,11 @@ final class Intake {
         }
 
         @Override
-        public void acknowledge(Ack ack) {
+        public void acknowledge(Ack ack, long watermark) {
             unansweredBytes -= chargedBytes;
             answerMs += (environment.clock().steadyMs() - arrivedMs - answerMs) / 16;
             recordsEntered += ack.duplicate() ? 0 : ack.accepted();
-            reply.complete(ack);
+            reply.complete(stamps == null ? ack : ack.withLate(stamps.countLate(ack.acceptedAt(), watermark)));
         }
 
         @Override

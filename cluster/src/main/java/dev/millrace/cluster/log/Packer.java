@@ -160,7 +160,7 @@ final class Packer {
                 answerLeftOut(answers.get(i), exceptions.remove());
             } else {
                 int rowCount = requests.get(i).rowCount();
-                answers.get(i).acknowledge(new Ack(rowCount, logged.acceptedAt(), offset, false));
+                answers.get(i).acknowledge(new Ack(rowCount, logged.acceptedAt(), offset, false), logged.watermark());
                 offset += rowCount;
             }
         }
@@ -169,7 +169,8 @@ final class Packer {
     private static void answerLeftOut(Parcel.Answer answer, Outcome.LeftOut leftOut) {
         Ack first = leftOut.firstReply();
         if (first != null) {
-            answer.acknowledge(new Ack(first.accepted(), first.acceptedAt(), first.firstOffset(), true));
+            answer.acknowledge(
+                    new Ack(first.accepted(), first.acceptedAt(), first.firstOffset(), true), leftOut.watermark());
         } else {
             answer.fail(Objects.requireNonNull(leftOut.refusal()).toException());
         }

@@ -137,7 +137,8 @@ final class PageReader {
                             next.acceptedAt(),
                             batch.firstOffset(),
                             found.rows(),
-                            batch.skipped()));
+                            batch.skipped(),
+                            batch.watermark()));
                     nextOffset = batch.firstOffset() + batch.rowCount();
                     // Rows that pack into almost nothing still cost the reader something each.
                     bytes += Math.max(found.rows().length(), (long) Long.BYTES * batch.rowCount());

@@ -9,7 +9,8 @@ import dev.millrace.records.wire.Bytes;
 record Parcel(Bytes rows, Submission.Request request, Answer answer) {
     /** Exactly one of these is called, once. */
     interface Answer {
-        void acknowledge(Ack ack);
+        /** The watermark is the one that judged the rows. */
+        void acknowledge(Ack ack, long watermark);
 
         void fail(MillraceException error);
     }

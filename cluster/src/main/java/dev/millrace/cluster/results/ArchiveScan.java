@@ -2,6 +2,7 @@ package dev.millrace.cluster.results;
 
 import dev.millrace.cluster.results.Manifest.Segment;
 import dev.millrace.cluster.results.SegmentFile.DamagedException;
+import dev.millrace.engine.BlockBuilder;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;

@@ -1,6 +1,7 @@
 package dev.millrace.cluster.results;
 
 import dev.millrace.engine.ResultBlock;
+import dev.millrace.engine.WindowNote;
 import dev.millrace.records.wire.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -29,12 +30,14 @@ final class ChunkWriter {
     /** Each query's windows must come in order. */
     void add(ResultBlock block, int window, long retentionMs) {
         Run run = runs.computeIfAbsent(block.queryIds()[window], queryId -> new Run());
-        run.lastEnd = block.windowEnds()[window];
+        long place = block.windowEnds()[window];
+        WindowNote note = block.noteOf(window);
+        run.lastEnd = note == null ? place : note.end();
         run.windows
-                .putUnsigned(run.lastEnd - span.from())
+                .putUnsigned(place - span.from())
                 .putUnsigned(block.rowCounts()[window])
                 .putBytes(block.storedOf(window));
-        expiresAt = Math.max(expiresAt, run.lastEnd + Math.min(retentionMs, Long.MAX_VALUE - run.lastEnd));
+        expiresAt = Math.max(expiresAt, place + Math.min(retentionMs, Long.MAX_VALUE - place));
     }
 
     long expiresAt() {

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.results;
 
+import dev.millrace.engine.BlockBuilder;
 import dev.millrace.engine.ResultBlock;
 import java.util.ArrayDeque;
 import java.util.Iterator;

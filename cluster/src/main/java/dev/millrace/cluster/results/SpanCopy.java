@@ -5,6 +5,7 @@ import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
+import dev.millrace.engine.BlockBuilder;
 import dev.millrace.engine.ResultBlock;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -24,12 +24,14 @@ final class ProducerTable {
     private static final int ACCEPTED = 2;
     private static final int ACCEPTED_AT = 3;
     private static final int FIRST_OFFSET = 4;
-    private static final int WIDTH = 5;
+    private static final int WATERMARK = 5;
+    private static final int WIDTH = 6;
 
     sealed interface Lookup {
         record New() implements Lookup {}
 
-        record Repeat(Ack records, @Nullable Outcome definitions) implements Lookup {}
+        /** With the watermark that first judged the rows, the entry node can count the same ones as late. */
+        record Repeat(Ack records, long watermark, @Nullable Outcome definitions) implements Lookup {}
 
         record Refusal(Outcome.Refused refused) implements Lookup {}
     }
@@ -81,11 +83,13 @@ final class ProducerTable {
                 .map(SqlReply::reply)
                 .findAny()
                 .orElse(null);
-        return new Lookup.Repeat(ack, definitions);
+        return new Lookup.Repeat(ack, entries[at + WATERMARK], definitions);
     }
 
-    void rememberRecords(ProducerNumber number, long digest, int accepted, long time, long firstOffset) {
-        insert(producer(number, time), new long[] {number.sequence(), digest, accepted, time - 1, firstOffset});
+    void rememberRecords(
+            ProducerNumber number, long digest, int accepted, long time, long firstOffset, long watermark) {
+        insert(producer(number, time), new long[] {number.sequence(), digest, accepted, time - 1, firstOffset, watermark
+        });
     }
 
     /** A refusal too: otherwise a copy that was held up on another node could succeed later, once the catalog allows. */
@@ -94,7 +98,7 @@ final class ProducerTable {
         producer.sqlReplies = Stream.concat(
                         producer.sqlReplies.stream(), Stream.of(new SqlReply(number.sequence(), reply)))
                 .toList();
-        insert(producer, new long[] {number.sequence(), digest, 0, 0, 0});
+        insert(producer, new long[] {number.sequence(), digest, 0, 0, 0, 0});
     }
 
     void forgetIdle(long time) {

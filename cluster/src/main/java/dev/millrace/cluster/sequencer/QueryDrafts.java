@@ -6,6 +6,7 @@ import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Definition;
+import dev.millrace.cluster.view.Measured;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.StreamInfo;
@@ -74,7 +75,7 @@ final class QueryDrafts {
             throw Draft.refusal(
                     ErrorCode.BAD_SQL, create.line(), what + " is created twice at once; send this in a later request");
         }
-        QueryInfo query = define(create, streamOf(create));
+        QueryInfo query = define(create, streamOf(create), existing);
         if (++liveCount > Limits.QUERIES) {
             throw Draft.refusal(
                     ErrorCode.LIMIT_EXCEEDED, create.line(), "past the limit of " + Limits.QUERIES + " queries");
@@ -131,7 +132,7 @@ final class QueryDrafts {
             touched.put(create.name().key(), new Standing(existing.life(), null));
             return existing.life().definition();
         }
-        QueryInfo heir = define(create, stream).asReplacement();
+        QueryInfo heir = define(create, stream, existing).asReplacement();
         String obstacle = Succession.of(existing.life().definition(), heir).obstacle();
         if (obstacle != null) {
             throw Draft.refusal(ErrorCode.BAD_SQL, create.line(), obstacle + "; use DROP and CREATE");
@@ -152,27 +153,53 @@ final class QueryDrafts {
         return streams.asPlanned(create.stream(), create.schemaChecksum(), create.line());
     }
 
-    private QueryInfo define(Definition.OfQuery create, StreamInfo stream) {
-        RegisteredQuery registration = register(create, stream, new ShardId(create.lane(), create.partition()));
-        if (registry.heavy().suspects(registration)) {
+    private QueryInfo define(Definition.OfQuery create, StreamInfo stream, @Nullable Standing existing) {
+        boolean replaces = existing != null && existing.isLive();
+        long completeFrom = create.onMeasuredTime() ? registry.watermarks().completeFrom(stream, replaces) : time;
+        RegisteredQuery registration =
+                register(create, stream, new ShardId(create.lane(), create.partition()), completeFrom);
+        // A query on measured time could never move back: no understudy can see the rows that were stamped ahead.
+        if (!create.onMeasuredTime() && registry.heavy().suspects(registration)) {
             Lane lane = create.lane().heavyTwin();
             int partition = (registry.heavy().emptiestShard(lane).partition() + suspects++) % ClusterView.PARTITIONS;
-            registration = register(create, stream, new ShardId(lane, partition));
+            registration = register(create, stream, new ShardId(lane, partition), completeFrom);
         }
         nextId++;
-        return new QueryInfo(
+        QueryInfo query = new QueryInfo(
                 create.name(),
                 registration,
                 create.columnNames(),
                 create.sizeMs(),
                 create.retentionMs(),
                 QueryInfo.NOT_DROPPED);
+        if (!create.onMeasuredTime()) {
+            return query;
+        }
+        QueryInfo previous =
+                existing == null || replaces ? null : existing.life().definition();
+        Measured measured = registry.watermarks().start(stream, previous);
+        if (measured == null) {
+            throw Draft.refusal(
+                    ErrorCode.NAME_IN_USE,
+                    create.line(),
+                    "the dropped query " + create.name().written() + " was on another clock, so these windows could not"
+                            + " follow its own; use another name until its results expire");
+        }
+        return query.onMeasuredTime(measured);
     }
 
-    private RegisteredQuery register(Definition.OfQuery create, StreamInfo stream, ShardId shard) {
+    private RegisteredQuery register(Definition.OfQuery create, StreamInfo stream, ShardId shard, long completeFrom) {
         int version = stream.schema().version();
         return new RegisteredQuery(
-                nextId, stream.id(), version, shard.lane(), shard.partition(), time, create.encodedPlan(), false);
+                nextId,
+                stream.id(),
+                version,
+                shard.lane(),
+                shard.partition(),
+                time,
+                create.encodedPlan(),
+                false,
+                completeFrom);
     }
 
     private void end(@Nullable Written<QueryInfo> registration) {

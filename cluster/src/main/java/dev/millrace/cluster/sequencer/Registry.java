@@ -32,7 +32,11 @@ final class Registry {
     record QueryText(long queryId, String text) {}
 
     record Saved(
-            long nextQueryId, List<String> streamTexts, List<QueryText> queryTexts, List<Owners.Ownership> owners) {}
+            long nextQueryId,
+            List<Watermarks.Saved> watermarks,
+            List<String> streamTexts,
+            List<QueryText> queryTexts,
+            List<Owners.Ownership> owners) {}
 
     private final ClusterView view;
     private final List<String> streamTexts = new ArrayList<>();
@@ -44,10 +48,12 @@ final class Registry {
     /** By understudy's id, worked out when first needed. Never iterated. */
     private final Map<Long, Succession> successions = new HashMap<>();
 
+    private final Watermarks watermarks;
     private long nextQueryId;
 
     Registry(ClusterView view) {
         this.view = view;
+        watermarks = new Watermarks(view);
     }
 
     int laneMask(int streamId) {
@@ -90,13 +96,17 @@ final class Registry {
         for (QueryInfo understudy : List.copyOf(view.catalog().understudies())) {
             Succession succession = successions.computeIfAbsent(
                     understudy.id(), id -> Succession.of(newestLife(understudy.name()), understudy));
-            if (succession.isDueAt(time)) {
+            if (succession.isDue(view)) {
                 QueryInfo query = newestLife(understudy.name());
                 successions.remove(understudy.id());
                 make.accept(new Change.QueryHandedOver(query.id(), understudy.id(), time));
                 enact(new Change.QueryDropped(query.id(), query.shard(), time), "", make);
             }
         }
+    }
+
+    Watermarks watermarks() {
+        return watermarks;
     }
 
     HeavyQueries heavy() {
@@ -131,7 +141,12 @@ final class Registry {
     }
 
     Saved snapshot() {
-        return new Saved(nextQueryId, List.copyOf(streamTexts), List.copyOf(queryTexts.values()), owners.snapshot());
+        return new Saved(
+                nextQueryId,
+                watermarks.snapshot(),
+                List.copyOf(streamTexts),
+                List.copyOf(queryTexts.values()),
+                owners.snapshot());
     }
 
     /** Call after the view has been restored. */
@@ -145,6 +160,7 @@ final class Registry {
         saved.queryTexts().forEach(this::addQuery);
         owners.restore(saved.owners());
         nextQueryId = saved.nextQueryId();
+        watermarks.restore(saved.watermarks());
     }
 
     private void enact(Change change, String text, Consumer<Change> make) {

@@ -88,7 +88,8 @@ final class SequencerState {
                 TickBatch logged = log(batch, time, firstOffset, exceptions);
                 batches.add(logged);
                 nextOffsets.put(batch.streamId(), firstOffset + logged.rowCount());
-                receipts.add(receipt(envelope, new Outcome.Logged(time - 1, firstOffset, exceptions)));
+                receipts.add(
+                        receipt(envelope, new Outcome.Logged(time - 1, firstOffset, logged.watermark(), exceptions)));
             } else {
                 others.add(envelope);
             }
@@ -99,6 +100,7 @@ final class SequencerState {
         if (gap != null) {
             make(new Change.TimeSkipped(gap));
         }
+        registry.watermarks().move(time, this::make);
         others.forEach(envelope -> receipts.add(receipt(envelope, carryOut(envelope.submission()))));
         proposal.decisions().forEach(this::carryOut);
         registry.finishMoves(this::make);
@@ -132,11 +134,13 @@ final class SequencerState {
         IntArrayList skipped = new IntArrayList();
         int row = 0;
         int counted = 0;
+        long watermark = registry.watermarks().inForce(batch.streamId(), time - 1);
         for (int i = 0; i < batch.requests().size(); i++) {
             Submission.Request request = batch.requests().get(i);
-            Outcome.LeftOut exception = check(request, i, batch.streamId(), time, firstOffset + counted);
+            Outcome.LeftOut exception = check(request, i, batch.streamId(), time, firstOffset + counted, watermark);
             if (exception == null) {
                 counted += request.rowCount();
+                registry.watermarks().observe(batch.streamId(), request.stamps());
             } else {
                 exceptions.add(exception);
                 if (request.rowCount() > 0) {
@@ -148,11 +152,18 @@ final class SequencerState {
         }
         int laneMask = counted == 0 ? 0 : registry.laneMask(batch.streamId());
         return new TickBatch(
-                batch.id(), batch.streamId(), batch.holders(), firstOffset, counted, skipped.toIntArray(), laneMask);
+                batch.id(),
+                batch.streamId(),
+                batch.holders(),
+                firstOffset,
+                counted,
+                skipped.toIntArray(),
+                laneMask,
+                watermark);
     }
 
     private Outcome.@Nullable LeftOut check(
-            Submission.Request request, int index, int streamId, long time, long offset) {
+            Submission.Request request, int index, int streamId, long time, long offset, long watermark) {
         ProducerNumber number = request.number();
         if (number == null) {
             return null;
@@ -161,11 +172,11 @@ final class SequencerState {
         long digest = request.digest() + streamId;
         ProducerTable.Lookup lookup = producers.lookUp(number, digest, time);
         if (lookup instanceof ProducerTable.Lookup.Repeat repeat) {
-            return new Outcome.LeftOut(index, repeat.records(), null);
+            return new Outcome.LeftOut(index, repeat.records(), repeat.watermark(), null);
         } else if (lookup instanceof ProducerTable.Lookup.Refusal refusal) {
-            return new Outcome.LeftOut(index, null, refusal.refused());
+            return new Outcome.LeftOut(index, null, 0, refusal.refused());
         }
-        producers.rememberRecords(number, digest, request.rowCount(), time, offset);
+        producers.rememberRecords(number, digest, request.rowCount(), time, offset, watermark);
         return null;
     }
 

@@ -9,6 +9,7 @@ import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.Name;
+import dev.millrace.records.Watermark;
 import dev.millrace.sql.Statement;
 import java.util.HashMap;
 import java.util.Map;
@@ -45,6 +46,7 @@ final class StreamDrafts {
             return existing.repeatedBy(
                     create.text(), create.line(), "stream " + create.name().written());
         }
+        checkCompanion(create);
         if (++liveCount > Limits.STREAMS) {
             throw Draft.refusal(
                     ErrorCode.LIMIT_EXCEEDED, create.line(), "past the limit of " + Limits.STREAMS + " streams");
@@ -99,6 +101,25 @@ final class StreamDrafts {
                     ErrorCode.UNAVAILABLE, line, name.written() + " changed meanwhile; nothing was applied");
         }
         return stream;
+    }
+
+    private void checkCompanion(Statement.CreateStream create) {
+        Name companion = Watermark.companionOf(create.name());
+        if (create.schema().watermark() != null && find(companion) != null) {
+            throw Draft.refusal(
+                    ErrorCode.NAME_IN_USE,
+                    create.line(),
+                    "this stream's late rows would be read as " + companion.written() + ", which already exists");
+        }
+        Name owner = Watermark.ownerOf(create.name());
+        Written<StreamInfo> owning = owner == null ? null : find(owner);
+        if (owning != null && owning.definition().schema().watermark() != null) {
+            throw Draft.refusal(
+                    ErrorCode.NAME_IN_USE,
+                    create.line(),
+                    create.name().written() + " stands for the late rows of "
+                            + owning.definition().name().written());
+        }
     }
 
     private @Nullable Written<StreamInfo> find(Name name) {

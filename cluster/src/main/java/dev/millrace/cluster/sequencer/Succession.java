@@ -1,49 +1,49 @@
 package dev.millrace.cluster.sequencer;
 
+import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.WindowClock;
+import dev.millrace.engine.time.WindowGrid;
 import dev.millrace.records.Limits;
-import dev.millrace.sql.plan.QueryPlan;
-import java.math.BigInteger;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * When an understudy may take over from a query, so that the name's windows go on with no gap and no overlap: its next
- * window is whole, and its last one ended when the query's last one did.
+ * window is whole, and its last one ended when the query's last one did. Both are on one {@link WindowClock}.
  */
-record Succession(Grid leaving, Grid coming, long comingStartsAt) {
-    /** An alert has a window for each millisecond. */
-    record Grid(long slideMs, long sizeMs) {
-        static Grid of(QueryInfo query) {
-            long slideMs = query.registration().plan() instanceof QueryPlan.Windowed windowed ? windowed.slideMs() : 1;
-            return new Grid(slideMs, query.sizeMs());
-        }
-
-        long lastEnd(long time) {
-            return time - Math.floorMod(time, slideMs);
-        }
-
-        long startOfNextWindow(long time) {
-            return lastEnd(time) + slideMs - sizeMs;
-        }
-    }
+record Succession(WindowGrid leaving, WindowGrid coming, QueryInfo query, QueryInfo understudy) {
+    private static final long DAY_MS = TimeUnit.DAYS.toMillis(1);
 
     static Succession of(QueryInfo query, QueryInfo understudy) {
-        return new Succession(
-                Grid.of(query), Grid.of(understudy), understudy.registration().startsAt());
+        return new Succession(gridOf(query), gridOf(understudy), query, understudy);
     }
 
-    boolean isDueAt(long time) {
-        return coming.startOfNextWindow(time) >= comingStartsAt && leaving.lastEnd(time) == coming.lastEnd(time);
+    boolean isDue(ClusterView view) {
+        long time = query.clock().endAt(view.time(), view);
+        return coming.startOf(coming.firstEndAfter(time))
+                        >= understudy.registration().completeFrom()
+                && leaving.lastEndAtOrBefore(time) == coming.lastEndAtOrBefore(time);
     }
 
     /** Why it would not be due in any reasonable time, if so. */
     @Nullable
     String obstacle() {
-        long common = BigInteger.valueOf(leaving.slideMs)
-                .gcd(BigInteger.valueOf(coming.slideMs))
-                .longValue();
-        return leaving.slideMs / common > Limits.MAX_SIZE_MS / coming.slideMs
+        if (!query.clock().equals(understudy.clock())) {
+            return "the old and new windows are on different clocks";
+        }
+        long common = WindowGrid.commonGrain(leaving.slideMs(), coming.slideMs());
+        long now = understudy.startsAt();
+        // Summer time may take the ends of one grid off the other's for half of the year.
+        boolean meet = LongStream.of(now, now + 182 * DAY_MS)
+                .allMatch(time -> (leaving.firstEndAfter(time) - coming.firstEndAfter(time)) % common == 0);
+        return !meet || leaving.slideMs() / common > Limits.MAX_SIZE_MS / coming.slideMs()
                 ? "the old and new windows would not end together within 31 days"
                 : null;
+    }
+
+    private static WindowGrid gridOf(QueryInfo query) {
+        return WindowGrid.of(query.registration().plan());
     }
 }

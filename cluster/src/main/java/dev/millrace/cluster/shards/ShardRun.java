@@ -14,6 +14,7 @@ import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.TickBatch;
+import dev.millrace.engine.Lane;
 import dev.millrace.engine.RegisteredQuery;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -229,6 +230,8 @@ final class ShardRun {
                 windows.end(dropped.queryId(), dropped.endsAt());
             } else if (change instanceof Change.TimeSkipped skipped) {
                 windows.gap(skipped.gap());
+            } else if (change instanceof Change.WatermarkMoved moved && shard.lane() == Lane.SHORT_PANES) {
+                windows.moveWatermark(moved);
             }
         }
         nextTickIndex++;

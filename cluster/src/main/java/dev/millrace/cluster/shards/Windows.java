@@ -2,6 +2,7 @@ package dev.millrace.cluster.shards;
 
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.ticks.NodeReport;
+import dev.millrace.cluster.view.Change;
 import dev.millrace.engine.Engine;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.QueryStop;
@@ -67,6 +68,10 @@ final class Windows {
 
     void gap(Gap gap) {
         step(() -> shard.gap(gap));
+    }
+
+    void moveWatermark(Change.WatermarkMoved moved) {
+        step(() -> shard.moveWatermark(moved.streamId(), moved.time(), moved.watermark()));
     }
 
     void restore(Bytes state) {

@@ -188,10 +188,10 @@ public final class Catalog {
         }
     }
 
-    void handOver(Change.QueryHandedOver handover) {
+    void handOver(Change.QueryHandedOver handover, ClusterView view) {
         QueryInfo understudy = queries.get(handover.understudyId());
         put(queries.get(handover.queryId()).handedOverTo(understudy));
-        put(understudy.takingOverAt(handover.time()));
+        put(understudy.takingOverAt(handover.time(), view));
     }
 
     /** A registration that moved stays as long as its heir, so that a reader can learn what was deleted. */

@@ -64,4 +64,7 @@ public sealed interface Change {
 
     /** The owners that are down, or have not long been back. They leave the first turn to other replicas. */
     record WarmingChanged(List<Integer> memberIds) implements Change {}
+
+    /** The tick with this time moved a watermark that follows the data. It comes before the tick's definitions. */
+    record WatermarkMoved(int streamId, long time, long watermark) implements Change {}
 }

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,7 @@ public final class ClusterView {
     private final Map<String, Member> membersByAddress = new HashMap<>();
     private final List<List<Integer>> replicas = new ArrayList<>(Collections.nCopies(PARTITIONS, List.of()));
     private final Map<Lane, HeavyLane> heavyLanes = new EnumMap<>(Lane.class);
+    private final Map<Integer, WatermarkTrail> trails = new TreeMap<>();
     private List<String> voters = List.of();
     private List<Integer> warming = List.of();
     private Change.Cut cut = new Change.Cut(0, 1);
@@ -62,6 +64,11 @@ public final class ClusterView {
 
     public long nextOffset(int streamId) {
         return nextOffsets[streamId];
+    }
+
+    /** For a stream whose watermark follows its data. */
+    public WatermarkTrail watermarks(int streamId) {
+        return Objects.requireNonNullElseGet(trails.get(streamId), WatermarkTrail::new);
     }
 
     /** By id, from 0. A member is never removed. */
@@ -166,7 +173,9 @@ public final class ClusterView {
         } else if (change instanceof Change.QueryDropped dropped) {
             catalog.put(Objects.requireNonNull(catalog.query(dropped.queryId())).endingAt(dropped.endsAt()));
         } else if (change instanceof Change.QueryHandedOver handover) {
-            catalog.handOver(handover);
+            catalog.handOver(handover, this);
+        } else if (change instanceof Change.WatermarkMoved moved) {
+            trails.computeIfAbsent(moved.streamId(), id -> new WatermarkTrail()).add(moved.time(), moved.watermark());
         } else if (change instanceof Change.LivesForgotten forgotten) {
             catalog.forgotten().restore(forgotten);
         } else if (change instanceof Change.HeavyLaneChanged changed) {
@@ -230,6 +239,7 @@ public final class ClusterView {
         catalog.tables().forEach(table -> changes.add(new Change.TableChanged(table)));
         catalog.rememberedQueries().forEach(query -> changes.add(new Change.QueryCreated(query)));
         changes.add(catalog.forgotten().snapshot());
+        trails.forEach((streamId, trail) -> changes.addAll(trail.toChanges(streamId)));
         return new Snapshot(tickIndex, time, nextOffsets.clone(), changes);
     }
 
@@ -237,6 +247,7 @@ public final class ClusterView {
         catalog = new Catalog();
         tokens = new Tokens();
         heavyLanes.clear();
+        trails.clear();
         members.clear();
         membersByAddress.clear();
         snapshot.changes().forEach(this::apply);

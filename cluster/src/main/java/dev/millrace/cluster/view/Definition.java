@@ -28,6 +28,7 @@ public sealed interface Definition {
             byte[] encodedPlan,
             List<String> columnNames,
             long sizeMs,
+            boolean onMeasuredTime,
             long retentionMs,
             boolean replaces)
             implements Definition {}

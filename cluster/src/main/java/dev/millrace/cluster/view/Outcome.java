@@ -21,11 +21,14 @@ public sealed interface Outcome {
     }
 
     /** A batch is in the log. Its requests took offsets in turn, apart from the exceptions, which are in order. */
-    record Logged(long acceptedAt, long firstOffset, List<LeftOut> exceptions) implements Outcome {}
+    record Logged(long acceptedAt, long firstOffset, long watermark, List<LeftOut> exceptions) implements Outcome {}
 
     record Defined(List<StatementResult> results) implements Outcome {}
 
-    /** Why a request of a batch took no offsets: it repeats one that was acknowledged, or else was refused. */
+    /** Why a request of a batch took no offsets: it repeats one that was acknowledged, or else was refused. The watermark is that of the first reply. */
     record LeftOut(
-            int request, @Nullable Ack firstReply, @Nullable Refused refusal) {}
+            int request,
+            @Nullable Ack firstReply,
+            long watermark,
+            @Nullable Refused refusal) {}
 }

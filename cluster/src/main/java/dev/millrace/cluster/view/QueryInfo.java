@@ -3,6 +3,7 @@ package dev.millrace.cluster.view;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.records.Name;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One life of a query's name in one shard: from its CREATE, or its move there, to its DROP, its replacement or its move away.
@@ -15,6 +16,7 @@ import java.util.List;
  * @param startsAt when the query was created, which is before this registration if it has moved
  * @param givesAfter this registration gives the windows that end after this, and at or before {@code endsAt}
  * @param ending why it ends, if it does
+ * @param measured null unless its windows are on measured time. The other times here are then their places, not their ends
  */
 public record QueryInfo(
         Name name,
@@ -25,7 +27,8 @@ public record QueryInfo(
         long startsAt,
         long givesAfter,
         long endsAt,
-        Ending ending) {
+        Ending ending,
+        @Nullable Measured measured) {
 
     /** Stored by position, so new ones go last. */
     public enum Ending {
@@ -54,7 +57,8 @@ public record QueryInfo(
                 registration.startsAt(),
                 registration.startsAt(),
                 endsAt,
-                Ending.DROPPED);
+                Ending.DROPPED,
+                null);
     }
 
     public long id() {
@@ -84,7 +88,8 @@ public record QueryInfo(
     }
 
     public QueryInfo endingAt(long time) {
-        return new QueryInfo(name, registration, columnNames, sizeMs, retentionMs, startsAt, givesAfter, time, ending);
+        return new QueryInfo(
+                name, registration, columnNames, sizeMs, retentionMs, startsAt, givesAfter, time, ending, measured);
     }
 
     /** The same query in another shard, seeing records from this time on. */
@@ -97,18 +102,49 @@ public record QueryInfo(
                 shard.partition(),
                 time,
                 registration.encodedPlan(),
-                true);
+                true,
+                measured == null ? time : registration.completeFrom());
         return new QueryInfo(
-                name, there, columnNames, sizeMs, retentionMs, startsAt, NOT_YET, NOT_DROPPED, Ending.DROPPED);
+                name,
+                there,
+                columnNames,
+                sizeMs,
+                retentionMs,
+                startsAt,
+                NOT_YET,
+                NOT_DROPPED,
+                Ending.DROPPED,
+                measured);
     }
 
-    QueryInfo takingOverAt(long time) {
-        return new QueryInfo(name, registration, columnNames, sizeMs, retentionMs, startsAt, time, endsAt, ending);
+    public QueryInfo onMeasuredTime(Measured where) {
+        return new QueryInfo(
+                name, registration, columnNames, sizeMs, retentionMs, startsAt, givesAfter, endsAt, ending, where);
+    }
+
+    public WindowClock clock() {
+        return measured == null ? WindowClock.ARRIVAL : measured.clock();
+    }
+
+    /** This registration gives no window that ends at or before this. */
+    public long givesEndsAfter() {
+        return measured == null ? givesAfter : measured.givesAfter();
+    }
+
+    /** A window that starts before this is partial. */
+    public long completeFrom() {
+        return measured == null ? startsAt : registration.completeFrom();
+    }
+
+    QueryInfo takingOverAt(long time, ClusterView view) {
+        Measured from = measured == null ? null : new Measured(clock(), clock().endAt(time, view));
+        return new QueryInfo(
+                name, registration, columnNames, sizeMs, retentionMs, startsAt, time, endsAt, ending, from);
     }
 
     QueryInfo handedOverTo(QueryInfo understudy) {
         Ending reason = understudy.isReplacement() ? Ending.REPLACED : Ending.MOVED;
         return new QueryInfo(
-                name, registration, columnNames, sizeMs, retentionMs, startsAt, givesAfter, endsAt, reason);
+                name, registration, columnNames, sizeMs, retentionMs, startsAt, givesAfter, endsAt, reason, measured);
     }
 }

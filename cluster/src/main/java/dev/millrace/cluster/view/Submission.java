@@ -2,6 +2,7 @@ package dev.millrace.cluster.view;
 
 import dev.millrace.cluster.access.Caller;
 import dev.millrace.cluster.access.Token;
+import dev.millrace.engine.time.StampSummary;
 import dev.millrace.records.ProducerNumber;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,5 +37,14 @@ public sealed interface Submission {
     record AcceptLoss(Caller caller) implements Submission {}
 
     /** The next {@code rowCount} rows of a batch. The digest tells a repeat from a reused number. */
-    record Request(int rowCount, @Nullable ProducerNumber number, long digest) {}
+    record Request(
+            int rowCount,
+            @Nullable ProducerNumber number,
+            long digest,
+            @Nullable StampSummary stamps) {
+        /** Of a stream whose watermark, if any, does not follow its data. */
+        public Request(int rowCount, @Nullable ProducerNumber number, long digest) {
+            this(rowCount, number, digest, null);
+        }
+    }
 }

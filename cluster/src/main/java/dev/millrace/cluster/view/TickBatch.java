@@ -10,11 +10,25 @@ import dev.millrace.engine.LoggedRows;
  * @param rowCount the rows that count, and so have offsets
  * @param skipped as in {@link LoggedRows}
  * @param laneMask a bit for each lane that had a query on the stream
+ * @param watermark as in {@link LoggedRows}
  */
 public record TickBatch(
-        BatchId id, int streamId, int[] holders, long firstOffset, int rowCount, int[] skipped, int laneMask) {
+        BatchId id,
+        int streamId,
+        int[] holders,
+        long firstOffset,
+        int rowCount,
+        int[] skipped,
+        int laneMask,
+        long watermark) {
     public static final int ORDINARY_LANES =
             Lane.ORDINARY.stream().mapToInt(TickBatch::bitOf).sum();
+
+    /** Of a stream with no watermark. */
+    public TickBatch(
+            BatchId id, int streamId, int[] holders, long firstOffset, int rowCount, int[] skipped, int laneMask) {
+        this(id, streamId, holders, firstOffset, rowCount, skipped, laneMask, 0);
+    }
 
     public boolean concerns(Lane lane) {
         return (laneMask & bitOf(lane)) != 0;

@@ -20,9 +20,10 @@ class ProducerTableTest {
 
     @Test
     void aRepeatGetsTheFirstReplyAndOtherContentIsRefused() {
-        table.rememberRecords(number(5), 77, 3, 1_000, 40);
+        table.rememberRecords(number(5), 77, 3, 1_000, 40, 555);
 
-        assertThat(table.lookUp(number(5), 77, 2_000)).isEqualTo(new Lookup.Repeat(new Ack(3, 999, 40, true), null));
+        assertThat(table.lookUp(number(5), 77, 2_000))
+                .isEqualTo(new Lookup.Repeat(new Ack(3, 999, 40, true), 555, null));
         assertThat(verdict(table, 5)).isEqualTo("SEQUENCE_REUSED");
         assertThat(table.lookUp(new ProducerNumber("other", 5), 77, 2_000)).isInstanceOf(Lookup.New.class);
     }
@@ -82,7 +83,7 @@ class ProducerTableTest {
     }
 
     private void remember(long sequence) {
-        table.rememberRecords(number(sequence), sequence, 1, 1, sequence);
+        table.rememberRecords(number(sequence), sequence, 1, 1, sequence, 0);
     }
 
     private static String verdict(ProducerTable table, long sequence) {

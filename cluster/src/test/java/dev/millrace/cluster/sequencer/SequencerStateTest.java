@@ -185,6 +185,7 @@ class SequencerStateTest {
                 Codec.of(QueryPlan.class).encode(compiled.plan()).toArray(),
                 List.of("id"),
                 1,
+                false,
                 RETENTION_MS,
                 false);
     }

@@ -47,7 +47,7 @@ public final class MergedPlans implements MegaGraph {
     @Override
     public void add(RegisteredQuery query) {
         QueryPlan plan = query.plan();
-        FoldShape shape = FoldShape.of(plan);
+        FoldShape shape = FoldShape.inGraph(plan);
         FoldIdentity identity = new FoldIdentity(query, plan.filter(), shape);
         SharedFold fold = folds.get(identity);
         if (fold == null) {

@@ -4,10 +4,15 @@ import dev.millrace.engine.LoggedRows;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.Schema;
+import dev.millrace.records.Watermark;
 import dev.millrace.records.encoding.RowsReader;
+import dev.millrace.sql.plan.RowScope;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Walks through a batch of the log as blocks of record rows. */
 final class RowBlock {
@@ -20,16 +25,20 @@ final class RowBlock {
     long acceptedAt;
 
     private final RowsReader reader;
+    private final @Nullable Watermark rule;
 
     /** For each position, how many rows before it count. */
     private final int[] ranks = new int[ColumnBatch.MAX_ROWS];
 
     private long firstOffset;
+    private long watermark;
+    private int[] everyRow = IntArrays.EMPTY_ARRAY;
     private boolean selectsAll;
 
     RowBlock(Schema schema) {
         List<ColumnType> types = new ArrayList<>(schema.types());
         reader = new RowsReader(types);
+        rule = schema.watermark();
         types.add(ColumnType.TIMESTAMP);
         batch = new ColumnBatch(types);
     }
@@ -42,6 +51,7 @@ final class RowBlock {
     void forEachOf(LoggedRows logged, boolean[] wanted, Runnable action) {
         acceptedAt = logged.acceptedAt();
         firstOffset = logged.firstOffset();
+        watermark = logged.watermark();
         reader.reset(logged.rows());
         int timeColumn = wanted.length - 1;
         int[] skipped = logged.skipped();
@@ -58,6 +68,35 @@ final class RowBlock {
             action.run();
             firstOffset += count;
         }
+    }
+
+    void markColumnsRead(RowScope scope, boolean[] wanted) {
+        if (scope != RowScope.ALL) {
+            wanted[Objects.requireNonNull(rule).column()] = true;
+        }
+    }
+
+    /** Runs the action on those of the block's rows that are in the scope, if any. */
+    void within(RowScope scope, Runnable action) {
+        if (scope == RowScope.ALL) {
+            action.run();
+            return;
+        }
+        Watermark judge = Objects.requireNonNull(rule);
+        int everyCount = count;
+        everyRow = IntArrays.ensureCapacity(everyRow, rows.length);
+        System.arraycopy(rows, 0, everyRow, 0, everyCount);
+        count = 0;
+        for (int i = 0; i < everyCount; i++) {
+            if (judge.isLate(batch, everyRow[i], acceptedAt, watermark) == (scope == RowScope.LATE)) {
+                rows[count++] = everyRow[i];
+            }
+        }
+        if (count > 0) {
+            action.run();
+        }
+        System.arraycopy(everyRow, 0, rows, 0, everyCount);
+        count = everyCount;
     }
 
     private void selectAll() {

@@ -9,6 +9,7 @@ import dev.millrace.engine.table.Tables;
 import dev.millrace.records.Schema;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.QueryPlan;
+import dev.millrace.sql.plan.RowScope;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** The folds of one version of a stream's schema, in all lanes. */
 final class StreamGraph {
     private final int schemaVersion;
-    private final Map<Lane, LaneGraph> lanes = new EnumMap<>(Lane.class);
+    private final Map<Lane, Map<RowScope, LaneGraph>> lanes = new EnumMap<>(Lane.class);
 
     private final Joins joins = new Joins();
 
@@ -31,18 +32,21 @@ final class StreamGraph {
     }
 
     SharedFold add(FoldIdentity identity, Expr filter, FoldShape shape) {
-        return lanes.computeIfAbsent(identity.example().lane(), LaneGraph::new)
-                .add(identity, joins.acquire(filter), shape.map(joins::acquire));
+        Lane lane = identity.example().lane();
+        return lanes.computeIfAbsent(lane, absent -> new EnumMap<>(RowScope.class))
+                .computeIfAbsent(RowScope.of(filter), absent -> new LaneGraph(lane))
+                .add(identity, joins.acquire(RowScope.unwrap(filter)), shape.map(joins::acquire));
     }
 
     /** Returns whether any fold is left. */
     boolean remove(SharedFold fold) {
         Lane lane = fold.identity.example().lane();
-        LaneGraph graph = Objects.requireNonNull(lanes.get(lane));
+        Map<RowScope, LaneGraph> scopes = Objects.requireNonNull(lanes.get(lane));
         QueryPlan plan = fold.identity.example().plan();
-        graph.remove(fold, joins.release(plan.filter()));
+        Objects.requireNonNull(scopes.get(RowScope.of(plan.filter()))).remove(fold, joins.release(RowScope.unwrap(plan.filter())));
         FoldShape.of(plan).expressions().forEach(joins::release);
-        if (graph.isEmpty()) {
+        scopes.values().removeIf(LaneGraph::isEmpty);
+        if (scopes.isEmpty()) {
             lanes.remove(lane);
         }
         return !lanes.isEmpty();
@@ -52,12 +56,12 @@ final class StreamGraph {
         boolean[] wanted = new boolean[batch.schema().widthAt(schemaVersion) + 1];
         List<Runnable> steps = new ArrayList<>();
         for (OpenFold fold : into) {
-            LaneGraph graph = lanes.get(fold.lane());
-            if (graph != null) {
+            lanes.getOrDefault(fold.lane(), Map.of()).forEach((scope, graph) -> {
                 RowBlock rows = blockFor(batch.schema());
                 graph.markColumnsRead(wanted);
-                steps.add(() -> graph.fold(rows, fold, work));
-            }
+                rows.markColumnsRead(scope, wanted);
+                steps.add(() -> rows.within(scope, () -> graph.fold(rows, fold, work)));
+            });
         }
         if (!steps.isEmpty()) {
             RowBlock rows = blockFor(batch.schema());

@@ -43,6 +43,7 @@ public final class FoldIdentity {
         }
         QueryPlan plan = one.plan();
         QueryPlan otherPlan = other.plan();
-        return plan.filter().equals(otherPlan.filter()) && FoldShape.of(plan).equals(FoldShape.of(otherPlan));
+        return plan.filter().equals(otherPlan.filter())
+                && FoldShape.inGraph(plan).equals(FoldShape.inGraph(otherPlan));
     }
 }

@@ -2,10 +2,14 @@ package dev.millrace.engine.sharing;
 
 import dev.millrace.engine.aggregate.CellLayout;
 import dev.millrace.engine.aggregate.StateKind;
+import dev.millrace.engine.time.WindowGrid;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.Watermark;
 import dev.millrace.sql.plan.Aggregate;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.QueryPlan;
+import dev.millrace.sql.plan.Timing;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -54,6 +58,18 @@ public record FoldShape(List<Expr> columns, List<State> states) {
                 states.stream()
                         .map(state -> new State(state.kind(), replace.apply(state.argument())))
                         .toList());
+    }
+
+    /** As the graph folds it. On measured time, the first key is the end of the row's pane. */
+    public static FoldShape inGraph(QueryPlan plan) {
+        FoldShape shape = of(plan);
+        Watermark rule = Timing.of(plan).watermark();
+        if (rule == null) {
+            return shape;
+        }
+        Expr paneEnd = WindowGrid.of(plan).paneEndOf(new Expr.Input(rule.column(), ColumnType.TIMESTAMP));
+        return new FoldShape(
+                Stream.concat(Stream.of(paneEnd), shape.columns.stream()).toList(), shape.states);
     }
 
     public CellLayout newLayout() {

@@ -75,7 +75,7 @@ final class Alarms {
     /** Gives the alarm the rows of its oldest open window, unless that began before the alarm did. */
     void takeWindow(StandingAlarm alarm, Bytes rows) {
         StandingQuery query = alarm.query;
-        if (query.nextEnd - query.sizeMs >= query.startsAt) {
+        if (!query.isPartial()) {
             ByteReader in = new ByteReader(rows);
             feed(List.of(alarm), query.nextEnd, () -> in, () -> in.remaining() > 0);
         }

@@ -85,7 +85,7 @@ final class GroupRows {
     /** Becomes these groups in the query's oldest open window. Returns how many aggregates overflowed. */
     int set(Groups groups, int[] chosen, int count, StandingQuery query, GroupScratch scratch) {
         batch.clear();
-        Arrays.fill(batch.column(0).longs, 0, count, query.nextEnd - query.sizeMs);
+        Arrays.fill(batch.column(0).longs, 0, count, query.nextStart());
         Arrays.fill(batch.column(1).longs, 0, count, query.nextEnd);
         for (int row = 0; keys.length > 0 && row < count; row++) {
             groups.readKeys(chosen[row], keys, row, keyScratch);

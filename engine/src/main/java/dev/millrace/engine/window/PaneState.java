@@ -194,7 +194,7 @@ final class PaneState extends FoldState {
         long groupCount = 0;
         long groupSlides = 0;
         for (int group = 0; group < groups().size(); group++) {
-            int slides = groups().slidesWithRows(group, query.seesFrom(), query.nextEnd - query.sizeMs, query.slideMs);
+            int slides = groups().slidesWithRows(group, query.seesFrom(), query.nextStart(), query.grid.slideMs());
             groupCount += Integer.signum(slides);
             groupSlides += slides;
         }

@@ -50,8 +50,9 @@ final class Results {
             rows.truncate(windowStart());
             stop(query, query.nextEnd, limits.tooManyRows());
         } else if (rowCount > 0) {
-            if (hasGap(query)) {
-                putNote(new WindowNote(query.nextEnd - query.sizeMs, query.nextEnd, true));
+            boolean gap = hasGap(query);
+            if (gap || query.nextEnd - query.nextStart() != query.grid.sizeMs()) {
+                putNote(new WindowNote(query.nextStart(), query.nextEnd, gap));
             }
             addWindow(query, query.nextEnd, rowCount);
         }

@@ -10,6 +10,7 @@ import dev.millrace.engine.sharing.FoldIdentity;
 import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.engine.sharing.PartialEntry;
 import dev.millrace.engine.time.Gap;
+import dev.millrace.engine.time.WindowGrid;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
@@ -28,12 +29,13 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link WindowShard}. */
+/** The {@link WindowShard} for rows that come in order of time. It takes no notice of watermarks. */
 public final class Shard implements WindowShard {
     private final Lane lane;
     private final Results results;
     private final WindowWriter writer = new WindowWriter();
     private final Schedule schedule = new Schedule();
+    private final Interner<WindowGrid> grids = new Interner<>();
     private final Long2ObjectOpenHashMap<StandingQuery> queries = new Long2ObjectOpenHashMap<>();
     private final Map<FoldIdentity, FoldState> folds = new LinkedHashMap<>();
     private final PriorityQueue<StandingQuery> ending =
@@ -57,7 +59,11 @@ public final class Shard implements WindowShard {
 
     @Override
     public void add(RegisteredQuery registered) {
-        QueryPlan whole = registered.wholePlan();
+        add(registered, registered.wholePlan());
+    }
+
+    /** For a caller that has decoded the plan already. */
+    public void add(RegisteredQuery registered, QueryPlan whole) {
         QueryPlan plan = whole.source();
         FoldShape shape = FoldShape.of(plan);
         Projection projection =
@@ -67,7 +73,7 @@ public final class Shard implements WindowShard {
                 identity -> projection == null
                         ? new AlertState(identity, results.limits)
                         : new PaneState(identity, projection.foldRows(), writer, results.limits));
-        StandingQuery query = new StandingQuery(registered, plan, fold, projection);
+        StandingQuery query = new StandingQuery(registered, grids.share(WindowGrid.of(plan)), fold, projection);
         Invariants.check(queries.put(query.id, query) == null, "a query is added once");
         fold.queries.add(query);
         if (whole instanceof QueryPlan.Alarm alarm) {
@@ -92,6 +98,9 @@ public final class Shard implements WindowShard {
     }
 
     @Override
+    public void moveWatermark(int streamId, long time, long watermark) {}
+
+    @Override
     public void merge(long epochEnd, Bytes partial) {
         Invariants.check(epochEnd > closedThrough, "a partial comes before its windows close");
         long epochStart = lane.epochStart(epochEnd - 1);
@@ -112,7 +121,7 @@ public final class Shard implements WindowShard {
         if (!merging && schedule.firstEnd() == epochEnd) {
             long epochStart = lane.epochStart(epochEnd - 1);
             List<StandingQuery> sliding = schedule.first().stream()
-                    .filter(query -> query.sizeMs > query.slideMs)
+                    .filter(query -> query.grid.sizeMs() > query.grid.slideMs())
                     .toList();
             QueryRun.forEachWarmed(sliding, query -> query.fold.prepareWindow(query, epochStart));
         }
@@ -253,7 +262,7 @@ public final class Shard implements WindowShard {
         for (int i = 0; fold.scheduledCount < fold.queries.size() && i < fold.queries.size(); i++) {
             StandingQuery query = fold.queries.get(i);
             if (!query.isScheduled() && !query.stopped && query.startsAt <= time) {
-                schedule.add(query, query.firstEndAfter(time));
+                schedule.add(query, query.grid.firstEndAfter(time));
                 fold.scheduledCount++;
             }
         }
@@ -280,7 +289,7 @@ public final class Shard implements WindowShard {
 
     private void closeWindow(StandingQuery query) {
         if (query.nextEnd <= query.endsAt && query.fold.closeWindow(query, results) && !query.stopped) {
-            schedule.add(query, query.nextEnd + query.slideMs);
+            schedule.add(query, query.grid.firstEndAfter(query.nextEnd));
         } else {
             unschedule(query);
         }

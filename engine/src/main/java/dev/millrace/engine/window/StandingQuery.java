@@ -1,7 +1,7 @@
 package dev.millrace.engine.window;
 
 import dev.millrace.engine.RegisteredQuery;
-import dev.millrace.sql.plan.QueryPlan;
+import dev.millrace.engine.time.WindowGrid;
 import org.jspecify.annotations.Nullable;
 
 /** A query as a shard follows it. An alert is a tumbling window of one millisecond. */
@@ -10,10 +10,10 @@ final class StandingQuery {
 
     final long id;
     final long startsAt;
-    final long slideMs;
-    final long sizeMs;
+    final WindowGrid grid;
     final FoldState fold;
     private final boolean takesOver;
+    private final long completeFrom;
 
     /** Null for an alert, whose rows arrive finished. */
     final @Nullable Projection projection;
@@ -30,11 +30,11 @@ final class StandingQuery {
 
     int place;
 
-    StandingQuery(RegisteredQuery query, QueryPlan plan, FoldState fold, @Nullable Projection projection) {
+    StandingQuery(RegisteredQuery query, WindowGrid grid, FoldState fold, @Nullable Projection projection) {
         id = query.id();
         startsAt = query.startsAt();
-        slideMs = plan instanceof QueryPlan.Windowed windowed ? windowed.slideMs() : 1;
-        sizeMs = plan instanceof QueryPlan.Windowed windowed ? windowed.sizeMs() : 1;
+        completeFrom = query.completeFrom();
+        this.grid = grid;
         this.fold = fold;
         takesOver = query.takesOver();
         this.projection = projection;
@@ -44,29 +44,35 @@ final class StandingQuery {
         return nextEnd != IDLE;
     }
 
-    /** Whether its oldest open window is still for the registration that it takes over from to give. */
-    boolean isRehearsing() {
-        return takesOver && nextEnd - sizeMs < startsAt;
+    /** Of its oldest open window. */
+    long nextStart() {
+        return grid.startOf(nextEnd);
     }
 
-    long firstEndAfter(long time) {
-        return time - Math.floorMod(time, slideMs) + slideMs;
+    /** Whether its oldest open window began too early to have all its rows. */
+    boolean isPartial() {
+        return nextStart() < completeFrom;
+    }
+
+    /** Whether its oldest open window is still for the registration that it takes over from to give. */
+    boolean isRehearsing() {
+        return takesOver && isPartial();
     }
 
     /** The earliest instant that its oldest open window sees. */
     long seesFrom() {
-        return Math.max(startsAt, nextEnd - sizeMs);
+        return Math.max(startsAt, nextStart());
     }
 
     /** The first instant after this one at which the query or one of its windows starts. */
     long paneEnd(long time) {
-        return time < startsAt ? startsAt : time - Math.floorMod(time + sizeMs, slideMs) + slideMs;
+        return time < startsAt ? startsAt : grid.firstStartAfter(time);
     }
 
     /** The latest instant at or before this one from which one of its open windows sees, if there is any. */
     long paneStart(long time) {
         return !isScheduled() || time < seesFrom()
                 ? Long.MIN_VALUE
-                : Math.max(startsAt, time - Math.floorMod(time + sizeMs, slideMs));
+                : Math.max(startsAt, grid.lastStartAtOrBefore(time));
     }
 }

@@ -35,4 +35,14 @@ public record WindowLimits(int rows, int groups, int groupSlides) {
         return "a window has more than the limit of " + groupSlides
                 + " pairs of a group and a slide; use a longer slide or fewer groups";
     }
+
+    public String tooManyWaiting() {
+        return "more than the limit of " + groupSlides
+                + " pairs of a group and a slide wait for the watermark; use a shorter delay, a longer slide or fewer groups";
+    }
+
+    public String tooManyRowsAtOnce() {
+        return "one move of the watermark closes windows with more than the limit of " + groups
+                + " rows in all; send history in smaller requests";
+    }
 }

@@ -12,12 +12,10 @@ import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.QueryPlan;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.lang.ref.WeakReference;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.WeakHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +34,7 @@ final class WindowWriter {
     private final Map<Rollup.Shape, Rollup> rollupsByShape = new HashMap<>();
 
     /** Queries with equal projections share one, which then stays in the cache. */
-    private final Map<Projection, WeakReference<Projection>> projections = new WeakHashMap<>();
+    private final Interner<Projection> projections = new Interner<>();
 
     private final int[] everyRow = IntStream.range(0, GroupRows.CAPACITY).toArray();
     private final int[] passed = new int[GroupRows.CAPACITY];
@@ -56,9 +54,7 @@ final class WindowWriter {
                 plan.having().equals(Literals.TRUE) ? null : plan.having(),
                 plan.ranking(),
                 plan.outputs());
-        Projection shared =
-                projections.computeIfAbsent(projection, WeakReference::new).get();
-        return shared != null ? shared : projection;
+        return projections.share(projection);
     }
 
     /** Gives the query's oldest open window. Returns whether it had any group, before HAVING. */

@@ -12,11 +12,11 @@ final class LogReply implements Reply.Streamed {
     private final LogText text;
     private long nextOffset;
 
-    LogReply(NodeApi node, StreamInfo stream, long fromOffset, long limit, LogPage first) {
+    LogReply(NodeApi node, StreamInfo stream, boolean onlyLate, long fromOffset, long limit, LogPage first) {
         this.node = node;
         this.stream = stream;
-        endOffset = fromOffset + Math.min(limit, first.endOffset() - fromOffset);
-        text = new LogText(stream.schema(), fromOffset, endOffset);
+        endOffset = first.endOffset();
+        text = new LogText(stream.schema(), onlyLate, fromOffset, endOffset, limit);
         turnTo(first);
     }
 
@@ -35,7 +35,13 @@ final class LogReply implements Reply.Streamed {
     }
 
     private void sendPage(LineStream out) {
-        out.send(text, nextOffset >= endOffset ? out::end : () -> fetchPage(out));
+        out.send(text, () -> {
+            if (nextOffset >= endOffset || text.isFull()) {
+                out.end();
+            } else {
+                fetchPage(out);
+            }
+        });
     }
 
     private void fetchPage(LineStream out) {

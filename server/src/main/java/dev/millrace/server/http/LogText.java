@@ -1,5 +1,7 @@
 package dev.millrace.server.http;
 
+import dev.millrace.records.Watermark;
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.SerializableString;
 import com.fasterxml.jackson.core.io.SerializedString;
@@ -25,16 +27,21 @@ final class LogText implements LineStream.Source {
     private final ColumnBatch columns;
     private final long fromOffset;
     private final long endOffset;
+    private final @Nullable Watermark onlyLateBy;
+    private long rowsLeft;
 
     private Iterator<LoggedRows> batches = Collections.emptyIterator();
     private long acceptedAt;
+    private long watermark;
     private int[] skipped = {};
     private int nextSkip;
     private int rowInBatch;
     private int rowInColumns;
     private long offset;
 
-    LogText(Schema schema, long fromOffset, long endOffset) {
+    LogText(Schema schema, boolean onlyLate, long fromOffset, long endOffset, long limit) {
+        onlyLateBy = onlyLate ? schema.watermark() : null;
+        rowsLeft = limit;
         this.fromOffset = fromOffset;
         this.endOffset = endOffset;
         names = JsonValues.fieldNames(
@@ -52,11 +59,12 @@ final class LogText implements LineStream.Source {
 
     @Override
     public boolean writeNext(JsonGenerator out) throws IOException {
-        while (offset < endOffset && hasRow()) {
+        while (offset < endOffset && !isFull() && hasRow()) {
             int row = rowInColumns++;
-            if (isRepeat(rowInBatch++) || offset++ < fromOffset) {
+            if (isRepeat(rowInBatch++) || offset++ < fromOffset || !isWanted(row)) {
                 continue;
             }
+            rowsLeft--;
             out.writeStartObject();
             JsonValues.writeFields(names, columns, row, out);
             out.writeFieldName(OFFSET);
@@ -68,6 +76,14 @@ final class LogText implements LineStream.Source {
             return true;
         }
         return false;
+    }
+
+    boolean isFull() {
+        return rowsLeft == 0;
+    }
+
+    private boolean isWanted(int row) {
+        return onlyLateBy == null || onlyLateBy.isLate(columns, row, acceptedAt, watermark);
     }
 
     private boolean hasRow() {
@@ -87,6 +103,7 @@ final class LogText implements LineStream.Source {
         reader.reset(batch.rows());
         acceptedAt = batch.acceptedAt();
         offset = batch.firstOffset();
+        watermark = batch.watermark();
         skipped = batch.skipped();
         nextSkip = 0;
         rowInBatch = 0;

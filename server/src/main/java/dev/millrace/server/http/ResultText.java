@@ -1,5 +1,7 @@
 package dev.millrace.server.http;
 
+import java.util.LinkedHashMap;
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.SerializableString;
 import com.fasterxml.jackson.core.io.SerializedString;
@@ -22,7 +24,7 @@ final class ResultText implements LineStream.Source {
     private static final SerializableString WINDOW_END = new SerializedString("window_end");
     private static final SerializableString ROWS = new SerializedString("rows");
 
-    record ProgressLine(long progress) {}
+    record ProgressLine(long progress, @Nullable Long logProgress, @Nullable Map<String, Long> after) {}
 
     record EndLine(String query, long endsAt) {}
 
@@ -99,7 +101,9 @@ final class ResultText implements LineStream.Source {
 
     private static Record documentOf(ResultLine line) {
         if (line instanceof ResultLine.Progress progress) {
-            return new ProgressLine(progress.time());
+            Map<String, Long> after = new LinkedHashMap<>();
+            progress.ahead().forEach(cursor -> after.put(cursor.name(), cursor.after()));
+            return new ProgressLine(progress.time(), progress.logTime(), after.isEmpty() ? null : after);
         }
         if (line instanceof ResultLine.Ended ended) {
             return new EndLine(ended.query().name().written(), ended.query().endsAt());

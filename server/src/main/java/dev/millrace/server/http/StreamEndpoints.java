@@ -37,9 +37,9 @@ final class StreamEndpoints {
         Map<String, Long> counts = Requests.counts(request.url(), List.of("from", "limit"));
         long from = counts.getOrDefault("from", 0L);
         long limit = counts.getOrDefault("limit", Long.MAX_VALUE);
-        return Call.withoutBody(() -> node.stream(request.name())
-                .thenCompose(stream -> node.read(stream, from)
-                        .thenApplyAsync(page -> new LogReply(node, stream, from, limit, page), request.thread())));
+        return Call.withoutBody(() -> LogSource.find(node, request.name())
+                .thenCompose(source -> node.read(source.stream(), from)
+                        .thenApplyAsync(page -> new LogReply(node, source.stream(), source.onlyLate(), from, limit, page), request.thread())));
     }
 
     static Call describe(Request request) {

@@ -145,7 +145,7 @@ final class FakeSequencer {
             if (first == null) {
                 counted += request.rowCount();
             } else {
-                leftOut.add(new Outcome.LeftOut(i, first, null));
+                leftOut.add(new Outcome.LeftOut(i, first, 0, null));
                 skipped.add(row).add(row + request.rowCount());
             }
             row += request.rowCount();
@@ -158,7 +158,7 @@ final class FakeSequencer {
                 counted,
                 skipped.build().toArray(),
                 0));
-        return new Outcome.Logged(time - 1, firstOffset, leftOut);
+        return new Outcome.Logged(time - 1, firstOffset, 0, leftOut);
     }
 
     private final class Link implements Ticks {

@@ -5,7 +5,7 @@ grammar Sql;
 options { caseInsensitive = true; }
 
 statement
-    : CREATE STREAM name '(' column (',' column)* ')' settings? EOF       # createStream
+    : CREATE STREAM name '(' column (',' (watermark | column))* ')' settings? EOF # createStream
     | CREATE (OR REPLACE)? QUERY name before=settings? AS select after=settings? EOF # createQuery
     | CREATE ALARM name before=settings? alarm after=settings? EOF        # createAlarm
     | DROP (QUERY | ALARM) name EOF                                       # dropQuery
@@ -44,6 +44,8 @@ limit : LIMIT INTEGER ;
 
 column : columnName=name type=name ;
 
+watermark : WATERMARK FOR stamp=name AS follows=name ('-' interval)? ;
+
 settings : WITH '(' setting (',' setting)* ')' ;
 
 setting : (name | quotedKey=STRING) '=' (text=STRING | interval) ;
@@ -71,7 +73,8 @@ item : '*' | condition (AS? name)? ;
 source : TABLE '(' window ')' | window | name ;
 
 window
-    : function=IDENTIFIER '(' TABLE? stream=name ',' (DESCRIPTOR '(' time=name ')' | time=name) (',' interval)+ ')'
+    : function=IDENTIFIER '(' TABLE? stream=name ',' (DESCRIPTOR '(' time=name ')' | time=name) (',' interval)+
+      (',' zone=STRING)? ')'
     ;
 
 alarm
@@ -133,6 +136,7 @@ name
     | BY | CAST | CREATE | DESCRIPTOR | DROP | END | ESCAPE | INTERVAL | QUERY | STREAM | TABLE | TIMESTAMP | UNIT
     | CROSS | DELETE | ENFORCED | FULL | INNER | INSERT | INTO | JOIN | KEY | LEFT | NATURAL | ON | OUTER | PRIMARY | RIGHT
     | SET | UPDATE | UPSERT | USING | VALUES
+    | WATERMARK
     | ADD | ALL | ALTER | CASCADE | COLUMN | DESC | DESCRIBE | EXPLAIN | LIMIT | REPLACE | SHOW
     | ASC | FILTER | NULLS | ORDER | WITHIN
     ;
@@ -189,6 +193,7 @@ SHOW : 'SHOW' ;
 STREAM : 'STREAM' ;
 TABLE : 'TABLE' ;
 TIMESTAMP : 'TIMESTAMP' ;
+WATERMARK : 'WATERMARK' ;
 UNIT : ('MILLISECOND' | 'SECOND' | 'MINUTE' | 'HOUR' | 'DAY' | 'WEEK') 'S'? ;
 WITHIN : 'WITHIN' ;
 

@@ -53,7 +53,11 @@ public enum Operator {
     UPPER,
 
     /** See {@link TableLookup}. */
-    LOOKUP;
+    LOOKUP,
+
+    /** These two wrap a whole filter, and are never evaluated. See {@link RowScope}. */
+    AMONG_ON_TIME,
+    AMONG_LATE;
 
     /** Whether the operator is associative, and takes any number of operands. */
     public boolean isFlat() {

@@ -38,6 +38,7 @@ public sealed interface QueryPlan {
             Expr filter,
             long slideMs,
             long sizeMs,
+            Timing timing,
             List<Expr> keys,
             List<Aggregate> aggregates,
             Expr having,

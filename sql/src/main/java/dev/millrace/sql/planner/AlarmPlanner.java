@@ -10,6 +10,7 @@ import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.TableLookup;
+import dev.millrace.sql.plan.Timing;
 import dev.millrace.sql.syntax.SqlErrors;
 import dev.millrace.sql.syntax.SqlParser.AlarmContext;
 import dev.millrace.sql.syntax.SqlParser.AlarmKeyContext;
@@ -80,7 +81,10 @@ final class AlarmPlanner {
                 alarm.where == null ? Literals.TRUE : bindCondition(alarm.where, Clause.WHERE), alarm.start);
         AlarmRule rule = alarm.silence != null ? planSilence() : planConditions();
         return new QueryPlan.Alarm(
-                windowed ? windowsOf(filter) : new QueryPlan.Alert(filter, List.copyOf(reading)), rule);
+                windowed
+                        ? windowsOf(filter)
+                        : new QueryPlan.Alert(columns.scoped(filter, Timing.PLAIN), List.copyOf(reading)),
+                rule);
     }
 
     /** Known once the alarm is planned. */
@@ -93,11 +97,12 @@ final class AlarmPlanner {
     }
 
     private QueryPlan windowsOf(Expr filter) {
-        Window window = Window.of(alarm.source().window());
+        Window window = Window.of(alarm.source().window(), columns);
         return new QueryPlan.Windowed(
-                filter,
+                columns.scoped(filter, window.timing()),
                 window.slideMs(),
                 window.sizeMs(),
+                window.timing(),
                 grouping.keys(),
                 grouping.aggregates(),
                 Literals.TRUE,

@@ -9,6 +9,7 @@ import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.Ranking;
+import dev.millrace.sql.plan.Timing;
 import dev.millrace.sql.syntax.SqlErrors;
 import dev.millrace.sql.syntax.SqlLexer;
 import dev.millrace.sql.syntax.SqlParser.ConditionContext;
@@ -59,7 +60,7 @@ final class QueryPlanner {
 
     QueryPlan plan() {
         WindowContext window = select.source().window();
-        return window == null ? planAlert() : planWindowed(Window.of(window));
+        return window == null ? planAlert() : planWindowed(Window.of(window, columns));
     }
 
     /** Known once the query is planned. */
@@ -85,7 +86,7 @@ final class QueryPlanner {
         for (Output output : outputs) {
             exprs.add(output.expr);
         }
-        return new QueryPlan.Alert(bindFilter(), List.copyOf(exprs));
+return new QueryPlan.Alert(columns.scoped(bindFilter(), Timing.PLAIN), List.copyOf(exprs));
     }
 
     private QueryPlan planWindowed(Window window) {
@@ -99,9 +100,10 @@ final class QueryPlanner {
             exprs.add(grouping.toGroupRow(output.expr, output.place));
         }
         return new QueryPlan.Windowed(
-                filter,
+                columns.scoped(filter, window.timing()),
                 window.slideMs(),
                 window.sizeMs(),
+                window.timing(),
                 grouping.keys(),
                 grouping.aggregates(),
                 select.having == null ? having : grouping.toGroupRow(having, select.having.start),

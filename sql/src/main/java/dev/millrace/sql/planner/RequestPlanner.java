@@ -5,6 +5,7 @@ import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
+import dev.millrace.records.Watermark;
 import dev.millrace.sql.Inquiry;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.QueryPlan;
@@ -27,6 +28,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import org.antlr.v4.runtime.Token;
@@ -97,8 +99,8 @@ public final class RequestPlanner {
     private Statement createStream(CreateStreamContext create, String text) {
         Name name = Tokens.name(create.name());
         List<Column> columns = StreamColumns.declare(create.column());
-        Settings settings = Settings.ofStream(create.settings());
-        Schema schema = new Schema(List.copyOf(columns), settings.ignoresUnknownFields());
+        Settings settings = Settings.ofStream(create.settings(), WatermarkPlanner.MAX_AHEAD, WatermarkPlanner.MAX_JUMP);
+        Schema schema = new Schema(List.copyOf(columns), settings.ignoresUnknownFields(), 0, List.of(), WatermarkPlanner.plan(create.watermark(), columns, settings));
         StreamColumns existing = find(name);
         // A repeated CREATE leaves the stream the columns that it has been given since.
         if (existing == null || !existing.schema().asOf(0).equals(schema)) {
@@ -132,7 +134,7 @@ public final class RequestPlanner {
                 name,
                 create.start.getLine(),
                 withoutOrReplace(create, text),
-                Tokens.name(stream),
+                loggedIn(stream),
                 columnsOf(stream).schema(),
                 planner.tables(),
                 plan,
@@ -153,7 +155,7 @@ public final class RequestPlanner {
                 name,
                 create.start.getLine(),
                 text,
-                Tokens.name(stream),
+                loggedIn(stream),
                 columnsOf(stream).schema(),
                 planner.tables(),
                 plan,
@@ -172,7 +174,7 @@ public final class RequestPlanner {
     private Inquiry explain(SelectContext select) {
         NameContext stream = streamOf(select);
         return new Inquiry.ExplainPlan(
-                Tokens.name(stream),
+                loggedIn(stream),
                 columnsOf(stream).schema().version(),
                 plannerOf(select).plan());
     }
@@ -206,6 +208,9 @@ public final class RequestPlanner {
         Name stream = Tokens.name(streamName);
         StreamColumns columns = find(stream);
         if (columns == null) {
+            columns = findLateRows(stream);
+        }
+        if (columns == null) {
             throw SqlErrors.at(
                     streamName.start, ErrorCode.UNKNOWN_STREAM, "unknown stream " + SqlErrors.quote(stream.written()));
         }
@@ -216,6 +221,18 @@ public final class RequestPlanner {
                             + " is a table: it can be joined to a stream, but not queried alone or altered");
         }
         return columns;
+    }
+
+    /** A query on a stream's late rows is registered on the stream itself. */
+    private Name loggedIn(NameContext source) {
+        Name name = Tokens.name(source);
+        return columnsOf(source).areOfLateRows() ? Objects.requireNonNull(Watermark.ownerOf(name)) : name;
+    }
+
+    private @Nullable StreamColumns findLateRows(Name companion) {
+        Name owner = Watermark.ownerOf(companion);
+        StreamColumns columns = owner == null ? null : find(owner);
+        return columns == null || columns.watermark() == null ? null : columns.ofLateRows();
     }
 
     private @Nullable StreamColumns find(Name stream) {

@@ -1,5 +1,6 @@
 package dev.millrace.sql.planner;
 
+import java.util.stream.Stream;
 import dev.millrace.records.Limits;
 import dev.millrace.records.Priority;
 import dev.millrace.sql.syntax.SqlErrors;
@@ -40,8 +41,8 @@ final class Settings {
         }
     }
 
-    static Settings ofStream(@Nullable SettingsContext clause) {
-        return new Settings(clause == null ? List.of() : List.of(clause), List.of(RETENTION, UNKNOWN_FIELDS, PRIORITY));
+    static Settings ofStream(@Nullable SettingsContext clause, String... otherOptions) {
+        return new Settings(clause == null ? List.of() : List.of(clause), Stream.concat(Stream.of(RETENTION, UNKNOWN_FIELDS, PRIORITY), Stream.of(otherOptions)).toList());
     }
 
     Priority priority() {
@@ -57,21 +58,33 @@ final class Settings {
     }
 
     long retentionMs() {
-        SettingContext setting = byKey.get(RETENTION);
+        return lengthMs(RETENTION, Limits.DEFAULT_RETENTION_MS);
+    }
+
+    long lengthMs(String key, long defaultMs) {
+        SettingContext setting = byKey.get(key);
         if (setting == null) {
-            return Limits.DEFAULT_RETENTION_MS;
+            return defaultMs;
         }
         long millis = setting.text != null
                 ? Durations.millis(Tokens.unquote(setting.text), setting.text)
                 : Durations.millis(setting.interval());
         if (millis <= 0) {
-            throw SqlErrors.bad(setting.start, "retention must be above zero");
+            throw SqlErrors.bad(setting.start, key + " must be above zero");
         }
         if (millis > Limits.MAX_RETENTION_MS) {
             throw SqlErrors.pastLimit(
-                    setting.start, TimeUnit.MILLISECONDS.toDays(Limits.MAX_RETENTION_MS), "days of retention");
+                    setting.start, TimeUnit.MILLISECONDS.toDays(Limits.MAX_RETENTION_MS), "days of " + key);
         }
         return millis;
+    }
+
+    /** Fails if the option was given. */
+    void refuse(String key, String reason) {
+        SettingContext setting = byKey.get(key);
+        if (setting != null) {
+            throw SqlErrors.bad(setting.start, key + " " + reason);
+        }
     }
 
     boolean ignoresUnknownFields() {

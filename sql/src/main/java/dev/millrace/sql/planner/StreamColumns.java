@@ -5,7 +5,10 @@ import dev.millrace.records.ColumnType;
 import dev.millrace.records.Limits;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
+import dev.millrace.records.Watermark;
 import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.RowScope;
+import dev.millrace.sql.plan.Timing;
 import dev.millrace.sql.syntax.SqlErrors;
 import dev.millrace.sql.syntax.SqlParser.ColumnContext;
 import dev.millrace.sql.syntax.Tokens;
@@ -26,11 +29,17 @@ final class StreamColumns {
     private static final Set<String> BUILT_IN_NAMES = Set.of(ACCEPTED_AT, "window_start", "window_end", "_offset");
 
     private final Schema schema;
+    private final boolean late;
     private final List<Column> declared;
     private final List<Name> names = new ArrayList<>();
     private final Map<String, Expr.Input> byKey = new HashMap<>();
 
     StreamColumns(Schema schema) {
+        this(schema, false);
+    }
+
+    private StreamColumns(Schema schema, boolean late) {
+        this.late = late;
         this.schema = schema;
         declared = schema.columns();
         declared.forEach(column -> add(column.name(), column.type()));
@@ -59,6 +68,26 @@ final class StreamColumns {
 
     Schema schema() {
         return schema;
+    }
+
+    /** The same columns, for a query that reads only the stream's late rows. */
+    StreamColumns ofLateRows() {
+        return new StreamColumns(schema, true);
+    }
+
+    boolean areOfLateRows() {
+        return late;
+    }
+
+    /** Late rows have none: they are the ones that it has passed. */
+    @Nullable
+    Watermark watermark() {
+        return late ? null : schema.watermark();
+    }
+
+    /** The filter, among the rows that a query with this timing reads. */
+    Expr scoped(Expr filter, Timing timing) {
+        return (late ? RowScope.LATE : timing.watermark() != null ? RowScope.ON_TIME : RowScope.ALL).wrap(filter);
     }
 
     private void add(Name name, ColumnType type) {

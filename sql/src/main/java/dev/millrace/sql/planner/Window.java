@@ -2,30 +2,40 @@ package dev.millrace.sql.planner;
 
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
+import dev.millrace.records.Name;
+import dev.millrace.records.Watermark;
+import dev.millrace.sql.plan.Timing;
+import dev.millrace.sql.plan.ZoneHistory;
 import dev.millrace.sql.syntax.SqlErrors;
 import dev.millrace.sql.syntax.SqlParser.IntervalContext;
 import dev.millrace.sql.syntax.SqlParser.WindowContext;
 import dev.millrace.sql.syntax.Tokens;
+import java.time.DateTimeException;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.antlr.v4.runtime.Token;
+import org.jspecify.annotations.Nullable;
 
 /** A checked TUMBLE or HOP. */
-record Window(long slideMs, long sizeMs) {
-    static Window of(WindowContext window) {
+record Window(long slideMs, long sizeMs, Timing timing) {
+    private static final long DAY_MS = TimeUnit.DAYS.toMillis(1);
+
+    static Window of(WindowContext window, StreamColumns columns) {
         List<IntervalContext> intervals = window.interval();
         String function = Tokens.keyword(window.function);
         boolean hop = function.equals("HOP");
         if (!hop && !function.equals("TUMBLE")) {
             throw SqlErrors.bad(window.function, "unknown window " + SqlErrors.quote(function) + "; use TUMBLE or HOP");
         }
-        if (intervals.size() != (hop ? 2 : 1)) {
+        int lengths = hop ? 2 : 1;
+        if (intervals.size() != lengths && intervals.size() != lengths + 1) {
             throw SqlErrors.bad(
                     window.function,
-                    hop ? "HOP takes two intervals: the slide, then the size" : "TUMBLE takes one interval: the size");
+                    (hop ? "HOP takes two intervals: the slide, then the size" : "TUMBLE takes one interval: the size")
+                            + "; an offset may follow");
         }
-        if (!Tokens.name(window.time).key().equals(StreamColumns.ACCEPTED_AT)) {
-            throw SqlErrors.bad(window.time.start, "a window's time column must be accepted_at");
-        }
+        Watermark watermark = watermarkOf(window, columns);
         long slideMs = spanMs(intervals.get(0));
         long sizeMs = hop ? spanMs(intervals.get(1)) : slideMs;
         if (slideMs < Limits.MIN_SLIDE_MS) {
@@ -37,7 +47,55 @@ record Window(long slideMs, long sizeMs) {
         if (sizeMs > slideMs * Limits.SLIDES_IN_SIZE) {
             throw SqlErrors.pastLimit(window.function, Limits.SLIDES_IN_SIZE, "slides in a window's size");
         }
-        return new Window(slideMs, sizeMs);
+        long offsetMs = intervals.size() == lengths ? 0 : offsetMs(intervals.get(lengths), slideMs);
+        ZoneHistory zone = window.zone == null ? null : zoneOf(window.zone, slideMs, sizeMs);
+        return new Window(slideMs, sizeMs, new Timing(watermark, offsetMs, zone));
+    }
+
+    /** Null for {@code accepted_at}. */
+    private static @Nullable Watermark watermarkOf(WindowContext window, StreamColumns columns) {
+        Name time = Tokens.name(window.time);
+        Watermark watermark = columns.watermark();
+        if (time.key().equals(StreamColumns.ACCEPTED_AT)) {
+            return null;
+        }
+        if (watermark == null) {
+            throw SqlErrors.bad(
+                    window.time.start,
+                    "a window's time column must be accepted_at, or have a WATERMARK in CREATE STREAM; "
+                            + SqlErrors.quote(Tokens.name(window.stream).written()) + " has none");
+        }
+        Name measured = columns.declared().get(watermark.column()).name();
+        if (!time.key().equals(measured.key())) {
+            throw SqlErrors.bad(
+                    window.time.start,
+                    "a window's time column must be accepted_at or " + SqlErrors.quote(measured.written())
+                            + ", which has the stream's WATERMARK");
+        }
+        return watermark;
+    }
+
+    /** A whole slide would move nothing, so it is more likely a HOP's size in a TUMBLE. */
+    private static long offsetMs(IntervalContext interval, long slideMs) {
+        long millis = Durations.millis(interval);
+        if (millis <= -slideMs || millis >= slideMs) {
+            throw SqlErrors.bad(interval.start, "an offset must be shorter than a TUMBLE's size, or a HOP's slide");
+        }
+        return Math.floorMod(millis, slideMs);
+    }
+
+    private static ZoneHistory zoneOf(Token name, long slideMs, long sizeMs) {
+        if (slideMs % DAY_MS != 0 || sizeMs % DAY_MS != 0) {
+            throw SqlErrors.bad(
+                    name, "a window in a time zone must be whole days; for a shorter one, give the zone's offset");
+        }
+        try {
+            return ZoneHistory.of(ZoneId.of(Tokens.unquote(name)));
+        } catch (DateTimeException unknown) {
+            throw SqlErrors.bad(
+                    name,
+                    "unknown time zone " + SqlErrors.quote(Tokens.unquote(name)) + "; write it like 'Europe/Paris'");
+        }
     }
 
     private static long spanMs(IntervalContext interval) {

@@ -1,6 +1,5 @@
-package dev.millrace.cluster.results;
+package dev.millrace.engine;
 
-import dev.millrace.engine.ResultBlock;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -17,7 +16,7 @@ public final class BlockBuilder {
     private final ByteWriter rows = new ByteWriter();
 
     /** The memory that the block keeps alive. */
-    static long bytesOf(ResultBlock block) {
+    public static long bytesOf(ResultBlock block) {
         return block.rows().array().length + (long) BYTES_PER_WINDOW * block.windowCount();
     }
 
@@ -29,7 +28,13 @@ public final class BlockBuilder {
                 source.storedOf(window));
     }
 
-    void add(long queryId, long windowEnd, int rowCount, Bytes windowRows) {
+    /** A window whose place is not its end. */
+    public void add(long queryId, long place, WindowNote note, int rowCount, Bytes windowRows) {
+        note.write(rows);
+        add(queryId, place, rowCount, windowRows);
+    }
+
+    public void add(long queryId, long windowEnd, int rowCount, Bytes windowRows) {
         queryIds.add(queryId);
         windowEnds.add(windowEnd);
         rowCounts.add(rowCount);
@@ -37,7 +42,7 @@ public final class BlockBuilder {
     }
 
     /** Adds the windows that end after the given time. */
-    BlockBuilder addAfter(ResultBlock source, long after) {
+    public BlockBuilder addAfter(ResultBlock source, long after) {
         for (int window = 0; window < source.windowCount(); window++) {
             if (source.windowEnds()[window] > after) {
                 add(source, window);
@@ -46,7 +51,11 @@ public final class BlockBuilder {
         return this;
     }
 
-    long bytes() {
+    public int windowCount() {
+        return queryIds.size();
+    }
+
+    public long bytes() {
         return rows.size() + (long) BYTES_PER_WINDOW * queryIds.size();
     }
 

@@ -1,0 +1,18 @@
+package dev.millrace.cluster.delivery;
+
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.QueryInfo;
+
+/**
+ * How far a subscriber has come in one life of a query. The two are the same, except on measured time.
+ *
+ * @param place stored results are read from after this
+ * @param end the subscriber wants the windows that end after this
+ */
+record Bookmark(long place, long end) {
+    /** Where a cursor begins in this life. */
+    static Bookmark of(QueryInfo life, long after, ClusterView view) {
+        return new Bookmark(
+                Math.max(life.clock().placeOf(after, view), life.givesAfter()), Math.max(after, life.givesEndsAfter()));
+    }
+}

@@ -1,0 +1,124 @@
+package dev.millrace.cluster.sequencer;
+
+import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Measured;
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.cluster.view.WindowClock;
+import dev.millrace.engine.time.DataClock;
+import dev.millrace.engine.time.StampSummary;
+import dev.millrace.records.Watermark;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The streams' watermarks, as the voters work them out from what the entry nodes say of each request. */
+final class Watermarks {
+    record Saved(int streamId, DataClock.Saved clock) {}
+
+    private final ClusterView view;
+    private final Map<Integer, DataClock> clocks = new TreeMap<>();
+
+    /** The streams whose watermarks the next tick may move. */
+    private final Set<Integer> restless = new TreeSet<>();
+
+    Watermarks(ClusterView view) {
+        this.view = view;
+    }
+
+    /** What the rows of the tick that is being made are judged by. It is 0 for a stream with no watermark. */
+    long inForce(int streamId, long acceptedAt) {
+        Watermark rule = ruleOf(streamId);
+        if (rule == null) {
+            return 0;
+        }
+        return rule.followsData() ? clockOf(streamId).watermark() : rule.behind(acceptedAt);
+    }
+
+    /** For each request that the tick takes in, in order. */
+    void observe(int streamId, @Nullable StampSummary request) {
+        if (request != null) {
+            clockOf(streamId).observe(request);
+            restless.add(streamId);
+        }
+    }
+
+    /** After the tick's batches, and before its definitions. */
+    void move(long time, Consumer<Change> make) {
+        for (Iterator<Integer> streamIds = restless.iterator(); streamIds.hasNext(); ) {
+            int streamId = streamIds.next();
+            DataClock clock = clockOf(streamId);
+            if (clock.tick(time - 1)) {
+                make.accept(new Change.WatermarkMoved(streamId, time, clock.watermark()));
+            }
+            if (!clock.awaitsClock()) {
+                streamIds.remove();
+            }
+        }
+    }
+
+    /**
+     * Places a query that is created now on the stream's measured time.
+     *
+     * @param previous the name's last life, if the catalog still has one
+     * @return null if its windows could end before some that the name has given, or that progress has passed
+     */
+    @Nullable
+    Measured start(StreamInfo stream, @Nullable QueryInfo previous) {
+        Watermark rule = Objects.requireNonNull(stream.schema().watermark());
+        WindowClock clock = WindowClock.of(stream.id(), rule);
+        long givesAfter = clock.endAt(view.time(), view);
+        if (previous != null) {
+            if (rule.followsData() && !clock.equals(previous.clock())) {
+                return null;
+            }
+            long reached = Math.max(previous.givesEndsAfter(), previous.clock().endAt(view.time(), view));
+            givesAfter = Math.max(givesAfter, reached);
+        }
+        return new Measured(clock, givesAfter);
+    }
+
+    /**
+     * For a query on the stream's measured time that starts now: a window that starts before this may lack rows. One that
+     * replaces another must not lose even those of a clock that is a little fast.
+     */
+    long completeFrom(StreamInfo stream, boolean replaces) {
+        Watermark rule = Objects.requireNonNull(stream.schema().watermark());
+        if (!rule.followsData()) {
+            return view.time() + (replaces ? rule.maxAheadMs() : 0);
+        }
+        DataClock clock = clocks.get(stream.id());
+        return clock == null ? 0 : clock.completeFrom();
+    }
+
+    List<Saved> snapshot() {
+        return clocks.entrySet().stream()
+                .map(clock -> new Saved(clock.getKey(), clock.getValue().save()))
+                .toList();
+    }
+
+    /** Call after the view has been restored. */
+    void restore(List<Saved> all) {
+        clocks.clear();
+        restless.clear();
+        for (Saved saved : all) {
+            clocks.put(saved.streamId, new DataClock(Objects.requireNonNull(ruleOf(saved.streamId)), saved.clock));
+            restless.add(saved.streamId);
+        }
+    }
+
+    private DataClock clockOf(int streamId) {
+        return clocks.computeIfAbsent(streamId, id -> new DataClock(Objects.requireNonNull(ruleOf(id))));
+    }
+
+    private @Nullable Watermark ruleOf(int streamId) {
+        return view.catalog().stream(streamId).schema().watermark();
+    }
+}

@@ -1,0 +1,54 @@
+package dev.millrace.cluster.view;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Where a watermark that follows the data has been, so that a subscriber's cursor can be turned into the log's time and
+ * back. Marks are kept ever more thinly as they age, and every answer errs towards reading more.
+ */
+public final class WatermarkTrail {
+    /** Both rise. The first mark is (0, 0), and the last is always kept. */
+    private final LongArrayList times = LongArrayList.of(0);
+
+    private final LongArrayList watermarks = LongArrayList.of(0);
+
+    /** The watermark had reached at least this by that time. It is exact from the latest move on. */
+    public long at(long time) {
+        return watermarks.getLong(lastAtMost(times, time));
+    }
+
+    /** A time, no later than {@code now}, by which no window that ends after {@code end} had closed. */
+    public long timeBefore(long end, long now) {
+        int mark = lastAtMost(watermarks, end);
+        return mark == times.size() - 1 ? now : times.getLong(mark);
+    }
+
+    /** Drops each mark whose neighbours are no further apart than half the newer one's age. */
+    void add(long time, long watermark) {
+        times.add(time);
+        watermarks.add(watermark);
+        for (int mark = times.size() - 2; mark > 0; mark--) {
+            long newer = times.getLong(mark + 1);
+            if (2 * (newer - times.getLong(mark - 1)) <= time - newer) {
+                times.removeLong(mark);
+                watermarks.removeLong(mark);
+            }
+        }
+    }
+
+    /** Changes that rebuild it, less any marks that are due to go. */
+    List<Change> toChanges(int streamId) {
+        return IntStream.range(1, times.size())
+                .<Change>mapToObj(
+                        mark -> new Change.WatermarkMoved(streamId, times.getLong(mark), watermarks.getLong(mark)))
+                .toList();
+    }
+
+    private static int lastAtMost(LongArrayList rising, long value) {
+        int found = Arrays.binarySearch(rising.elements(), 0, rising.size(), value);
+        return found >= 0 ? found : Math.max(0, -found - 2);
+    }
+}

@@ -1,0 +1,47 @@
+package dev.millrace.cluster.view;
+
+import dev.millrace.records.Watermark;
+
+/**
+ * What closes a query's windows. Results are stored and sent by their <em>place</em>, the log's time at which they closed,
+ * but subscribers count in window ends. A clock turns each into the other. None is ever ahead of the log.
+ */
+public sealed interface WindowClock {
+    WindowClock ARRIVAL = new Behind(0);
+
+    static WindowClock of(int streamId, Watermark rule) {
+        return rule.followsData() ? new OfData(streamId) : new Behind(rule.delayMs());
+    }
+
+    /** Every window that ends at or before the answer has a place at or before this one. */
+    long endAt(long place, ClusterView view);
+
+    /** Every window that ends after this end has a place after the answer. */
+    long placeOf(long end, ClusterView view);
+
+    /** A fixed time behind the log's own. */
+    record Behind(long delayMs) implements WindowClock {
+        @Override
+        public long endAt(long place, ClusterView view) {
+            return Math.max(0, place - delayMs);
+        }
+
+        @Override
+        public long placeOf(long end, ClusterView view) {
+            return Math.min(end, Long.MAX_VALUE - delayMs) + delayMs;
+        }
+    }
+
+    /** A stream's watermark that follows its data. */
+    record OfData(int streamId) implements WindowClock {
+        @Override
+        public long endAt(long place, ClusterView view) {
+            return view.watermarks(streamId).at(place);
+        }
+
+        @Override
+        public long placeOf(long end, ClusterView view) {
+            return view.watermarks(streamId).timeBefore(end, view.time());
+        }
+    }
+}

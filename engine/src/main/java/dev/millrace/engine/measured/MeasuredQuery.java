@@ -1,0 +1,32 @@
+package dev.millrace.engine.measured;
+
+/** A query on a measured timestamp, as its shard follows it. */
+final class MeasuredQuery {
+    final long id;
+    final long sizeMs;
+    final Cohort cohort;
+
+    /** In the log's time. */
+    long endsAt = Long.MAX_VALUE;
+
+    /** It gives no window that ends after this, in measured time. */
+    long lastEnd = Long.MAX_VALUE;
+
+    /** How many rows it has given at its latest place. */
+    private long rowsAtPlace;
+
+    private long place;
+
+    MeasuredQuery(long id, long sizeMs, Cohort cohort) {
+        this.id = id;
+        this.sizeMs = sizeMs;
+        this.cohort = cohort;
+    }
+
+    /** Returns how many it has then given at this place. */
+    long countRows(long newPlace, int rows) {
+        rowsAtPlace = (newPlace == place ? rowsAtPlace : 0) + rows;
+        place = newPlace;
+        return rowsAtPlace;
+    }
+}

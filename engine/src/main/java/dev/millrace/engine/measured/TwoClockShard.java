@@ -1,0 +1,189 @@
+package dev.millrace.engine.measured;
+
+import dev.millrace.engine.BlockBuilder;
+import dev.millrace.engine.Lane;
+import dev.millrace.engine.QueryStop;
+import dev.millrace.engine.RaisedNow;
+import dev.millrace.engine.RegisteredQuery;
+import dev.millrace.engine.ResultBlock;
+import dev.millrace.engine.WindowShard;
+import dev.millrace.engine.sharing.PartialEntry;
+import dev.millrace.engine.time.Gap;
+import dev.millrace.engine.window.Shard;
+import dev.millrace.engine.window.WindowLimits;
+import dev.millrace.records.Watermark;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.records.wire.Codec;
+import dev.millrace.sql.plan.QueryPlan;
+import dev.millrace.sql.plan.Timing;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A shard for queries on {@code accepted_at} and on measured time. With none of the second kind, it only passes calls on. */
+public final class TwoClockShard implements WindowShard {
+    private record Saved(List<MeasuredStream.Saved> streams) {}
+
+    private final Lane lane;
+    private final WindowLimits limits;
+    private final Shard onArrival;
+    private final Map<Integer, MeasuredStream> streams = new TreeMap<>();
+    private final Long2ObjectMap<MeasuredStream> streamsByQuery = new Long2ObjectOpenHashMap<>(0);
+    private BlockBuilder placed = new BlockBuilder();
+    private long measuredThrough = Long.MIN_VALUE;
+
+    public TwoClockShard(Lane lane, WindowLimits limits) {
+        this.lane = lane;
+        this.limits = limits;
+        onArrival = new Shard(lane, limits);
+    }
+
+    @Override
+    public void add(RegisteredQuery query) {
+        QueryPlan plan = query.wholePlan();
+        Watermark rule = Timing.of(plan).watermark();
+        if (rule == null) {
+            onArrival.add(query, plan);
+            return;
+        }
+        MeasuredStream stream = streams.computeIfAbsent(query.streamId(), id -> new MeasuredStream(id, rule, limits));
+        stream.add(query, plan);
+        streamsByQuery.put(query.id(), stream);
+    }
+
+    @Override
+    public void end(long queryId, long endsAt) {
+        MeasuredStream stream = streamsByQuery.get(queryId);
+        if (stream == null) {
+            onArrival.end(queryId, endsAt);
+        } else {
+            stream.end(queryId, endsAt);
+        }
+    }
+
+    @Override
+    public void gap(Gap gap) {
+        onArrival.gap(gap);
+    }
+
+    @Override
+    public void moveWatermark(int streamId, long time, long watermark) {
+        MeasuredStream stream = streams.get(streamId);
+        if (stream != null) {
+            stream.moveWatermark(time, watermark);
+        }
+    }
+
+    @Override
+    public void merge(long epochEnd, Bytes partial) {
+        if (streams.isEmpty()) {
+            onArrival.merge(epochEnd, partial);
+            return;
+        }
+        advanceMeasured(lane.epochStart(epochEnd - 1));
+        ByteWriter others = new ByteWriter();
+        for (ByteReader in = new ByteReader(partial); in.remaining() > 0; ) {
+            PartialEntry entry = PartialEntry.read(in);
+            MeasuredStream stream = streamsByQuery.get(entry.queryId());
+            if (stream == null) {
+                entry.write(others);
+            } else {
+                stream.merge(epochEnd, entry);
+            }
+        }
+        onArrival.merge(epochEnd, others.view());
+    }
+
+    @Override
+    public void prepare(long epochEnd) {
+        onArrival.prepare(epochEnd);
+    }
+
+    @Override
+    public ResultBlock advanceTo(long time) {
+        ResultBlock block = onArrival.advanceTo(time);
+        advanceMeasured(time);
+        if (placed.windowCount() == 0) {
+            return block;
+        }
+        ResultBlock all = placed.addAfter(block, Long.MIN_VALUE).build();
+        placed = new BlockBuilder();
+        return all;
+    }
+
+    @Override
+    public long nextWindowEnd() {
+        long due = placed.windowCount() == 0 ? onArrival.nextWindowEnd() : measuredThrough;
+        for (MeasuredStream stream : streams.values()) {
+            due = Math.min(due, stream.nextDue());
+        }
+        return due;
+    }
+
+    @Override
+    public @Nullable RaisedNow raised(long queryId) {
+        MeasuredStream stream = streamsByQuery.get(queryId);
+        return stream == null ? onArrival.raised(queryId) : stream.raised(queryId);
+    }
+
+    @Override
+    public List<QueryStop> stops() {
+        List<QueryStop> stops = new ArrayList<>(onArrival.stops());
+        streams.values().forEach(stream -> stops.addAll(stream.stops()));
+        return stops;
+    }
+
+    @Override
+    public Map<Long, Long> arithmeticFaults() {
+        Map<Long, Long> faults = new TreeMap<>(onArrival.arithmeticFaults());
+        streams.values().forEach(stream -> stream.addFaultsTo(faults));
+        return faults;
+    }
+
+    /** Queries on measured time cannot change lanes, so their work is not counted. */
+    @Override
+    public void countWorkFrom(long leastUnits) {
+        onArrival.countWorkFrom(leastUnits);
+    }
+
+    @Override
+    public Map<Long, Long> takeWork() {
+        return onArrival.takeWork();
+    }
+
+    /** The measured streams' state behind its length, then the rest. */
+    @Override
+    public Bytes checkpoint() {
+        Saved saved =
+                new Saved(streams.values().stream().map(MeasuredStream::save).toList());
+        return new ByteWriter()
+                .putBytes(Codec.of(Saved.class).encode(saved))
+                .putRaw(onArrival.checkpoint())
+                .view();
+    }
+
+    @Override
+    public void restore(Bytes checkpoint) {
+        ByteReader in = new ByteReader(checkpoint);
+        for (MeasuredStream.Saved saved :
+                Codec.of(Saved.class).decode(in.getBytes()).streams()) {
+            Optional.ofNullable(streams.get(saved.streamId())).ifPresent(stream -> stream.restore(saved));
+        }
+        onArrival.restore(in.getRaw(in.remaining()));
+    }
+
+    private void advanceMeasured(long time) {
+        if (time > measuredThrough) {
+            measuredThrough = time;
+            streams.values().forEach(stream -> stream.advanceTo(time, placed, streamsByQuery::remove));
+            streams.values().removeIf(MeasuredStream::isEmpty);
+        }
+    }
+}

@@ -1,0 +1,119 @@
+package dev.millrace.engine.measured;
+
+import dev.millrace.engine.RegisteredQuery;
+import dev.millrace.engine.aggregate.CellLayout;
+import dev.millrace.engine.group.PaneGroups;
+import dev.millrace.engine.sharing.FoldIdentity;
+import dev.millrace.engine.sharing.FoldShape;
+import dev.millrace.engine.sharing.PartialEntry;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.sql.plan.QueryPlan;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** The panes of one stream that the watermark has yet to pass, for all its cohorts. */
+final class WaitingPanes {
+    /** @param queryIds the cohort's */
+    record Saved(long[] queryIds, long[] paneEnds, List<Bytes> bodies) {}
+
+    private final Map<FoldIdentity, List<Cohort>> cohortsByFold = new LinkedHashMap<>();
+    private final Map<Bytes, PaneGroups.Sorter> sortersByLayout = new HashMap<>();
+    private final NavigableMap<Long, List<Cohort>> byEnd = new TreeMap<>();
+    private int cohortsMade;
+
+    /** Queries come in order of their starts. */
+    Cohort cohortFor(RegisteredQuery query, QueryPlan plan) {
+        FoldShape shape = FoldShape.of(plan);
+        FoldIdentity identity = new FoldIdentity(query, plan.filter(), shape);
+        List<Cohort> kin = cohortsByFold.computeIfAbsent(identity, absent -> new ArrayList<>(1));
+        if (kin.isEmpty() || kin.get(kin.size() - 1).startsAt != query.startsAt()) {
+            CellLayout layout = shape.newLayout();
+            PaneGroups.Sorter sorter =
+                    sortersByLayout.computeIfAbsent(layout.description(), absent -> new PaneGroups.Sorter(layout));
+            kin.add(new Cohort(cohortsMade++, query.startsAt(), identity, kin, sorter));
+        }
+        return kin.get(kin.size() - 1);
+    }
+
+    void remove(Cohort cohort) {
+        cohort.dropPanes();
+        cohort.kin.remove(cohort);
+        if (cohort.kin.isEmpty()) {
+            cohortsByFold.remove(cohort.identity);
+        }
+    }
+
+    /** Takes in the body of a partial's entry. */
+    void add(Cohort cohort, Bytes body) {
+        ByteReader in = PartialEntry.afterLayout(body, cohort.sorter.layout());
+        cohort.waitingGroups += cohort.sorter.sort(in, end -> paneOf(cohort, end));
+    }
+
+    long firstEnd() {
+        return byEnd.isEmpty() ? Long.MAX_VALUE : byEnd.firstKey();
+    }
+
+    /** The panes that end first, as a partial of rows that have no pane among their keys. */
+    Bytes takeFirst() {
+        Map.Entry<Long, List<Cohort>> first = byEnd.pollFirstEntry();
+        long end = first.getKey();
+        ByteWriter partial = new ByteWriter();
+        ByteWriter body = new ByteWriter();
+        for (Cohort cohort : first.getValue()) {
+            PaneGroups pane = cohort.panesByEnd.remove(end);
+            MeasuredQuery reader = cohort.readerOf(end);
+            cohort.waitingGroups -= pane == null ? 0 : pane.size();
+            if (pane != null && reader != null) {
+                body.truncate(0);
+                pane.writeBody(body);
+                new PartialEntry(reader.id, 0, body.view()).write(partial);
+            }
+        }
+        return partial.view();
+    }
+
+    List<Saved> save() {
+        return cohortsByFold.values().stream()
+                .flatMap(List::stream)
+                .filter(cohort -> cohort.waitingGroups > 0)
+                .map(WaitingPanes::save)
+                .toList();
+    }
+
+    void restore(Cohort cohort, Saved saved) {
+        for (int i = 0; i < saved.paneEnds.length; i++) {
+            ByteReader in = PartialEntry.afterLayout(saved.bodies.get(i), cohort.sorter.layout());
+            cohort.waitingGroups += cohort.sorter.restore(in, paneOf(cohort, saved.paneEnds[i]));
+        }
+    }
+
+    private static Saved save(Cohort cohort) {
+        long[] ends = cohort.panesByEnd.keySet().toLongArray();
+        Arrays.sort(ends);
+        List<Bytes> bodies = new ArrayList<>(ends.length);
+        for (long end : ends) {
+            ByteWriter body = new ByteWriter();
+            cohort.panesByEnd.get(end).writeBody(body);
+            bodies.add(body.view());
+        }
+        return new Saved(cohort.queries.stream().mapToLong(query -> query.id).toArray(), ends, bodies);
+    }
+
+    private PaneGroups paneOf(Cohort cohort, long end) {
+        PaneGroups pane = cohort.panesByEnd.get(end);
+        if (pane == null) {
+            pane = new PaneGroups(cohort.sorter.layout());
+            cohort.panesByEnd.put(end, pane);
+            byEnd.computeIfAbsent(end, absent -> new ArrayList<>()).add(cohort);
+        }
+        return pane;
+    }
+}

@@ -1,0 +1,50 @@
+package dev.millrace.engine.time;
+
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+
+/**
+ * A few numbers that stand for one request's stamps, since whoever orders the log sees no rows.
+ *
+ * @param runs the largest runs, earliest first. There is at least one
+ * @param tailRows how many rows the tail has: the request's last {@value DataClock#WITNESSES}, or all of fewer
+ * @param tailMedian over half of the tail's stamps are at least this
+ */
+public record StampSummary(List<Run> runs, int tailRows, long tailMedian) {
+    private static final int MOST_RUNS = 16;
+
+    /** Stamps that, once sorted, are each within the longest jump of the one before. */
+    public record Run(long from, long to, int rows) {
+        /** Of equal runs the earlier weighs more, since believing it can make no row late. */
+        private static final Comparator<Run> BY_WEIGHT =
+                Comparator.comparingInt(Run::rows).thenComparingLong(run -> -run.from);
+    }
+
+    /** Sorts the stamps, which are in the request's order. */
+    static StampSummary of(long[] stamps, int count, long maxJumpMs) {
+        long[] tail = Arrays.copyOfRange(stamps, Math.max(0, count - DataClock.WITNESSES), count);
+        Arrays.sort(tail);
+        Arrays.sort(stamps, 0, count);
+        PriorityQueue<Run> largest = new PriorityQueue<>(Run.BY_WEIGHT);
+        int first = 0;
+        for (int next = 1; next <= count; next++) {
+            if (next == count || stamps[next] - stamps[next - 1] > maxJumpMs) {
+                largest.add(new Run(stamps[first], stamps[next - 1], next - first));
+                first = next;
+                if (largest.size() > MOST_RUNS) {
+                    largest.remove();
+                }
+            }
+        }
+        List<Run> runs =
+                largest.stream().sorted(Comparator.comparingLong(Run::from)).toList();
+        return new StampSummary(runs, tail.length, tail[(tail.length - 1) / 2]);
+    }
+
+    Run largestRun() {
+        return Collections.max(runs, Run.BY_WEIGHT);
+    }
+}

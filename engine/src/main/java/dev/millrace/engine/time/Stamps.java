@@ -1,0 +1,75 @@
+package dev.millrace.engine.time;
+
+import dev.millrace.records.ColumnBatch;
+import dev.millrace.records.ColumnVector;
+import dev.millrace.records.EncodedRows;
+import dev.millrace.records.Schema;
+import dev.millrace.records.Watermark;
+import dev.millrace.records.encoding.RowsReader;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** The measured times of one request's rows, kept from its parsing until its tick says which are late. */
+public final class Stamps {
+    /** Below every watermark. */
+    private static final long NULL = -1;
+
+    private final Watermark rule;
+    private final long[] stamps;
+
+    private Stamps(Watermark rule, long[] stamps) {
+        this.rule = rule;
+        this.stamps = stamps;
+    }
+
+    /** Null if the stream has no watermark. */
+    public static @Nullable Stamps of(Schema schema, EncodedRows rows) {
+        Watermark rule = schema.watermark();
+        if (rule == null) {
+            return null;
+        }
+        boolean[] wanted = new boolean[schema.columns().size()];
+        wanted[rule.column()] = true;
+        RowsReader reader = new RowsReader(schema.types());
+        reader.reset(rows.bytes());
+        ColumnBatch batch = new ColumnBatch(schema.types(), Math.min(rows.rowCount(), ColumnBatch.MAX_ROWS));
+        ColumnVector column = batch.column(rule.column());
+        long[] stamps = new long[rows.rowCount()];
+        for (int count = 0; reader.next(batch, wanted); ) {
+            for (int row = 0; row < batch.rowCount(); row++) {
+                stamps[count++] = column.isNull(row) ? NULL : column.longs[row];
+            }
+        }
+        return new Stamps(rule, stamps);
+    }
+
+    public long bytes() {
+        return (long) Long.BYTES * stamps.length;
+    }
+
+    public int countLate(long acceptedAt, long watermark) {
+        int late = 0;
+        for (long stamp : stamps) {
+            late += rule.isLate(stamp, acceptedAt, watermark) ? 1 : 0;
+        }
+        return late;
+    }
+
+    /**
+     * What these rows can tell a {@link DataClock}, or null if there is nothing or the stream has none.
+     *
+     * @param now no later than the rows' {@code accepted_at} will be
+     */
+    public @Nullable StampSummary summarize(long now) {
+        if (!rule.followsData()) {
+            return null;
+        }
+        LongArrayList plausible = new LongArrayList(stamps.length);
+        for (long stamp : stamps) {
+            if (!rule.isLate(stamp, now, 0)) {
+                plausible.add(stamp);
+            }
+        }
+        return plausible.isEmpty() ? null : StampSummary.of(plausible.elements(), plausible.size(), rule.maxJumpMs());
+    }
+}

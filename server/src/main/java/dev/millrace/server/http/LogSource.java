@@ -1,0 +1,27 @@
+package dev.millrace.server.http;
+
+import dev.millrace.cluster.NodeApi;
+import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.records.Name;
+import java.util.concurrent.CompletableFuture;
+import dev.millrace.records.Watermark;
+
+/** What a name in a URL reads back: a stream, or the late rows of one. */
+record LogSource(StreamInfo stream, boolean onlyLate) {
+    static CompletableFuture<LogSource> find(NodeApi node, String name) {
+        Name owner = Watermark.ownerOf(Name.unquoted(name));
+        if (owner == null) {
+            return whole(node, name);
+        }
+        // If the owner cannot be found, the name's own search says why.
+        return node.stream(owner.written())
+                .handle((stream, failure) -> failure == null && stream.schema().watermark() != null
+                        ? CompletableFuture.completedFuture(new LogSource(stream, true))
+                        : whole(node, name))
+                .thenCompose(found -> found);
+    }
+
+    private static CompletableFuture<LogSource> whole(NodeApi node, String name) {
+        return node.stream(name).thenApply(stream -> new LogSource(stream, false));
+    }
+}

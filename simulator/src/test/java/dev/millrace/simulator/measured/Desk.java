@@ -1,0 +1,113 @@
+package dev.millrace.simulator.measured;
+
+import dev.millrace.cluster.NodeApi;
+import dev.millrace.cluster.delivery.Cursor;
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.delivery.Subscriber;
+import dev.millrace.cluster.view.StatementResult;
+import dev.millrace.records.Ack;
+import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.ResultValues;
+import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.simulator.fleet.Fleet;
+import dev.millrace.simulator.fleet.Operator;
+import dev.millrace.simulator.fleet.Shape;
+import dev.millrace.simulator.world.World;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Instant;
+
+/** Three healthy nodes, and a user who sends rows of {@code (ts, kw)} and follows queries. */
+final class Desk {
+    private static final long LIMIT_MS = 30_000;
+
+    final World world = new World(1);
+    private final Fleet fleet = new Fleet(world, Shape.ofNodes(3), line -> {});
+    private int calls;
+
+    /** @param values the first of each row's, which is an integer */
+    record Seen(long start, long end, List<Long> values) {}
+
+    Desk(String statements) {
+        CompletableFuture<Boolean> ready = new CompletableFuture<>();
+        new Operator(fleet).whenReady(() -> ready.complete(true));
+        await(ready);
+        sql(statements);
+    }
+
+    static long at(String isoTime) {
+        return Instant.parse(isoTime).toEpochMilli();
+    }
+
+    long now() {
+        return world.wallMs();
+    }
+
+    List<StatementResult> sql(String statements) {
+        return await(nextNode().sql(statements, null));
+    }
+
+    Ack send(long... stamps) {
+        return send(null, Arrays.stream(stamps).mapToObj(ts -> "{\"ts\":" + ts + ",\"kw\":1}\n").collect(Collectors.joining()));
+    }
+
+    Ack send(@Nullable ProducerNumber number, String ndjson) {
+        Bytes body = Bytes.of(ndjson.getBytes(StandardCharsets.UTF_8));
+        return await(nextNode().ingest("s", RecordFormat.NDJSON, body, number));
+    }
+
+    /** The list grows as time passes. */
+    List<ResultLine> follow(Cursor... cursors) {
+        List<ResultLine> lines = new ArrayList<>();
+        Subscriber subscriber = (more, sent) -> {
+            lines.addAll(more);
+            sent.run();
+        };
+        await(nextNode().subscribe(List.of(cursors), subscriber)).start();
+        world.runFor(500);
+        return lines;
+    }
+
+    /** All that a query which selects one integer has given so far. */
+    List<Seen> windows(String query) {
+        return windowsIn(follow(new Cursor(query, 0L)));
+    }
+
+    static List<Seen> windowsIn(List<ResultLine> lines) {
+        return only(ResultLine.Window.class, lines).stream()
+                .map(window -> new Seen(window.start(), window.end(), valuesOf(window)))
+                .toList();
+    }
+
+    static <T> List<T> only(Class<T> kind, List<ResultLine> lines) {
+        return lines.stream().filter(kind::isInstance).map(kind::cast).toList();
+    }
+
+    static List<Long> valuesOf(ResultLine.Window window) {
+        List<Long> values = new ArrayList<>();
+        for (ByteReader in = new ByteReader(window.rows()); in.remaining() > 0; ) {
+            values.add((Long) ResultValues.read(in));
+        }
+        return values;
+    }
+
+    /** Calls go to the nodes in turn, so nothing may depend on one node's memory. */
+    private NodeApi nextNode() {
+        return Objects.requireNonNull(fleet.hosts().get(calls++ % 3).node());
+    }
+
+    private <T> T await(CompletableFuture<T> reply) {
+        assertThat(world.runUntil(reply::isDone, LIMIT_MS)).isTrue();
+        return reply.join();
+    }
+}

@@ -1,0 +1,103 @@
+package dev.millrace.simulator.measured;
+
+import dev.millrace.records.Ack;
+import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.simulator.fleet.Dice;
+import dev.millrace.simulator.fleet.Fleet;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.simulator.measured.SerialRun.Reading;
+import dev.millrace.simulator.measured.SerialRun.Sent;
+
+/** A stream and its producer, whose clocks are often a little off and sometimes absurd. It retries and repeats. */
+final class Feed {
+    private static final long YEAR_MS = 365L * 86_400_000;
+    private static final int MOST_UNANSWERED = 8;
+
+    final String name;
+    final boolean followsData;
+    final List<Sent> sent = new ArrayList<>();
+    private final Fleet fleet;
+    private final Dice dice;
+    private final Set<Long> unanswered = new TreeSet<>();
+    private long nextNumber;
+    private long replayedTo = ReportedTimeFaultsTest.HISTORY;
+
+    Feed(Fleet fleet, String name, boolean followsData) {
+        this.fleet = fleet;
+        this.name = name;
+        this.followsData = followsData;
+        dice = fleet.dice();
+    }
+
+    String sql() {
+        return "CREATE STREAM %s (ts TIMESTAMP, k BIGINT, v BIGINT, WATERMARK FOR ts AS %s - INTERVAL '%d ms')%s;"
+                .formatted(
+                        name,
+                        followsData ? "ts" : "accepted_at",
+                        SerialRun.DELAY_MS,
+                        followsData ? " WITH (max_jump = '" + SerialRun.JUMP_MS + " ms')" : "");
+    }
+
+    boolean isAnswered() {
+        return unanswered.isEmpty();
+    }
+
+    void sendSome() {
+        if (unanswered.isEmpty() || nextNumber - Collections.min(unanswered) < MOST_UNANSWERED) {
+            replayedTo += dice.chance(0.01) ? 10 * SerialRun.JUMP_MS : dice.between(0, 600);
+            unanswered.add(nextNumber);
+            send(nextNumber++, Stream.generate(this::reading).limit(dice.between(1, 25)).toList(), null);
+        }
+    }
+
+    private Reading reading() {
+        long now = followsData ? replayedTo : fleet.world().wallMs();
+        Long ts = switch (dice.between(0, 60)) {
+            case 0 -> null;
+            case 1 -> now + YEAR_MS;
+            case 2 -> now + 100 * YEAR_MS;
+            case 3 -> now - YEAR_MS;
+            default -> now + dice.between(-1_000, 300);
+        };
+        return new Reading(ts, dice.between(0, 4), dice.between(-1_000, 1_000));
+    }
+
+    private void send(long number, List<Reading> rows, @Nullable Ack first) {
+        String text = rows.stream()
+                .map(row -> "{\"ts\":%s,\"k\":%d,\"v\":%d}\n".formatted(row.ts(), row.key(), row.value()))
+                .collect(Collectors.joining());
+        Bytes body = Bytes.of(text.getBytes(StandardCharsets.UTF_8));
+        fleet.call(
+                "ingest",
+                fleet.anyHost(),
+                node -> node.ingest(name, RecordFormat.NDJSON, body, new ProducerNumber(name, number)),
+                ack -> onAck(number, rows, ack, first),
+                error -> fleet.world().after(100, () -> send(number, rows, first)));
+    }
+
+    private void onAck(long number, List<Reading> rows, Ack ack, @Nullable Ack first) {
+        if (first != null) {
+            assertThat(ack).isEqualTo(new Ack(rows.size(), first.acceptedAt(), first.firstOffset(), true, first.late()));
+            unanswered.remove(number);
+            return;
+        }
+        sent.add(new Sent(rows, ack));
+        if (dice.chance(0.1)) {
+            fleet.world().after(dice.between(0, 400), () -> send(number, rows, ack));
+        } else {
+            unanswered.remove(number);
+        }
+    }
+}

@@ -1,0 +1,154 @@
+package dev.millrace.simulator.measured;
+
+import dev.millrace.cluster.view.StatementResult;
+import dev.millrace.records.ProducerNumber;
+import dev.millrace.simulator.fault.Nemesis;
+import dev.millrace.simulator.fleet.Dice;
+import dev.millrace.simulator.fleet.Fleet;
+import dev.millrace.simulator.fleet.Operator;
+import dev.millrace.simulator.fleet.Shape;
+import dev.millrace.simulator.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.simulator.history.History;
+import dev.millrace.simulator.measured.SerialRun.Query;
+import dev.millrace.simulator.measured.SerialRun.Result;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Both kinds of watermark under the simulator's faults, against a serial run. {@code -DmeasuredSeeds=500} runs more. */
+final class MeasuredSimulationTest {
+    private static final long LIMIT_MS = 120_000;
+    private static final int NAMES = 10;
+
+    private final Map<String, List<Query>> lives = new TreeMap<>();
+    private final Map<String, Feed> feedsByQuery = new TreeMap<>();
+    private final List<Watcher> watchers = new ArrayList<>();
+    private World world;
+    private Fleet fleet;
+    private Dice dice;
+    private long nextNumber;
+    private boolean defining;
+    private boolean stopped;
+
+    static LongStream seeds() {
+        return LongStream.rangeClosed(Long.getLong("firstMeasuredSeed", 1), Long.getLong("measuredSeeds", 6));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void equalsASerialRun(long seed) {
+        world = new World(seed);
+        dice = new Dice(world.random());
+        fleet = new Fleet(world, Shape.draw(dice), line -> {});
+        Operator operator = new Operator(fleet);
+        List<Feed> feeds = List.of(new Feed(fleet, "live", false), new Feed(fleet, "replay", true));
+        define(feeds.get(0).sql() + feeds.get(1).sql(), result -> {});
+        await(() -> !defining);
+        for (int index = 0; index < NAMES; index++) {
+            feedsByQuery.put("q" + index, feeds.get(index % 2));
+            change("q" + index);
+            await(() -> !defining);
+        }
+        Nemesis nemesis = new Nemesis(fleet, operator, new History());
+        startClients(feeds);
+        world.runFor(dice.between(15_000, 30_000));
+        nemesis.heal();
+        world.runFor(100);
+        stopped = true;
+        await(() -> nemesis.isMended() && !defining && feeds.stream().allMatch(Feed::isAnswered));
+        watchers.add(new Watcher(fleet, List.copyOf(lives.keySet()), false));
+        // By then every window of a row that is not absurdly early has closed, even if the only clock was fast.
+        long end = 10_000 + feeds.stream()
+                .flatMap(feed -> feed.sent.stream())
+                .mapToLong(sent -> sent.ack().acceptedAt())
+                .reduce(world.wallMs(), Math::max);
+        await(() -> watchers.stream().allMatch(watcher -> watcher.logTime >= end));
+        feeds.forEach(feed -> check(feed, end));
+    }
+
+    private void startClients(List<Feed> feeds) {
+        world.every(80, () -> feeds.stream().filter(feed -> !stopped).forEach(Feed::sendSome));
+        world.every(900, () -> {
+            if (!stopped && !defining) {
+                change("q" + dice.between(0, NAMES - 1));
+            }
+        });
+        for (int i = 0; i < 4; i++) {
+            List<String> names = dice.someOf(List.copyOf(lives.keySet()), 0.3);
+            world.after(dice.between(0, 10_000), () -> watchers.add(new Watcher(fleet, names, dice.chance(0.5))));
+        }
+    }
+
+    private void check(Feed feed, long now) {
+        SerialRun serial = new SerialRun(feed.followsData, feed.sent);
+        feed.sent.forEach(sent -> assertThat(sent.ack().late()).as("%s", sent).isEqualTo(serial.lateIn(sent)));
+        lives.forEach((name, queries) -> {
+            if (feedsByQuery.get(name).equals(feed)) {
+                List<Result> all = queries.stream().flatMap(query -> serial.results(query, now).stream()).toList();
+                watchers.stream()
+                        .filter(watcher -> watcher.results.containsKey(name))
+                        .forEach(watcher -> assertThat(watcher.results.get(name))
+                                .as("%s as %s", name, queries)
+                                .isEqualTo(all.stream()
+                                        .filter(result -> result.end() > watcher.began.get(name))
+                                        .toList()));
+            }
+        });
+    }
+
+    /** Drops the query if it is live, and else creates it. Two of the names are alerts on the late rows. */
+    private void change(String name) {
+        List<Query> past = lives.computeIfAbsent(name, unused -> new ArrayList<>());
+        Query last = past.isEmpty() ? null : past.get(past.size() - 1);
+        if (last != null && last.endsAt() == Long.MAX_VALUE) {
+            define("DROP QUERY " + name, result -> past.set(past.size() - 1, new Query(
+                    last.leastKey(), last.slideMs(), last.sizeMs(), last.offsetMs(), last.startsAt(), result.endsAt())));
+            return;
+        }
+        long slideMs = List.of("q0", "q1").contains(name) ? 0 : dice.oneOf(List.of(130L, 400L, 1000L));
+        long sizeMs = slideMs * dice.between(1, 4) + dice.oneOf(List.of(0, 0, 100, -100));
+        long offsetMs = dice.oneOf(List.of(0, 100));
+        long leastKey = dice.between(0, 1);
+        String stream = feedsByQuery.get(name).name;
+        String select = slideMs == 0
+                ? "SELECT v FROM %s_late WHERE k >= %d".formatted(stream, leastKey)
+                : ("SELECT k, COUNT(*), SUM(v) FROM HOP(%s, ts, INTERVAL '%d ms', INTERVAL '%d ms', INTERVAL '%d ms')"
+                                + " WHERE k >= %d GROUP BY window_end, k")
+                        .formatted(stream, slideMs, sizeMs, offsetMs, leastKey);
+        define(
+                "CREATE QUERY " + name + " AS " + select,
+                result -> past.add(new Query(leastKey, slideMs, sizeMs, offsetMs, result.startsAt(), Long.MAX_VALUE)));
+    }
+
+    private void define(String sql, Consumer<StatementResult> then) {
+        defining = true;
+        attempt(sql, new ProducerNumber("definer", nextNumber++), then);
+    }
+
+    private void attempt(String sql, ProducerNumber number, Consumer<StatementResult> then) {
+        fleet.call(
+                "sql",
+                fleet.anyHost(),
+                node -> node.sql(sql, number),
+                results -> {
+                    then.accept(results.get(0));
+                    defining = false;
+                },
+                error -> {
+                    assertThat(error == null || error.code().retryable()).as("%s", error).isTrue();
+                    world.after(100, () -> attempt(sql, number, then));
+                });
+    }
+
+    private void await(BooleanSupplier condition) {
+        assertThat(world.runUntil(condition, LIMIT_MS)).as("converges").isTrue();
+    }
+}

@@ -1,0 +1,139 @@
+package dev.millrace.simulator.measured;
+
+import dev.millrace.records.Ack;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** Measured time over one stream's acknowledged requests, the slow and obvious way. It shares no code with the engine. */
+final class SerialRun {
+    static final long DELAY_MS = 700;
+    static final long JUMP_MS = 5_000;
+    private static final long AHEAD_MS = 60_000;
+
+    record Reading(@Nullable Long ts, long key, long value) {}
+
+    record Sent(List<Reading> rows, Ack ack) {}
+
+    /** Each group gives its key, COUNT(*) and SUM(v). Without a slide it is an alert on the late rows, and gives v. */
+    record Query(long leastKey, long slideMs, long sizeMs, long offsetMs, long startsAt, long endsAt) {}
+
+    record Result(long start, long end, boolean partial, List<Long> values) {}
+
+    private final boolean followsData;
+    private final List<Sent> log;
+
+    /** The newest believed stamp after each tick that took rows in, by their {@code accepted_at}. */
+    private final NavigableMap<Long, Long> believed = new TreeMap<>(Map.of(0L, -1L));
+
+    SerialRun(boolean followsData, List<Sent> requests) {
+        this.followsData = followsData;
+        log = requests.stream().sorted(Comparator.comparingLong(sent -> sent.ack.firstOffset())).toList();
+        if (followsData) {
+            believe();
+        }
+    }
+
+    int lateIn(Sent sent) {
+        return (int) sent.rows.stream().filter(row -> isLate(row, sent.ack.acceptedAt())).count();
+    }
+
+    /** The stamps are all years old, so only the watermark on the clock depends on the time itself. */
+    long watermarkAt(long time) {
+        return Math.max(0, (followsData ? believed.lowerEntry(time).getValue() : time) - DELAY_MS);
+    }
+
+    List<Result> results(Query query, long now) {
+        Map<Long, List<Reading>> rowsByEnd = new TreeMap<>();
+        for (Sent sent : log) {
+            long acceptedAt = sent.ack.acceptedAt();
+            for (Reading row : sent.rows) {
+                if (acceptedAt >= query.startsAt && acceptedAt < query.endsAt && row.key >= query.leastKey) {
+                    endsOf(row, acceptedAt, query)
+                            .forEach(end -> rowsByEnd.computeIfAbsent(end, unused -> new ArrayList<>()).add(row));
+                }
+            }
+        }
+        long until = Math.min(now, query.endsAt);
+        long completeFrom = followsData ? believed.lowerEntry(query.startsAt).getValue() + 1 : query.startsAt;
+        List<Result> results = new ArrayList<>();
+        rowsByEnd.forEach((end, rows) -> {
+            if (query.slideMs == 0 && end <= until) {
+                results.add(new Result(end - 1, end, false, rows.stream().map(Reading::value).toList()));
+            } else if (query.slideMs > 0 && end <= watermarkAt(until)) {
+                results.add(new Result(end - query.sizeMs, end, end - query.sizeMs < completeFrom, groupsOf(rows)));
+            }
+        });
+        return results;
+    }
+
+    private LongStream endsOf(Reading row, long acceptedAt, Query query) {
+        if (isLate(row, acceptedAt) != (query.slideMs == 0)) {
+            return LongStream.empty();
+        } else if (query.slideMs == 0) {
+            return LongStream.of(acceptedAt + 1);
+        }
+        long first = (row.ts - query.offsetMs) / query.slideMs * query.slideMs + query.offsetMs + query.slideMs;
+        return LongStream.iterate(first, end -> end - query.sizeMs <= row.ts, end -> end + query.slideMs);
+    }
+
+    private static List<Long> groupsOf(List<Reading> rows) {
+        List<Long> values = new ArrayList<>();
+        rows.stream()
+                .collect(Collectors.groupingBy(Reading::key, TreeMap::new, Collectors.summarizingLong(Reading::value)))
+                .forEach((key, group) -> values.addAll(List.of(key, group.getCount(), group.getSum())));
+        return values;
+    }
+
+    private boolean isLate(Reading row, long acceptedAt) {
+        return row.ts == null || row.ts < watermarkAt(acceptedAt) || row.ts > acceptedAt + AHEAD_MS;
+    }
+
+    /** Requests here are too small to have a tail that is not all of them, or more runs than are kept. */
+    private void believe() {
+        long newest = -1;
+        List<Long> witnesses = new ArrayList<>();
+        for (Sent sent : log) {
+            long acceptedAt = sent.ack.acceptedAt();
+            List<Long> stamps = sent.rows.stream()
+                    .map(Reading::ts)
+                    .filter(ts -> ts != null && ts <= acceptedAt + AHEAD_MS)
+                    .sorted()
+                    .toList();
+            if (stamps.isEmpty()) {
+                continue;
+            }
+            newest = reach(newest >= 0 ? newest : mostCrowded(stamps), stamps);
+            long median = stamps.get((stamps.size() - 1) / 2);
+            if (median > newest + JUMP_MS) {
+                witnesses.addAll(Collections.nCopies(stamps.size(), median));
+            } else if (median >= watermarkAt(acceptedAt)) {
+                witnesses.clear();
+            }
+            if (witnesses.size() >= 100) {
+                newest = reach(Math.max(newest, Collections.min(witnesses)), stamps);
+                witnesses.clear();
+            }
+            believed.put(acceptedAt, newest);
+        }
+    }
+
+    private static long reach(long from, List<Long> sorted) {
+        return sorted.stream().reduce(from, (newest, ts) -> ts <= newest + JUMP_MS ? Math.max(newest, ts) : newest);
+    }
+
+    private static long mostCrowded(List<Long> sorted) {
+        return Collections.max(
+                sorted,
+                Comparator.comparingLong(from -> sorted.stream()
+                        .filter(ts -> ts >= from && ts <= reach(from, sorted))
+                        .count()));
+    }
+}

@@ -1,0 +1,89 @@
+package dev.millrace.simulator.measured;
+
+import dev.millrace.cluster.delivery.Cursor;
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.delivery.Subscriber;
+import dev.millrace.cluster.delivery.Subscription;
+import dev.millrace.simulator.fleet.Fleet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.simulator.measured.SerialRun.Result;
+
+/** Follows some names in one subscription, and keeps moving to other nodes with the cursors that the reference describes. */
+final class Watcher {
+    private final Fleet fleet;
+    private final List<String> names;
+
+    /** Where each name began. One that is followed from now has none until the first line. */
+    final Map<String, Long> began = new TreeMap<>();
+
+    final Map<String, List<Result>> results = new TreeMap<>();
+    private final Map<String, Long> cursors = new TreeMap<>();
+    private @Nullable Subscription subscription;
+    private int connection;
+    long logTime;
+
+    Watcher(Fleet fleet, List<String> names, boolean fromNow) {
+        this.fleet = fleet;
+        this.names = names;
+        for (String name : names) {
+            results.put(name, new ArrayList<>());
+            if (!fromNow) {
+                began.put(name, 0L);
+            }
+        }
+        cursors.putAll(began);
+        reconnect();
+    }
+
+    private void reconnect() {
+        int current = ++connection;
+        if (subscription != null) {
+            subscription.cancel();
+        }
+        List<Cursor> asked = names.stream().map(name -> new Cursor(name, cursors.get(name))).toList();
+        Subscriber subscriber = (lines, sent) -> {
+            if (current == connection) {
+                lines.forEach(this::take);
+            }
+            sent.run();
+        };
+        fleet.call(
+                "subscribe",
+                fleet.anyHost(),
+                node -> node.subscribe(asked, subscriber),
+                opened -> {
+                    if (current == connection) {
+                        subscription = opened;
+                        opened.start();
+                    } else {
+                        opened.cancel();
+                    }
+                },
+                error -> assertThat(error == null || error.code().retryable()).as("%s", error).isTrue());
+        fleet.world().after(fleet.dice().anyScale(50, 4_000), this::reconnect);
+    }
+
+    private void take(ResultLine line) {
+        assertThat(line).isNotInstanceOf(ResultLine.Stopped.class);
+        if (line instanceof ResultLine.Window window) {
+            String name = window.query().name().written();
+            assertThat(window.end()).isGreaterThan(cursors.get(name));
+            cursors.put(name, window.end());
+            results.get(name).add(new Result(window.start(), window.end(), window.isPartial(), Desk.valuesOf(window)));
+        } else if (line instanceof ResultLine.Progress progress) {
+            progress.ahead().forEach(cursor -> cursors.merge(cursor.name(), cursor.after(), Math::max));
+            names.forEach(name -> cursors.merge(name, progress.time(), Math::max));
+            cursors.forEach(began::putIfAbsent);
+            logTime = Math.max(logTime, Objects.requireNonNullElse(progress.logTime(), progress.time()));
+        } else if (line instanceof ResultLine.Failed failed) {
+            assertThat(failed.error().code().retryable()).as("%s", failed).isTrue();
+        }
+    }
+}
