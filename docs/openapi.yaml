@@ -278,6 +278,7 @@ components:
         accepted_at: {$ref: "#/components/schemas/Time"}
         first_offset: {type: integer, format: int64}
         duplicate: {type: boolean}
+        late: {type: integer, description: Only for a stream with a watermark}
     SqlReply:
       type: object
       properties:
@@ -324,8 +325,11 @@ components:
         window_start: {$ref: "#/components/schemas/Time"}
         window_end: {$ref: "#/components/schemas/Time"}
         partial: {type: boolean}
+        gap: {type: boolean}
         rows: {$ref: "#/components/schemas/Objects"}
         progress: {$ref: "#/components/schemas/Time"}
+        log_progress: {$ref: "#/components/schemas/Time"}
+        after: {type: object, additionalProperties: {$ref: "#/components/schemas/Time"}}
         as_of: {$ref: "#/components/schemas/Time"}
         raised: {$ref: "#/components/schemas/Objects"}
         ends_at: {$ref: "#/components/schemas/Time"}

@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cli.local.LocalCluster;
 import dev.millrace.cli.local.LocalNode;
+import dev.millrace.client.MillraceClient;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -74,6 +77,31 @@ class CommandsTest {
         assertThat(succeed("tail", url, "big", "--after=0", "--json"))
                 .hasLineCount(1)
                 .contains("{\"k\":3,\"note\":null}]}");
+    }
+
+    @Test
+    void historyIsReplayedInItsOwnTimeAndLateRowsAreReadBack() throws IOException {
+        int port = freePorts(2);
+        String url = "--url=http://127.0.0.1:" + port;
+        succeed("cluster", "start", "--dir=" + dir, "--nodes=1", "--port=" + port);
+        succeed("sql", url, """
+                CREATE STREAM s (ts TIMESTAMP, kw INT, WATERMARK FOR ts AS ts);
+                CREATE QUERY daily AS SELECT SUM(kw) AS kw
+                FROM TUMBLE(s, ts, INTERVAL '1' DAY, 'Europe/Paris') GROUP BY window_end""");
+        Path first = Files.writeString(dir.resolve("a.csv"), "ts,kw\n2007-03-25T12:00:00Z,1\n2007-03-26T00:00:00Z,2\n");
+        Path second =
+                Files.writeString(dir.resolve("b.csv"), "ts,kw\n2007-03-26T01:00:00Z,4\n2007-03-25T13:00:00Z,8\n");
+
+        assertThat(succeed("ingest", url, "s", first.toString())).doesNotContain("late");
+        assertThat(succeed("ingest", url, "s", second.toString())).contains("1 came too late", "s_late");
+
+        assertThat(succeed("tail", url, "daily", "--from-start", "--json", "-n1"))
+                .contains("\"window_start\":1174777200000,\"window_end\":1174860000000,\"rows\":[{\"kw\":1}]");
+        try (MillraceClient client = MillraceClient.connect(List.of(URI.create("http://127.0.0.1:" + port)))) {
+            List<String> late = new ArrayList<>();
+            assertThat(client.readLog("s_late", 0, late::add)).isEqualTo(4);
+            assertThat(late).singleElement().asString().contains("\"kw\":8,\"_offset\":3");
+        }
     }
 
     @Test

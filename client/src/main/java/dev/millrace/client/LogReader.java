@@ -1,7 +1,5 @@
 package dev.millrace.client;
 
-import dev.millrace.records.Name;
-import dev.millrace.records.Watermark;
 import dev.millrace.client.transport.Json;
 import dev.millrace.client.transport.LineFeed;
 import dev.millrace.client.transport.Refusal;
@@ -10,6 +8,8 @@ import dev.millrace.client.transport.Route;
 import dev.millrace.client.transport.Transport;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
+import dev.millrace.records.Name;
+import dev.millrace.records.Watermark;
 import dev.millrace.records.wire.Bytes;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;

@@ -189,6 +189,8 @@ public final class Producer implements AutoCloseable {
                 Json.field(fields, "accepted_at", Long.class),
                 Json.field(fields, "first_offset", Long.class),
                 Json.field(fields, "duplicate", Boolean.class),
- fields.containsKey("late") ? Json.field(fields, "late", Long.class).intValue() : null);
+                fields.containsKey("late")
+                        ? Json.field(fields, "late", Long.class).intValue()
+                        : null);
     }
 }

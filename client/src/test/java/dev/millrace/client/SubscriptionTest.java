@@ -69,6 +69,26 @@ class SubscriptionTest {
     }
 
     @Test
+    void aWatermarkThatStandsStillIsNeitherStaleNorACursorForOtherQueries() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(2)) {
+            Subscription subscription =
+                    cluster.client.subscribe(List.of(Cursor.fromNow("replay"), Cursor.fromNow("live")), recorder);
+            cluster.next()
+                    .write("{'progress':10,'log_progress':900,'after':{'live':900}}\n"
+                            + Received.error(ErrorCode.UNAVAILABLE));
+
+            Received second = cluster.next();
+            second.write(
+                    "{'progress':10,'log_progress':950}\n{'query':'replay','ends_at':960}\n{'query':'live','ends_at':960}\n");
+            subscription.await();
+
+            assertThat(second.json())
+                    .isEqualTo("{'queries':[{'name':'replay','after':10},{'name':'live','after':900}]}");
+            assertThat(events).containsExactly("stale", "live", "replay ended 960", "live ended 960");
+        }
+    }
+
+    @Test
     void resumesElsewhereAfterAnErrorASilenceAndABrokenLine() throws Exception {
         try (FakeCluster cluster = new FakeCluster(3)) {
             Subscription subscription =

@@ -10,7 +10,7 @@ import java.util.List;
  * A class of queries with its own coverage and window state, so that one class cannot hold up another.
  *
  * <p>A lane cuts {@code accepted_at} into <em>epochs</em>. A partial holds records of one epoch, and no window of the
- * lane starts or ends inside one. Stored by position, so new ones go last.
+ * lane starts or ends inside one, unless it is on measured time. Stored by position, so new ones go last.
  *
  * <p>Each ordinary lane has a <em>heavy</em> twin, which works the same way, for the queries that cost too much.
  */
@@ -39,13 +39,16 @@ public enum Lane {
         this.epochMs = epochMs;
     }
 
-    /** A watermark on the clock closes windows a fixed time after their ends. One on the data may move at any tick. */
+    /** A watermark on the clock closes windows a fixed time after their ends. One on the data closes them at the tick that moves it, whatever their edges, and they can wait for an epoch's end. */
     public static Lane of(QueryPlan plan) {
         if (!(plan.source() instanceof QueryPlan.Windowed)) {
             return ALERTS;
         }
         Watermark rule = Timing.of(plan).watermark();
-        long delayMs = rule == null ? 0 : rule.followsData() ? 1 : rule.delayMs();
+        if (rule != null && rule.followsData()) {
+            return LONG_PANES;
+        }
+        long delayMs = rule == null ? 0 : rule.delayMs();
         long grainMs = WindowGrid.commonGrain(WindowGrid.of(plan).grainMs(), delayMs);
         return grainMs % WHOLE_SECONDS.epochMs == 0
                 ? WHOLE_SECONDS

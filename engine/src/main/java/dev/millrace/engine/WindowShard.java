@@ -30,7 +30,7 @@ public interface WindowShard {
 
     /**
      * The tick with this time moved a watermark that follows the data. Like any change, it comes in the log's order. Such
-     * queries are only in lanes whose epoch is one tick.
+     * queries are in {@link Lane#LONG_PANES}.
      */
     void moveWatermark(int streamId, long time, long watermark);
 

@@ -13,7 +13,7 @@ final class MeasuredLimitsTest {
     private static final TestStream STREAM = TestStream.of(0, "ts TIMESTAMP, k BIGINT, WATERMARK FOR ts AS ts");
 
     private final MegaGraph graph = Engine.newGraph(1);
-    private final WindowShard shard = new TwoClockShard(Lane.SHORT_PANES, new WindowLimits(5, 10, 20));
+    private final WindowShard shard = new TwoClockShard(Lane.LONG_PANES, new WindowLimits(5, 10, 20));
 
     @Test
     void aQueryStopsWhenTooManyGroupsWaitForTheWatermark() {
@@ -47,10 +47,10 @@ final class MeasuredLimitsTest {
         List<Object[]> rows = LongStream.range(0, (long) seconds * keys)
                 .mapToObj(row -> new Object[] {row / keys * 1000, row % keys})
                 .toList();
-        MegaGraph.Fold fold = graph.open(Lane.SHORT_PANES, NOW + 1);
+        MegaGraph.Fold fold = graph.open(Lane.LONG_PANES, NOW + 200);
         graph.fold(new LoggedRows(0, STREAM.schema(), NOW, 0, STREAM.encode(rows), new int[0], 0), List.of(fold));
-        shard.merge(NOW + 1, fold.finish().get(0));
+        shard.merge(NOW + 200, fold.finish().get(0));
         shard.moveWatermark(0, NOW + 1, watermark);
-        return shard.advanceTo(NOW + 1);
+        return shard.advanceTo(NOW + 200);
     }
 }

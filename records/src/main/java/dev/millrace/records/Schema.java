@@ -11,7 +11,12 @@ import org.jspecify.annotations.Nullable;
  * @param version how many columns have been added, at the end, since the stream was created
  * @param key the columns of a table's primary key, and none for any other stream
  */
-public record Schema(List<Column> columns, boolean ignoresUnknownFields, int version, List<Integer> key, @Nullable Watermark watermark) {
+public record Schema(
+        List<Column> columns,
+        boolean ignoresUnknownFields,
+        int version,
+        List<Integer> key,
+        @Nullable Watermark watermark) {
     /** A table's last column. A row in which it is TRUE deletes the row with its key. */
     public static final Column DELETED = new Column(Name.unquoted("_deleted"), ColumnType.BOOLEAN);
 
@@ -24,7 +29,8 @@ public record Schema(List<Column> columns, boolean ignoresUnknownFields, int ver
                 Stream.concat(declared.stream(), Stream.of(DELETED)).toList(),
                 ignoresUnknownFields,
                 0,
-                List.copyOf(key), null);
+                List.copyOf(key),
+                null);
     }
 
     /** Whether the stream's records are changes to a table. */
@@ -47,7 +53,11 @@ public record Schema(List<Column> columns, boolean ignoresUnknownFields, int ver
 
     public Schema plus(Column column) {
         return new Schema(
-                Stream.concat(columns.stream(), Stream.of(column)).toList(), ignoresUnknownFields, version + 1, key, watermark);
+                Stream.concat(columns.stream(), Stream.of(column)).toList(),
+                ignoresUnknownFields,
+                version + 1,
+                key,
+                watermark);
     }
 
     /** How many columns it had at this version or an earlier one. */
@@ -56,7 +66,8 @@ public record Schema(List<Column> columns, boolean ignoresUnknownFields, int ver
     }
 
     public Schema asOf(int earlierVersion) {
-        return new Schema(columns.subList(0, widthAt(earlierVersion)), ignoresUnknownFields, earlierVersion, key, watermark);
+        return new Schema(
+                columns.subList(0, widthAt(earlierVersion)), ignoresUnknownFields, earlierVersion, key, watermark);
     }
 
     public List<ColumnType> types() {

@@ -1,6 +1,5 @@
 package dev.millrace.cli.client;
 
-import java.util.Objects;
 import dev.millrace.client.MillraceClient;
 import dev.millrace.client.Producer;
 import dev.millrace.client.ProducerOptions;
@@ -13,6 +12,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -70,7 +70,8 @@ public final class IngestCommand extends ClientCommand {
         out().println("Accepted " + accepted + (accepted == 1 ? " record" : " records")
                 + (duplicates > 0 ? ", of which " + duplicates + " had been sent before" : ""));
         if (late > 0) {
-            out().println(late + " came too late for windows on measured time, and can be read from " + stream + "_late");
+            out().println(late + " came too late for windows on measured time, and can be read from " + stream
+                    + "_late");
         }
         return CommandLine.ExitCode.OK;
     }

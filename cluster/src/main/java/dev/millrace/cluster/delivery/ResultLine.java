@@ -26,6 +26,8 @@ public sealed interface ResultLine {
     record Raised(QueryInfo query, long asOf, RaisedNow keys) implements ResultLine {}
 
     /**
+     * No later window ends at or before {@code time}.
+     *
      * @param logTime only where a query is on measured time: all that the log had closed by then has been sent
      * @param ahead in such a subscription's first line, the queries that begin later than {@code time}
      */

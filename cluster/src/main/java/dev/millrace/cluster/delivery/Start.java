@@ -1,5 +1,6 @@
 package dev.millrace.cluster.delivery;
 
+import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.WindowClock;
@@ -45,7 +46,7 @@ record Start(List<QueryInfo> lives, long after, boolean fromNow) {
             throw new MillraceException(ErrorCode.BAD_REQUEST, "\"after\" of query " + cursor.name() + " is negative");
         }
         if (after > 0) {
-            lives = view.catalog().rememberedLives(lives.get(0).name());
+            lives = withExpired(lives, view.catalog());
         }
         QueryInfo oldest = lives.get(0);
         if (after > 0 && after < Math.min(view.catalog().forgottenThrough(oldest.name()), oldest.givesEndsAfter())) {
@@ -60,6 +61,17 @@ record Start(List<QueryInfo> lives, long after, boolean fromNow) {
             first++;
         }
         return new Start(lives.subList(first, lives.size()), after, cursor.after() == null);
+    }
+
+    /** Less the expired lives that the kept ones do not follow on from, since a cursor cannot be in both. */
+    private static List<QueryInfo> withExpired(List<QueryInfo> kept, Catalog catalog) {
+        List<QueryInfo> lives = catalog.rememberedLives(kept.get(0).name());
+        int first = lives.size() - kept.size();
+        while (first > 0
+                && lives.get(first).clock().mayFollow(lives.get(first - 1).clock())) {
+            first--;
+        }
+        return lives.subList(first, lives.size());
     }
 
     /** A watermark on the data may stand still for good, so a cursor that is level with it belongs to the later life. */

@@ -76,7 +76,7 @@ final class Watermarks {
         WindowClock clock = WindowClock.of(stream.id(), rule);
         long givesAfter = clock.endAt(view.time(), view);
         if (previous != null) {
-            if (rule.followsData() && !clock.equals(previous.clock())) {
+            if (!clock.mayFollow(previous.clock())) {
                 return null;
             }
             long reached = Math.max(previous.givesEndsAfter(), previous.clock().endAt(view.time(), view));

@@ -230,7 +230,7 @@ final class ShardRun {
                 windows.end(dropped.queryId(), dropped.endsAt());
             } else if (change instanceof Change.TimeSkipped skipped) {
                 windows.gap(skipped.gap());
-            } else if (change instanceof Change.WatermarkMoved moved && shard.lane() == Lane.SHORT_PANES) {
+            } else if (change instanceof Change.WatermarkMoved moved && shard.lane() == Lane.LONG_PANES) {
                 windows.moveWatermark(moved);
             }
         }

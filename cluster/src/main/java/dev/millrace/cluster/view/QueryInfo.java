@@ -123,7 +123,7 @@ public record QueryInfo(
     }
 
     public WindowClock clock() {
-        return measured == null ? WindowClock.ARRIVAL : measured.clock();
+        return measured == null ? WindowClock.Behind.ARRIVAL : measured.clock();
     }
 
     /** This registration gives no window that ends at or before this. */

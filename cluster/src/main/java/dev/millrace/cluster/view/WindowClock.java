@@ -7,8 +7,6 @@ import dev.millrace.records.Watermark;
  * but subscribers count in window ends. A clock turns each into the other. None is ever ahead of the log.
  */
 public sealed interface WindowClock {
-    WindowClock ARRIVAL = new Behind(0);
-
     static WindowClock of(int streamId, Watermark rule) {
         return rule.followsData() ? new OfData(streamId) : new Behind(rule.delayMs());
     }
@@ -19,8 +17,15 @@ public sealed interface WindowClock {
     /** Every window that ends after this end has a place after the answer. */
     long placeOf(long end, ClusterView view);
 
+    /** Whether a name's windows can go on by this clock after the other's. One on the data may be years behind. */
+    default boolean mayFollow(WindowClock earlier) {
+        return this instanceof Behind || equals(earlier);
+    }
+
     /** A fixed time behind the log's own. */
     record Behind(long delayMs) implements WindowClock {
+        static final WindowClock ARRIVAL = new Behind(0);
+
         @Override
         public long endAt(long place, ClusterView view) {
             return Math.max(0, place - delayMs);

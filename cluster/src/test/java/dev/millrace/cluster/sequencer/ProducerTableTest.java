@@ -102,7 +102,7 @@ class ProducerTableTest {
     void oneUserCannotFillTheTable() {
         ProducerTable shared = new ProducerTable();
         for (int id = 0; id < Limits.PRODUCERS_PER_USER; id++) {
-            shared.rememberRecords(new ProducerNumber("p" + id, 0).ofUser("ana"), 0, 1, 1, id);
+            shared.rememberRecords(new ProducerNumber("p" + id, 0).ofUser("ana"), 0, 1, 1, id, 0);
         }
         ProducerTable restored = new ProducerTable();
         restored.restore(shared.snapshot());

@@ -43,7 +43,8 @@ final class StreamGraph {
         Lane lane = fold.identity.example().lane();
         Map<RowScope, LaneGraph> scopes = Objects.requireNonNull(lanes.get(lane));
         QueryPlan plan = fold.identity.example().plan();
-        Objects.requireNonNull(scopes.get(RowScope.of(plan.filter()))).remove(fold, joins.release(RowScope.unwrap(plan.filter())));
+        Objects.requireNonNull(scopes.get(RowScope.of(plan.filter())))
+                .remove(fold, joins.release(RowScope.unwrap(plan.filter())));
         FoldShape.of(plan).expressions().forEach(joins::release);
         scopes.values().removeIf(LaneGraph::isEmpty);
         if (scopes.isEmpty()) {

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.PriorityQueue;
 
 /**
@@ -23,10 +24,15 @@ public record StampSummary(List<Run> runs, int tailRows, long tailMedian) {
                 Comparator.comparingInt(Run::rows).thenComparingLong(run -> -run.from);
     }
 
-    /** Sorts the stamps, which are in the request's order. */
+    /** May sort the stamps, which are in the request's order. */
     static StampSummary of(long[] stamps, int count, long maxJumpMs) {
         long[] tail = Arrays.copyOfRange(stamps, Math.max(0, count - DataClock.WITNESSES), count);
         Arrays.sort(tail);
+        long median = tail[(tail.length - 1) / 2];
+        LongSummaryStatistics all = Arrays.stream(stamps, 0, count).summaryStatistics();
+        if (all.getMax() - all.getMin() <= maxJumpMs) {
+            return new StampSummary(List.of(new Run(all.getMin(), all.getMax(), count)), tail.length, median);
+        }
         Arrays.sort(stamps, 0, count);
         PriorityQueue<Run> largest = new PriorityQueue<>(Run.BY_WEIGHT);
         int first = 0;
@@ -41,7 +47,7 @@ public record StampSummary(List<Run> runs, int tailRows, long tailMedian) {
         }
         List<Run> runs =
                 largest.stream().sorted(Comparator.comparingLong(Run::from)).toList();
-        return new StampSummary(runs, tail.length, tail[(tail.length - 1) / 2]);
+        return new StampSummary(runs, tail.length, median);
     }
 
     Run largestRun() {

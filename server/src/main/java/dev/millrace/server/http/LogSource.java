@@ -3,8 +3,9 @@ package dev.millrace.server.http;
 import dev.millrace.cluster.NodeApi;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.records.Name;
-import java.util.concurrent.CompletableFuture;
 import dev.millrace.records.Watermark;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** What a name in a URL reads back: a stream, or the late rows of one. */
 record LogSource(StreamInfo stream, boolean onlyLate) {
@@ -15,10 +16,11 @@ record LogSource(StreamInfo stream, boolean onlyLate) {
         }
         // If the owner cannot be found, the name's own search says why.
         return node.stream(owner.written())
-                .handle((stream, failure) -> failure == null && stream.schema().watermark() != null
-                        ? CompletableFuture.completedFuture(new LogSource(stream, true))
-                        : whole(node, name))
-                .thenCompose(found -> found);
+                .handle((stream, failure) -> Optional.ofNullable(stream)
+                        .filter(found -> found.schema().watermark() != null))
+                .thenCompose(found -> found.isPresent()
+                        ? CompletableFuture.completedFuture(new LogSource(found.get(), true))
+                        : whole(node, name));
     }
 
     private static CompletableFuture<LogSource> whole(NodeApi node, String name) {

@@ -1,7 +1,5 @@
 package dev.millrace.server.http;
 
-import dev.millrace.records.Watermark;
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.SerializableString;
 import com.fasterxml.jackson.core.io.SerializedString;
@@ -9,12 +7,14 @@ import dev.millrace.cluster.log.LogPage;
 import dev.millrace.engine.LoggedRows;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.Schema;
+import dev.millrace.records.Watermark;
 import dev.millrace.records.encoding.RowsReader;
 import dev.millrace.records.text.JsonValues;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
 
 /** Renders the records of log pages whose offsets are in a span. */
 final class LogText implements LineStream.Source {

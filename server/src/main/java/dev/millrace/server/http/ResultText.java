@@ -1,7 +1,5 @@
 package dev.millrace.server.http;
 
-import java.util.LinkedHashMap;
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.SerializableString;
 import com.fasterxml.jackson.core.io.SerializedString;
@@ -14,8 +12,10 @@ import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
 import java.io.IOException;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Renders some lines of a subscription. A window is written row by row, as it may hold a million. */
 final class ResultText implements LineStream.Source {
@@ -24,7 +24,10 @@ final class ResultText implements LineStream.Source {
     private static final SerializableString WINDOW_END = new SerializedString("window_end");
     private static final SerializableString ROWS = new SerializedString("rows");
 
-    record ProgressLine(long progress, @Nullable Long logProgress, @Nullable Map<String, Long> after) {}
+    record ProgressLine(
+            long progress,
+            @Nullable Long logProgress,
+            @Nullable Map<String, Long> after) {}
 
     record EndLine(String query, long endsAt) {}
 

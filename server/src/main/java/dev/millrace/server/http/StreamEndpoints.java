@@ -39,7 +39,9 @@ final class StreamEndpoints {
         long limit = counts.getOrDefault("limit", Long.MAX_VALUE);
         return Call.withoutBody(() -> LogSource.find(node, request.name())
                 .thenCompose(source -> node.read(source.stream(), from)
-                        .thenApplyAsync(page -> new LogReply(node, source.stream(), source.onlyLate(), from, limit, page), request.thread())));
+                        .thenApplyAsync(
+                                page -> new LogReply(node, source.stream(), source.onlyLate(), from, limit, page),
+                                request.thread())));
     }
 
     static Call describe(Request request) {

@@ -1,5 +1,7 @@
 package dev.millrace.simulator.measured;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.millrace.cluster.NodeApi;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
@@ -16,6 +18,7 @@ import dev.millrace.simulator.fleet.Operator;
 import dev.millrace.simulator.fleet.Shape;
 import dev.millrace.simulator.world.World;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,9 +26,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.time.Instant;
 
 /** Three healthy nodes, and a user who sends rows of {@code (ts, kw)} and follows queries. */
 final class Desk {
@@ -58,7 +58,11 @@ final class Desk {
     }
 
     Ack send(long... stamps) {
-        return send(null, Arrays.stream(stamps).mapToObj(ts -> "{\"ts\":" + ts + ",\"kw\":1}\n").collect(Collectors.joining()));
+        return send(
+                null,
+                Arrays.stream(stamps)
+                        .mapToObj(ts -> "{\"ts\":" + ts + ",\"kw\":1}\n")
+                        .collect(Collectors.joining()));
     }
 
     Ack send(@Nullable ProducerNumber number, String ndjson) {

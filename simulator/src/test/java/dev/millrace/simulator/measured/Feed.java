@@ -1,11 +1,15 @@
 package dev.millrace.simulator.measured;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.millrace.records.Ack;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Dice;
 import dev.millrace.simulator.fleet.Fleet;
+import dev.millrace.simulator.measured.SerialRun.Reading;
+import dev.millrace.simulator.measured.SerialRun.Sent;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,10 +19,6 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import dev.millrace.simulator.measured.SerialRun.Reading;
-import dev.millrace.simulator.measured.SerialRun.Sent;
 
 /** A stream and its producer, whose clocks are often a little off and sometimes absurd. It retries and repeats. */
 final class Feed {
@@ -58,7 +58,10 @@ final class Feed {
         if (unanswered.isEmpty() || nextNumber - Collections.min(unanswered) < MOST_UNANSWERED) {
             replayedTo += dice.chance(0.01) ? 10 * SerialRun.JUMP_MS : dice.between(0, 600);
             unanswered.add(nextNumber);
-            send(nextNumber++, Stream.generate(this::reading).limit(dice.between(1, 25)).toList(), null);
+            send(
+                    nextNumber++,
+                    Stream.generate(this::reading).limit(dice.between(1, 25)).toList(),
+                    null);
         }
     }
 
@@ -89,7 +92,8 @@ final class Feed {
 
     private void onAck(long number, List<Reading> rows, Ack ack, @Nullable Ack first) {
         if (first != null) {
-            assertThat(ack).isEqualTo(new Ack(rows.size(), first.acceptedAt(), first.firstOffset(), true, first.late()));
+            assertThat(ack)
+                    .isEqualTo(new Ack(rows.size(), first.acceptedAt(), first.firstOffset(), true, first.late()));
             unanswered.remove(number);
             return;
         }

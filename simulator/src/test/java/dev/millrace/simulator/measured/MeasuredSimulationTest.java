@@ -1,5 +1,7 @@
 package dev.millrace.simulator.measured;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.simulator.fault.Nemesis;
@@ -7,6 +9,9 @@ import dev.millrace.simulator.fleet.Dice;
 import dev.millrace.simulator.fleet.Fleet;
 import dev.millrace.simulator.fleet.Operator;
 import dev.millrace.simulator.fleet.Shape;
+import dev.millrace.simulator.history.History;
+import dev.millrace.simulator.measured.SerialRun.Query;
+import dev.millrace.simulator.measured.SerialRun.Result;
 import dev.millrace.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,11 +20,6 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import dev.millrace.simulator.history.History;
-import dev.millrace.simulator.measured.SerialRun.Query;
-import dev.millrace.simulator.measured.SerialRun.Result;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -66,10 +66,11 @@ final class MeasuredSimulationTest {
         await(() -> nemesis.isMended() && !defining && feeds.stream().allMatch(Feed::isAnswered));
         watchers.add(new Watcher(fleet, List.copyOf(lives.keySet()), false));
         // By then every window of a row that is not absurdly early has closed, even if the only clock was fast.
-        long end = 10_000 + feeds.stream()
-                .flatMap(feed -> feed.sent.stream())
-                .mapToLong(sent -> sent.ack().acceptedAt())
-                .reduce(world.wallMs(), Math::max);
+        long end = 10_000
+                + feeds.stream()
+                        .flatMap(feed -> feed.sent.stream())
+                        .mapToLong(sent -> sent.ack().acceptedAt())
+                        .reduce(world.wallMs(), Math::max);
         await(() -> watchers.stream().allMatch(watcher -> watcher.logTime >= end));
         feeds.forEach(feed -> check(feed, end));
     }
@@ -92,7 +93,9 @@ final class MeasuredSimulationTest {
         feed.sent.forEach(sent -> assertThat(sent.ack().late()).as("%s", sent).isEqualTo(serial.lateIn(sent)));
         lives.forEach((name, queries) -> {
             if (feedsByQuery.get(name).equals(feed)) {
-                List<Result> all = queries.stream().flatMap(query -> serial.results(query, now).stream()).toList();
+                List<Result> all = queries.stream()
+                        .flatMap(query -> serial.results(query, now).stream())
+                        .toList();
                 watchers.stream()
                         .filter(watcher -> watcher.results.containsKey(name))
                         .forEach(watcher -> assertThat(watcher.results.get(name))
@@ -109,8 +112,17 @@ final class MeasuredSimulationTest {
         List<Query> past = lives.computeIfAbsent(name, unused -> new ArrayList<>());
         Query last = past.isEmpty() ? null : past.get(past.size() - 1);
         if (last != null && last.endsAt() == Long.MAX_VALUE) {
-            define("DROP QUERY " + name, result -> past.set(past.size() - 1, new Query(
-                    last.leastKey(), last.slideMs(), last.sizeMs(), last.offsetMs(), last.startsAt(), result.endsAt())));
+            define(
+                    "DROP QUERY " + name,
+                    result -> past.set(
+                            past.size() - 1,
+                            new Query(
+                                    last.leastKey(),
+                                    last.slideMs(),
+                                    last.sizeMs(),
+                                    last.offsetMs(),
+                                    last.startsAt(),
+                                    result.endsAt())));
             return;
         }
         long slideMs = List.of("q0", "q1").contains(name) ? 0 : dice.oneOf(List.of(130L, 400L, 1000L));
@@ -143,7 +155,9 @@ final class MeasuredSimulationTest {
                     defining = false;
                 },
                 error -> {
-                    assertThat(error == null || error.code().retryable()).as("%s", error).isTrue();
+                    assertThat(error == null || error.code().retryable())
+                            .as("%s", error)
+                            .isTrue();
                     world.after(100, () -> attempt(sql, number, then));
                 });
     }

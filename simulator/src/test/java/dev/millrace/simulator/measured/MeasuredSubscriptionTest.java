@@ -1,10 +1,5 @@
 package dev.millrace.simulator.measured;
 
-import dev.millrace.cluster.delivery.Cursor;
-import dev.millrace.cluster.delivery.ResultLine;
-import java.util.List;
-import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.DAY;
 import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.HISTORY;
 import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.ON_CLOCK;
@@ -14,6 +9,12 @@ import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.countPer;
 import static dev.millrace.simulator.measured.ReportedTimeFaultsTest.seen;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.cluster.delivery.Cursor;
+import dev.millrace.cluster.delivery.ResultLine;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 
 final class MeasuredSubscriptionTest {
     @Test
@@ -113,7 +114,8 @@ final class MeasuredSubscriptionTest {
 
         desk.send(resumed + DAY + 2_000);
 
-        assertThat(desk.windows("q")).containsExactly(seen(HISTORY, HISTORY + DAY, 1), seen(resumed, resumed + DAY, 99));
+        assertThat(desk.windows("q"))
+                .containsExactly(seen(HISTORY, HISTORY + DAY, 1), seen(resumed, resumed + DAY, 99));
     }
 
     @Test
@@ -126,7 +128,8 @@ final class MeasuredSubscriptionTest {
         }
 
         assertThat(desk.windows("q")).flatMap(Desk.Seen::values).containsExactly(1L, 2L, 10L, 10L);
-        assertThat(Desk.windowsIn(desk.follow(new Cursor("q", HISTORY + 1_000)))).hasSize(3);
+        assertThat(Desk.windowsIn(desk.follow(new Cursor("q", HISTORY + 1_000))))
+                .hasSize(3);
     }
 
     @Test
@@ -135,13 +138,18 @@ final class MeasuredSubscriptionTest {
         desk.send(HISTORY);
         desk.sql("CREATE ALARM a ON TUMBLE(s, ts, INTERVAL '1 s') RAISE WHEN COUNT(*) > 1");
         desk.send(HISTORY + 1, HISTORY + 2, HISTORY + 1_000, HISTORY + 1_001, HISTORY + 4_000);
+        desk.world.runFor(300);
 
         List<ResultLine> lines = desk.follow(new Cursor("a", null, true));
         desk.send(HISTORY + 10_000);
         desk.world.runFor(300);
 
-        assertThat(Desk.only(ResultLine.Raised.class, lines)).map(ResultLine.Raised::asOf).containsExactly(HISTORY + 2_000);
-        assertThat(Desk.only(ResultLine.Window.class, lines)).map(ResultLine.Window::end).containsExactly(HISTORY + 5_000);
+        assertThat(Desk.only(ResultLine.Raised.class, lines))
+                .map(ResultLine.Raised::asOf)
+                .containsExactly(HISTORY + 2_000);
+        assertThat(Desk.only(ResultLine.Window.class, lines))
+                .map(ResultLine.Window::end)
+                .containsExactly(HISTORY + 5_000);
         assertThat(Desk.only(ResultLine.Window.class, desk.follow(new Cursor("a", 0L))))
                 .map(ResultLine.Window::end)
                 .containsExactly(HISTORY + 2_000, HISTORY + 5_000);

@@ -1,16 +1,16 @@
 package dev.millrace.simulator.measured;
 
+import static dev.millrace.simulator.measured.Desk.at;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.records.Ack;
 import dev.millrace.records.ProducerNumber;
+import dev.millrace.simulator.measured.Desk.Seen;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import static dev.millrace.simulator.measured.Desk.at;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import dev.millrace.simulator.measured.Desk.Seen;
 
 /** Each test is a fault that users of other engines have reported, with what should happen instead. */
 final class ReportedTimeFaultsTest {
@@ -19,7 +19,8 @@ final class ReportedTimeFaultsTest {
     static final long HISTORY = at("2007-01-01T00:00:00Z");
     static final String ON_CLOCK =
             "CREATE STREAM s (ts TIMESTAMP, kw INT, WATERMARK FOR ts AS accepted_at - INTERVAL '2' SECOND);";
-    static final String ON_DATA = "CREATE STREAM s (ts TIMESTAMP, kw INT, WATERMARK FOR ts AS ts - INTERVAL '2' SECOND);";
+    static final String ON_DATA =
+            "CREATE STREAM s (ts TIMESTAMP, kw INT, WATERMARK FOR ts AS ts - INTERVAL '2' SECOND);";
 
     static String count(String name, String window) {
         return "CREATE QUERY " + name + " AS SELECT COUNT(*) FROM " + window + " GROUP BY window_end;";
@@ -68,9 +69,11 @@ final class ReportedTimeFaultsTest {
 
     @Test
     void lateRowsAreCountedOnEveryReplyAndCanBeQueried() {
-        Desk desk = new Desk(ON_DATA + "CREATE QUERY missed AS SELECT kw FROM s_late; CREATE QUERY every AS SELECT kw FROM s");
+        Desk desk = new Desk(
+                ON_DATA + "CREATE QUERY missed AS SELECT kw FROM s_late; CREATE QUERY every AS SELECT kw FROM s");
         desk.send(HISTORY + 10_000);
-        String rows = "{\"ts\":%d,\"kw\":7}\n{\"ts\":%d,\"kw\":8}\n{\"kw\":9}".formatted(HISTORY + 7_999, HISTORY + 8_000);
+        String rows =
+                "{\"ts\":%d,\"kw\":7}\n{\"ts\":%d,\"kw\":8}\n{\"kw\":9}".formatted(HISTORY + 7_999, HISTORY + 8_000);
 
         Ack first = desk.send(new ProducerNumber("p", 0), rows);
         desk.send(HISTORY + 60_000);
@@ -89,7 +92,8 @@ final class ReportedTimeFaultsTest {
             desk.send(desk.now());
 
             assertThat(desk.send(desk.now() + 50_000).late()).isZero();
-            assertThat(desk.send(desk.now() + HOUR, desk.now() + 365 * DAY).late()).isEqualTo(2);
+            assertThat(desk.send(desk.now() + HOUR, desk.now() + 365 * DAY).late())
+                    .isEqualTo(2);
             assertThat(desk.send(desk.now() - 1_500).late()).isZero();
         }
     }
@@ -138,7 +142,8 @@ final class ReportedTimeFaultsTest {
     @Test
     void daysInAZoneHave23And25Hours() {
         Desk desk = new Desk(ON_DATA + count("q", "TUMBLE(s, ts, INTERVAL '1' DAY, 'Europe/Paris')"));
-        desk.send(LongStream.range(0, 365 * 24).map(hour -> HISTORY + hour * HOUR).toArray());
+        desk.send(
+                LongStream.range(0, 365 * 24).map(hour -> HISTORY + hour * HOUR).toArray());
 
         assertThat(desk.windows("q"))
                 .hasSize(364)

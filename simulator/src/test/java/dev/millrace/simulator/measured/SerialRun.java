@@ -35,14 +35,18 @@ final class SerialRun {
 
     SerialRun(boolean followsData, List<Sent> requests) {
         this.followsData = followsData;
-        log = requests.stream().sorted(Comparator.comparingLong(sent -> sent.ack.firstOffset())).toList();
+        log = requests.stream()
+                .sorted(Comparator.comparingLong(sent -> sent.ack.firstOffset()))
+                .toList();
         if (followsData) {
             believe();
         }
     }
 
     int lateIn(Sent sent) {
-        return (int) sent.rows.stream().filter(row -> isLate(row, sent.ack.acceptedAt())).count();
+        return (int) sent.rows.stream()
+                .filter(row -> isLate(row, sent.ack.acceptedAt()))
+                .count();
     }
 
     /** The stamps are all years old, so only the watermark on the clock depends on the time itself. */
@@ -57,7 +61,9 @@ final class SerialRun {
             for (Reading row : sent.rows) {
                 if (acceptedAt >= query.startsAt && acceptedAt < query.endsAt && row.key >= query.leastKey) {
                     endsOf(row, acceptedAt, query)
-                            .forEach(end -> rowsByEnd.computeIfAbsent(end, unused -> new ArrayList<>()).add(row));
+                            .forEach(end -> rowsByEnd
+                                    .computeIfAbsent(end, unused -> new ArrayList<>())
+                                    .add(row));
                 }
             }
         }
@@ -66,7 +72,8 @@ final class SerialRun {
         List<Result> results = new ArrayList<>();
         rowsByEnd.forEach((end, rows) -> {
             if (query.slideMs == 0 && end <= until) {
-                results.add(new Result(end - 1, end, false, rows.stream().map(Reading::value).toList()));
+                results.add(new Result(
+                        end - 1, end, false, rows.stream().map(Reading::value).toList()));
             } else if (query.slideMs > 0 && end <= watermarkAt(until)) {
                 results.add(new Result(end - query.sizeMs, end, end - query.sizeMs < completeFrom, groupsOf(rows)));
             }

@@ -1,19 +1,19 @@
 package dev.millrace.simulator.measured;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.delivery.Subscription;
 import dev.millrace.simulator.fleet.Fleet;
+import dev.millrace.simulator.measured.SerialRun.Result;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import dev.millrace.simulator.measured.SerialRun.Result;
 
 /** Follows some names in one subscription, and keeps moving to other nodes with the cursors that the reference describes. */
 final class Watcher {
@@ -47,7 +47,8 @@ final class Watcher {
         if (subscription != null) {
             subscription.cancel();
         }
-        List<Cursor> asked = names.stream().map(name -> new Cursor(name, cursors.get(name))).toList();
+        List<Cursor> asked =
+                names.stream().map(name -> new Cursor(name, cursors.get(name))).toList();
         Subscriber subscriber = (lines, sent) -> {
             if (current == connection) {
                 lines.forEach(this::take);
@@ -66,7 +67,9 @@ final class Watcher {
                         opened.cancel();
                     }
                 },
-                error -> assertThat(error == null || error.code().retryable()).as("%s", error).isTrue());
+                error -> assertThat(error == null || error.code().retryable())
+                        .as("%s", error)
+                        .isTrue());
         fleet.world().after(fleet.dice().anyScale(50, 4_000), this::reconnect);
     }
 

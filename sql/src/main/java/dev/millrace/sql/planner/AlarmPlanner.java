@@ -41,6 +41,7 @@ final class AlarmPlanner {
     private static final List<String> CHANGE_COLUMNS = List.of("alarm", "at", "since");
 
     private final AlarmContext alarm;
+    private final StreamColumns columns;
 
     private final PlanBudget budget;
     private final Sources sources;
@@ -61,6 +62,7 @@ final class AlarmPlanner {
             Function<NameContext, Schema> tables,
             PlanBudget budget) {
         this.alarm = alarm;
+        this.columns = columns;
 
         this.budget = budget;
         sources = new Sources(alarm.alias != null ? Tokens.name(alarm.alias) : stream, columns, budget);

@@ -86,7 +86,7 @@ final class QueryPlanner {
         for (Output output : outputs) {
             exprs.add(output.expr);
         }
-return new QueryPlan.Alert(columns.scoped(bindFilter(), Timing.PLAIN), List.copyOf(exprs));
+        return new QueryPlan.Alert(columns.scoped(bindFilter(), Timing.PLAIN), List.copyOf(exprs));
     }
 
     private QueryPlan planWindowed(Window window) {

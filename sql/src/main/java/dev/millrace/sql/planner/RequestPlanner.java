@@ -100,7 +100,12 @@ public final class RequestPlanner {
         Name name = Tokens.name(create.name());
         List<Column> columns = StreamColumns.declare(create.column());
         Settings settings = Settings.ofStream(create.settings(), WatermarkPlanner.MAX_AHEAD, WatermarkPlanner.MAX_JUMP);
-        Schema schema = new Schema(List.copyOf(columns), settings.ignoresUnknownFields(), 0, List.of(), WatermarkPlanner.plan(create.watermark(), columns, settings));
+        Schema schema = new Schema(
+                List.copyOf(columns),
+                settings.ignoresUnknownFields(),
+                0,
+                List.of(),
+                WatermarkPlanner.plan(create.watermark(), columns, settings));
         StreamColumns existing = find(name);
         // A repeated CREATE leaves the stream the columns that it has been given since.
         if (existing == null || !existing.schema().asOf(0).equals(schema)) {

@@ -1,6 +1,5 @@
 package dev.millrace.sql.planner;
 
-import java.util.stream.Stream;
 import dev.millrace.records.Limits;
 import dev.millrace.records.Priority;
 import dev.millrace.sql.syntax.SqlErrors;
@@ -12,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The options in a statement's {@code WITH (...)}. */
@@ -42,7 +42,10 @@ final class Settings {
     }
 
     static Settings ofStream(@Nullable SettingsContext clause, String... otherOptions) {
-        return new Settings(clause == null ? List.of() : List.of(clause), Stream.concat(Stream.of(RETENTION, UNKNOWN_FIELDS, PRIORITY), Stream.of(otherOptions)).toList());
+        return new Settings(
+                clause == null ? List.of() : List.of(clause),
+                Stream.concat(Stream.of(RETENTION, UNKNOWN_FIELDS, PRIORITY), Stream.of(otherOptions))
+                        .toList());
     }
 
     Priority priority() {
