@@ -4,8 +4,6 @@ import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.records.ErrorCode;
-import dev.millrace.records.ResultValues;
-import dev.millrace.records.wire.ByteReader;
 import dev.millrace.simulator.history.History;
 import dev.millrace.simulator.history.Life;
 import dev.millrace.simulator.history.Session;
@@ -86,10 +84,7 @@ final class Final implements Promise {
     }
 
     private void checkWindow(ResultLine.Window window, Reference.@Nullable Result expected, String where) {
-        List<@Nullable Object> values = new ArrayList<>();
-        for (ByteReader in = new ByteReader(window.rows()); in.remaining() > 0; ) {
-            values.add(ResultValues.read(in));
-        }
+        List<@Nullable Object> values = Reference.valuesOf(window.rows());
         require(
                 expected != null
                         && window.end() == expected.end()

@@ -18,6 +18,7 @@ public interface Promise {
                         new NoAmnesia(),
                         new Seen(),
                         new Final(),
+                        new RaisedIsExact(),
                         new NeverSilentlyStale(),
                         new Prompt(),
                         new BarelyFlinches())

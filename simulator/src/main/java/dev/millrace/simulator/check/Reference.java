@@ -2,6 +2,9 @@ package dev.millrace.simulator.check;
 
 import dev.millrace.records.Ack;
 import dev.millrace.records.ResultValues;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.simulator.history.AlarmSpec;
 import dev.millrace.simulator.history.History;
 import dev.millrace.simulator.history.Life;
 import dev.millrace.simulator.history.Logged;
@@ -11,10 +14,12 @@ import dev.millrace.simulator.history.Row;
 import dev.millrace.simulator.history.StreamSpec;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -49,6 +54,14 @@ public final class Reference {
                 .toList();
     }
 
+    static List<@Nullable Object> valuesOf(Bytes rows) {
+        List<@Nullable Object> values = new ArrayList<>();
+        for (ByteReader in = new ByteReader(rows); in.remaining() > 0; ) {
+            values.add(ResultValues.read(in));
+        }
+        return values;
+    }
+
     /** In order of offset. */
     Map<Long, Logged> log(StreamSpec stream) {
         return logs.computeIfAbsent(stream, unused -> new TreeMap<>());
@@ -80,6 +93,9 @@ public final class Reference {
                 }
             }
         }
+        if (life.spec().alarm() != null) {
+            return runAlarm(life, life.spec().alarm(), rowsByEnd);
+        }
         List<Result> windows = new ArrayList<>();
         rowsByEnd.forEach((end, rows) -> {
             List<List<@Nullable Object>> output = window == null ? alert(rows) : aggregate(rows, window);
@@ -92,6 +108,48 @@ public final class Reference {
         return windows;
     }
 
+    private List<Result> runAlarm(Life life, AlarmSpec alarm, Map<Long, List<Row>> rowsByEnd) {
+        QuerySpec.Window window = life.spec().window();
+        NavigableMap<Long, List<SerialAlarm.Reading>> readings = new TreeMap<>();
+        rowsByEnd.forEach((end, rows) -> readings.put(
+                end,
+                window == null
+                        ? rows.stream()
+                                .map(row -> reading(row, alarm, row.units() > 0, row.id() % 3 == 0, row.id()))
+                                .toList()
+                        : groupsOf(rows, alarm.key()).stream()
+                                .map(group -> reading(
+                                        group.get(0),
+                                        alarm,
+                                        group.stream().mapToLong(Row::units).sum() > 0,
+                                        group.size() > 1,
+                                        group.size()))
+                                .toList()));
+        SerialAlarm serial = new SerialAlarm(life, alarm, history);
+        return window == null ? serial.overRecords(readings) : serial.overWindows(readings, window);
+    }
+
+    private static SerialAlarm.Reading reading(
+            Row row, AlarmSpec alarm, boolean raises, boolean clears, long reported) {
+        return new SerialAlarm.Reading(rankOf(row, alarm.key()), keyOf(row, alarm.key()), raises, clears, reported);
+    }
+
+    private static Collection<List<Row>> groupsOf(List<Row> rows, QuerySpec.Grouping grouping) {
+        return rows.stream()
+                .collect(Collectors.groupingBy(row -> rankOf(row, grouping), TreeMap::new, Collectors.toList()))
+                .values();
+    }
+
+    private static List<@Nullable Object> keyOf(Row row, QuerySpec.Grouping grouping) {
+        List<@Nullable Object> key = new ArrayList<>();
+        switch (grouping) {
+            case BY_K -> key.add(row.k());
+            case BY_TAG -> key.add(row.tag());
+            case NONE -> {}
+        }
+        return key;
+    }
+
     private static List<List<@Nullable Object>> alert(List<Row> rows) {
         List<List<@Nullable Object>> output = new ArrayList<>();
         rows.forEach(row -> output.add(Arrays.<@Nullable Object>asList(row.id(), row.v(), row.tag())));
@@ -99,11 +157,9 @@ public final class Reference {
     }
 
     private static List<List<@Nullable Object>> aggregate(List<Row> rows, QuerySpec.Window window) {
-        Map<Long, List<Row>> groups = rows.stream()
-                .collect(Collectors.groupingBy(
-                        row -> rankOf(row, window.grouping()), TreeMap::new, Collectors.toList()));
+
         List<List<@Nullable Object>> output = new ArrayList<>();
-        for (List<Row> group : groups.values()) {
+        for (List<Row> group : groupsOf(rows, window.grouping())) {
             if (group.size() >= window.leastCount()) {
                 output.add(summarise(group, window.grouping()));
             }
@@ -120,12 +176,7 @@ public final class Reference {
     }
 
     private static List<@Nullable Object> summarise(List<Row> group, QuerySpec.Grouping grouping) {
-        List<@Nullable Object> values = new ArrayList<>();
-        switch (grouping) {
-            case BY_K -> values.add(group.get(0).k());
-            case BY_TAG -> values.add(group.get(0).tag());
-            case NONE -> {}
-        }
+        List<@Nullable Object> values = keyOf(group.get(0), grouping);
         LongSummaryStatistics units = group.stream().mapToLong(Row::units).summaryStatistics();
         LongSummaryStatistics ids = group.stream().mapToLong(Row::id).summaryStatistics();
         double sum = Row.valueOf(units.getSum());

@@ -1,6 +1,7 @@
 package dev.millrace.simulator.history;
 
 import dev.millrace.cluster.delivery.Cursor;
+import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.records.MillraceException;
 import dev.millrace.simulator.world.World;
@@ -8,6 +9,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that the clients of one run saw. */
@@ -40,6 +43,13 @@ public final class History {
         }
     }
 
+    public record RaisedRead(ResultLine.Raised line, long askedAt) {}
+
+    public final List<RaisedRead> raisedReads = new ArrayList<>();
+
+    /** From each tick that the next followed over a second later, to that next. */
+    public final NavigableMap<Long, Long> gaps = new TreeMap<>();
+
     public final List<LoneFault> loneFaults = new ArrayList<>();
     public final List<StreamSpec> streams = new ArrayList<>();
     public final List<Request> requests = new ArrayList<>();
@@ -65,6 +75,11 @@ public final class History {
         if (error != null && !error.code().retryable()) {
             refusals.add(new Refusal(node, asked, error, heardAt));
         }
+    }
+
+    public boolean hasGapIn(long from, long to) {
+        Map.Entry<Long, Long> last = gaps.lowerEntry(to);
+        return last != null && last.getValue() > from;
     }
 
     public List<Life> livesOf(String name) {

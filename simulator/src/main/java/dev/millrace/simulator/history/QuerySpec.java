@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A query, in a form that gives both its SQL and its meaning.
  *
- * @param window null for an alert
+ * @param window null for an alert, or an alarm on records
  */
 public record QuerySpec(
         String name,
@@ -15,7 +15,12 @@ public record QuerySpec(
         Filter filter,
         JoinSpec join,
         @Nullable Window window,
+        @Nullable AlarmSpec alarm,
         long retentionMs) {
+    public QuerySpec(String name, StreamSpec stream, Filter filter, @Nullable Window window, long retentionMs) {
+        this(name, stream, filter, window, null, retentionMs);
+    }
+
     public record Filter(String sql, Predicate<Row> test) {}
 
     /** Each group gives its key, if any, and then COUNT(*), SUM(v), AVG(v), MIN(v), MAX(id) and SUM(id). */
@@ -34,6 +39,14 @@ public record QuerySpec(
     }
 
     public String sql() {
+        if (alarm != null) {
+            String source = window == null
+                    ? stream.name()
+                    : "HOP(%s, accepted_at, %s, %s)"
+                            .formatted(stream.name(), interval(window.slideMs()), interval(window.sizeMs()));
+            return "CREATE ALARM " + name + StreamSpec.optionsFor(retentionMs) + " ON " + source
+                    + alarm.sql(filter.sql(), window != null);
+        }
         String head = "CREATE QUERY " + name + StreamSpec.optionsFor(retentionMs) + " AS SELECT ";
         if (window == null) {
             return head + "id, v, tag FROM " + stream.name() + join.sql(filter.sql());

@@ -2,6 +2,7 @@ package dev.millrace.simulator.workload;
 
 import dev.millrace.simulator.fleet.Dice;
 import dev.millrace.simulator.history.JoinSpec;
+import dev.millrace.simulator.history.AlarmSpec;
 import dev.millrace.simulator.history.QuerySpec;
 import dev.millrace.simulator.history.StreamSpec;
 import java.util.List;
@@ -19,12 +20,27 @@ final class QueryMaker {
     }
 
     QuerySpec draw(String name, long retentionMs) {
+        if (dice.chance(0.3)) {
+            return drawAlarm(name, retentionMs);
+        }
         return new QuerySpec(
-                name, dice.oneOf(streams), filter(), join(), dice.chance(0.3) ? null : window(), retentionMs);
+                name, dice.oneOf(streams), filter(), join(), dice.chance(0.3) ? null : window(), null, retentionMs);
     }
 
     private JoinSpec join() {
         return hasTable ? dice.oneOf(List.of(JoinSpec.values())) : JoinSpec.NONE;
+    }
+
+    private QuerySpec drawAlarm(String name, long retentionMs) {
+        QuerySpec.Window window = dice.chance(0.3) ? window() : null;
+        QuerySpec.Grouping key = window != null ? window.grouping() : dice.oneOf(List.of(QuerySpec.Grouping.values()));
+        boolean silence = window == null && dice.chance(0.5);
+        AlarmSpec alarm = new AlarmSpec(key, silence, silence ? dice.anyScale(20, 4000) : holdMs(), holdMs());
+        return new QuerySpec(name, dice.oneOf(streams), filter(), window, alarm, retentionMs);
+    }
+
+    private long holdMs() {
+        return dice.chance(0.3) ? 0 : dice.anyScale(20, 2000);
     }
 
     private QuerySpec.Filter filter() {

@@ -24,6 +24,7 @@ public final class Workload {
     private final QueryMaker queries;
     private final Switcher switcher;
     private final boolean hasTable;
+    private final AlarmWatcher alarms;
     private final List<Producer> producers = new ArrayList<>();
     private final List<Follower> followers = new ArrayList<>();
 
@@ -43,6 +44,7 @@ public final class Workload {
         dice = fleet.dice();
         definer = new Definer(fleet, history);
         logReader = new LogReader(fleet, history, codec);
+        alarms = new AlarmWatcher(fleet, history);
         boolean expires = dice.chance(0.4);
         for (int i = dice.between(1, 2); i > 0; i--) {
             long retentionMs = expires && dice.chance(0.8) ? drawShortRetentionMs() : StreamSpec.DEFAULT_RETENTION_MS;
@@ -70,6 +72,9 @@ public final class Workload {
         }
         if (!producing && !producers.stream().allMatch(Producer::isSettled)) {
             behind.add("a producer");
+        }
+        if (!alarms.hasReached(time)) {
+            behind.add("a read of the ticks");
         }
         if (readsUnderWay > 0) {
             behind.add("a read of the log");
@@ -112,6 +117,7 @@ public final class Workload {
         repeat(dice.anyScale(1000, 15_000), () -> changingQueries, this::changeQueries);
         repeat(dice.anyScale(50, 5000), () -> hasTable && changingQueries, switcher::switchOne);
         repeat(dice.anyScale(500, 4000), () -> changingQueries, this::sampleLog);
+        repeat(dice.anyScale(300, 3000), () -> producing, alarms::askWhatIsRaised);
     }
 
     private void sendBurst(Producer producer) {

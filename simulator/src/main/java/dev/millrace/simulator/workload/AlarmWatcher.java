@@ -1,0 +1,64 @@
+package dev.millrace.simulator.workload;
+
+import dev.millrace.cluster.Node;
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.view.Tick;
+import dev.millrace.records.Invariants;
+import dev.millrace.simulator.fleet.Fleet;
+import dev.millrace.simulator.fleet.Host;
+import dev.millrace.simulator.history.History;
+import java.util.List;
+
+/** Asks what is raised from time to time. It also reads the ticks' times, from which the reference learns of gaps. */
+final class AlarmWatcher {
+    private static final long READ_TICKS_EVERY_MS = 250;
+
+    private final Fleet fleet;
+    private final History history;
+    private long nextTickIndex = 1;
+    private long lastTickTime;
+
+    AlarmWatcher(Fleet fleet, History history) {
+        this.fleet = fleet;
+        this.history = history;
+        fleet.world().every(READ_TICKS_EVERY_MS, () -> fleet.hosts().forEach(this::readTicks));
+    }
+
+    /** Whether every gap before this time is known. */
+    boolean hasReached(long time) {
+        return lastTickTime >= time;
+    }
+
+    void askWhatIsRaised() {
+        Host host = fleet.anyHost();
+        long askedAt = fleet.world().wallMs();
+        fleet.call(
+                "raised",
+                host,
+                node -> node.raised(List.of()),
+                lines -> lines.forEach(
+                        line -> history.raisedReads.add(new History.RaisedRead((ResultLine.Raised) line, askedAt))),
+                error -> Invariants.check(
+                        error == null || error.code().retryable(), "asking what is raised can be retried"));
+    }
+
+    /** Only from the node's own disk, so that watching sends no messages. */
+    private void readTicks(Host host) {
+        if (host.node() instanceof Node node && !host.machine().isPaused()) {
+            host.machine().execute(() -> {
+                if (node.tickHistory().syncedThrough() >= nextTickIndex) {
+                    node.tickHistory().read(nextTickIndex, ticks -> ticks.forEach(this::take));
+                }
+            });
+        }
+    }
+
+    private void take(Tick tick) {
+        if (tick.index() == nextTickIndex) {
+            if (nextTickIndex++ > 1 && tick.time() - lastTickTime > 1000) {
+                history.gaps.put(lastTickTime, tick.time());
+            }
+            lastTickTime = tick.time();
+        }
+    }
+}
