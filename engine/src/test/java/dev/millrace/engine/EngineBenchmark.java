@@ -1,5 +1,6 @@
 package dev.millrace.engine;
 
+import java.util.Comparator;
 import dev.millrace.engine.expression.Evaluator;
 import dev.millrace.engine.table.Joins;
 import dev.millrace.engine.table.Tables;
@@ -127,7 +128,7 @@ public final class EngineBenchmark {
         Collections.sort(costs.bursts);
         System.out.printf(
                 "%-16s %5.1fM/s %6.1f ns (best second %.1f; fold %.1f, finish %.1f, merge %.1f, windows %.1f); %.1f matches a record; %d rows/s; partials %.1f MB/s;"
-                        + " burst %.1f + %.1f + %.1f ms; worst advance %.1f ms; add %d ms; graph %.1f MB; %s%n",
+                        + " burst %.1f + %.1f + %.1f ms; worst advance %.1f ms; add %d ms; graph %.1f MB; heap %.0f MB; %s%n",
                 workload.name(),
                 1e3 / nanos,
                 nanos,
@@ -144,7 +145,7 @@ public final class EngineBenchmark {
                 costs.medianBurstMs(2),
                 costs.bursts.get(costs.bursts.size() - 1) / 1e6,
                 addNanos / 1_000_000,
-                graphBytes / 1e6,
+                graphBytes / 1e6, (liveHeap() - heapBefore) / 1e6,
                 checkpointCost());
     }
 
@@ -256,13 +257,14 @@ public final class EngineBenchmark {
         return (double) matches / SAMPLED_ROWS;
     }
 
-    /** Of the first shard of long panes, once the code is compiled. */
+    /** Of the largest shard, once the code is compiled. */
     private String checkpointCost() {
+        WindowShard largest = shards.values().stream().flatMap(List::stream).max(Comparator.comparingInt(shard -> shard.checkpoint().length())).orElseThrow();
         long least = Long.MAX_VALUE;
         int bytes = 0;
         for (int i = 0; i < 10; i++) {
             long started = System.nanoTime();
-            bytes = shards.get(Lane.WHOLE_SECONDS).get(0).checkpoint().length();
+            bytes = largest.checkpoint().length();
             least = Math.min(least, System.nanoTime() - started);
         }
         return "checkpoint %.1f ms, %.1f MB".formatted(least / 1e6, bytes / 1e6);

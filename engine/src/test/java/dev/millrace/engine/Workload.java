@@ -45,7 +45,7 @@ record Workload(
     static List<Workload> all() {
         return Stream.of(
                         stormsAndProbes(),
-                        AggregateWorkloads.all(),
+                        AggregateWorkloads.all(), AlarmWorkloads.all(),
                         new FieldWorkloads(1).all(),
                         new FieldWorkloads(10).all())
                 .flatMap(List::stream)

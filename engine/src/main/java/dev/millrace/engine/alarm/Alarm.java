@@ -11,7 +11,8 @@ import dev.millrace.records.wire.ByteWriter;
 public interface Alarm {
     long NEVER = Long.MAX_VALUE;
 
-    void take(Readings readings);
+    /** Returns false if that changed nothing, not even a timer, so that it need not be closed. */
+ boolean take(Readings readings);
 
     /** Runs the timers, and returns all that changed in the result that ends here. */
     Changes close(long end);

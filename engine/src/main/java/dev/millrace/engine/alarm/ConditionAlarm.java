@@ -1,5 +1,7 @@
 package dev.millrace.engine.alarm;
 
+import java.util.LinkedHashMap;
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import dev.millrace.engine.RaisedNow;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
@@ -55,8 +57,9 @@ abstract class ConditionAlarm implements Alarm {
     private final AlarmRule.OnCondition rule;
     private final KeyFormat keys;
     private final Judge judge;
-    private final Map<Key, KeyState> states = new HashMap<>();
-    private Changes changes;
+    private final Map<Key, KeyState> states = new LinkedHashMap<>();
+    private final KeySieve sieve = new KeySieve();
+private Changes changes;
 
     ConditionAlarm(AlarmRule.OnCondition rule, KeyFormat keys, Judge judge) {
         this.rule = rule;
@@ -77,13 +80,22 @@ abstract class ConditionAlarm implements Alarm {
     abstract void catchUpAll(long end);
 
     @Override
-    public final void take(Readings readings) {
-        for (int row = judge.begin(rule, readings, states.isEmpty()); row < readings.count(); row++) {
-            Judge.Verdict verdict = judge.verdictOn(row);
-            if (verdict == Judge.Verdict.RAISE || !states.isEmpty()) {
-                take(readings, row, verdict);
+    public final boolean take(Readings readings) {
+        int raisingCount = judge.findRaising(rule, readings);
+        if (raisingCount == 0 && states.isEmpty()) {
+            return false;
+        }
+        int[] hashes = readings.hashes();
+        boolean touched = false;
+        for (int row = 0, next = 0; row < readings.count(); row++) {
+            boolean raises = next < raisingCount && judge.raising[next] == row;
+            if (raises || sieve.mayHold(hashes[row])) {
+                take(readings, row, raises);
+                next += raises ? 1 : 0;
+                touched = true;
             }
         }
+        return touched;
     }
 
     @Override
@@ -125,10 +137,10 @@ abstract class ConditionAlarm implements Alarm {
     @Override
     public final void read(ByteReader in) {
         while (in.remaining() > 0) {
-            KeyState state = new KeyState(new Key(in.getBytes().toArray()));
+            KeyState state = keep(new Key(in.getBytes().toArray()));
             Bytes raisedBy = in.getBytes();
             state.raisedBy = raisedBy.length() == 0 ? null : Bytes.of(raisedBy.toArray());
-            states.put(state.key, state);
+            
             if (in.getByte() != 0) {
                 beginHold(state, in.getSigned());
                 state.latest = in.getSigned();
@@ -155,7 +167,7 @@ abstract class ConditionAlarm implements Alarm {
         forgetIfQuiet(state);
     }
 
-    private void take(Readings readings, int row, Judge.Verdict verdict) {
+    private void take(Readings readings, int row, boolean raises) {
         Key key = readings.key(row);
         KeyState state = states.get(key);
         long time = timeOf(readings, row);
@@ -163,13 +175,15 @@ abstract class ConditionAlarm implements Alarm {
             catchUp(state, time);
             state = states.get(key);
         }
-        if (verdict != (state == null || state.raisedBy == null ? Judge.Verdict.RAISE : Judge.Verdict.CLEAR)) {
+        boolean raised = state != null && state.raisedBy != null;
+ boolean awaited = raised ? !raises && judge.clears(rule, readings, row) : raises;
+ if (!awaited) {
             if (state != null && state.onHold) {
                 breakHold(state);
             }
             return;
         }
-        state = state != null ? state : states.computeIfAbsent(key, KeyState::new);
+        state = state != null ? state : keep(key);
         if (!state.onHold) {
             beginHold(state, time);
         }
@@ -178,6 +192,13 @@ abstract class ConditionAlarm implements Alarm {
         if (holdMs(state) == 0 || time >= dueAt(state)) {
             change(state, time);
         }
+    }
+
+    private KeyState keep(Key key) {
+        KeyState state = new KeyState(key);
+        states.put(key, state);
+        sieve.add(key, states.keySet());
+        return state;
     }
 
     private void beginHold(KeyState state, long since) {

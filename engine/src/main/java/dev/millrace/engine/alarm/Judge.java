@@ -10,46 +10,23 @@ import java.util.stream.IntStream;
 
 /** Evaluates rules over readings, for all of a shard's alarms. */
 final class Judge {
-    enum Verdict {
-        RAISE,
-        CLEAR,
-        NEITHER
-    }
+    /** The rows that {@link #findRaising} found, in order. */
+    final int[] raising = new int[Readings.CAPACITY];
 
     private final Evaluator evaluator = new Evaluator();
     private final int[] everyRow = IntStream.range(0, Readings.CAPACITY).toArray();
-    private final int[] raising = new int[Readings.CAPACITY];
-    private final int[] clearing = new int[Readings.CAPACITY];
     private final int[] oneRow = new int[1];
     private final ByteWriter values = new ByteWriter();
-    private int raisingCount;
-    private int clearingCount;
-    private int nextRaising;
-    private int nextClearing;
 
-    /** Judges a block. Returns the first row that can matter: with no key raised or on hold, the first that would raise. */
-    int begin(AlarmRule.OnCondition rule, Readings readings, boolean allQuiet) {
-        int count = readings.count();
-        raisingCount = evaluator.filter(rule.raise().condition(), readings.batch, everyRow, count, raising);
-        if (allQuiet && raisingCount == 0) {
-            return count;
-        }
-        clearingCount = evaluator.filter(rule.clear().condition(), readings.batch, everyRow, count, clearing);
-        nextRaising = 0;
-        nextClearing = 0;
-        return allQuiet ? raising[0] : 0;
+    /** Returns how many rows meet the condition for raising. */
+    int findRaising(AlarmRule.OnCondition rule, Readings readings) {
+        return evaluator.filter(rule.raise().condition(), readings.batch, everyRow, readings.count(), raising);
     }
 
-    /** Rows are asked about in order, from the one that {@link #begin} gave. */
-    Verdict verdictOn(int row) {
-        if (nextRaising < raisingCount && raising[nextRaising] == row) {
-            nextRaising++;
-            return Verdict.RAISE;
-        }
-        while (nextClearing < clearingCount && clearing[nextClearing] < row) {
-            nextClearing++;
-        }
-        return nextClearing < clearingCount && clearing[nextClearing] == row ? Verdict.CLEAR : Verdict.NEITHER;
+    /** Asked only about the rows of raised keys, which are usually few. */
+    boolean clears(AlarmRule.OnCondition rule, Readings readings, int row) {
+        oneRow[0] = row;
+        return evaluator.filter(rule.clear().condition(), readings.batch, oneRow, 1, oneRow) > 0;
     }
 
     /** The reported values of one row, in the encoding of {@link ResultValues}. */

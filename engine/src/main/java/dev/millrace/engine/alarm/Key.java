@@ -1,5 +1,6 @@
 package dev.millrace.engine.alarm;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import dev.millrace.engine.group.GroupKeys;
 import dev.millrace.records.wire.Bytes;
 import java.util.Arrays;
@@ -12,7 +13,11 @@ final class Key implements Comparable<Key> {
 
     Key(byte[] bytes) {
         this.bytes = bytes;
-        hash = Bytes.of(bytes).hashCode();
+        hash = hashOf(Bytes.of(bytes));
+    }
+
+    static int hashOf(Bytes key) {
+        return (int) HashCommon.mix(key.length() <= Long.BYTES ? Long.reverseBytes(GroupKeys.prefixOf(key)) : key.checksum());
     }
 
     @Override

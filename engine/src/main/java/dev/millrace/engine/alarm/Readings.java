@@ -15,8 +15,11 @@ public final class Readings {
     final ColumnBatch batch;
     final KeyFormat keys;
 
-    /** Made when first asked for. */
-    private final @Nullable Key[] keysOfRows = new Key[CAPACITY];
+    /** For any alarm to use while it takes the block. */
+    final long[] scratch = new long[CAPACITY];
+
+    private final int[] hashes = new int[CAPACITY];
+    private int hashed;
 
     private long end;
 
@@ -27,19 +30,22 @@ public final class Readings {
 
     /** Empties the block, for rows of the source's result that ends here. */
     public void begin(long resultEnd) {
-        Arrays.fill(keysOfRows, 0, count(), null);
+        hashed = 0;
         batch.clear();
         end = resultEnd;
     }
 
-    /** Reads one row in the encoding of {@link ResultValues}. Returns whether the block is now full. */
-    public boolean add(ByteReader in) {
+    /** Reads one row in the encoding of {@link ResultValues}. */
+ public void add(ByteReader in) {
         int row = count();
         for (int column = 0; column < batch.columnCount(); column++) {
             ResultValues.read(in, batch.column(column), row);
         }
         batch.setRowCount(row + 1);
-        return row + 1 == CAPACITY;
+        }
+
+    public boolean isFull() {
+        return count() == CAPACITY;
     }
 
     long end() {
@@ -51,11 +57,14 @@ public final class Readings {
     }
 
     Key key(int row) {
-        Key key = keysOfRows[row];
-        if (key == null) {
-            key = new Key(keys.encode(batch, row).toArray());
-            keysOfRows[row] = key;
+        return new Key(keys.encode(batch, row).toArray());
+    }
+
+    /** For each row, the hash of its {@link #key}. */
+    int[] hashes() {
+        for (; hashed < count(); hashed++) {
+            hashes[hashed] = Key.hashOf(keys.encode(batch, hashed));
         }
-        return key;
+        return hashes;
     }
 }

@@ -33,6 +33,9 @@ final class SilenceAlarm implements Alarm {
 
     private Changes changes;
 
+/** Only written, so that the compiler keeps the reads that warm the cache. */
+ long warmed;
+
     SilenceAlarm(AlarmRule.OnSilence rule, KeyFormat keys, HoldClock clock, long startsAt) {
         holdMs = rule.holdMs();
         this.keys = keys;
@@ -45,10 +48,20 @@ final class SilenceAlarm implements Alarm {
     }
 
     @Override
-    public void take(Readings readings) {
+    public boolean take(Readings readings) {
+        long[] rowCodes = readings.scratch;
         for (int row = 0; row < readings.count(); row++) {
-            hear(codes.codeOf(keys.encode(readings.batch, row)), clock.timeOf(readings, row));
+            rowCodes[row] = codes.codeOf(keys.encode(readings.batch, row));
         }
+        // In a loop of their own, so that the cache misses overlap.
+        for (int row = 0; row < readings.count(); row++) {
+            warmed += heardAt.get(rowCodes[row]);
+        }
+        boolean touched = false;
+        for (int row = 0; row < readings.count(); row++) {
+            touched |= hear(rowCodes[row], clock.timeOf(readings, row));
+        }
+        return touched;
     }
 
     @Override
@@ -122,7 +135,8 @@ final class SilenceAlarm implements Alarm {
         }
     }
 
-    private void hear(long code, long time) {
+    /** Returns false if it only noted the time. */
+    private boolean hear(long code, long time) {
         long before = heardAt.put(code, time);
         if (before == UNKNOWN) {
             setTimer(code, time);
@@ -130,7 +144,10 @@ final class SilenceAlarm implements Alarm {
             heardAt.put(code, before);
         } else if (time - before >= holdMs) {
             endSilence(code, before, time);
+        } else {
+            return false;
         }
+        return true;
     }
 
     /** A record can be the first to show a silence, if the timers wait for a watermark. */

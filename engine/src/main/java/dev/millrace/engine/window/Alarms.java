@@ -36,6 +36,7 @@ final class Alarms {
             new TreeSet<>(Comparator.<StandingAlarm>comparingLong(alarm -> alarm.timerEnd)
                     .thenComparingLong(alarm -> alarm.query.id));
     private final List<StandingAlarm> toClose = new ArrayList<>();
+private final List<StandingAlarm> readers = new ArrayList<>();
 
     /** Made for the first alarm, since most shards never have one. */
     private @Nullable AlarmMaker maker;
@@ -62,22 +63,33 @@ final class Alarms {
     }
 
     /** Gives a tick's records, in order, to each alarm among a fold's queries that sees them. */
-    void takeRecords(List<StandingQuery> queries, long end, Iterator<Bytes> rows) {
-        List<StandingAlarm> readers = new ArrayList<>(1);
-        for (StandingQuery query : queries) {
+    void takeRecords(List<StandingQuery> queries, long end, TickRows rows) {
+        for (int i = 0; i < queries.size(); i++) {
+            StandingQuery query = queries.get(i);
             if (query.alarm != null && query.nextEnd == end && end <= query.endsAt) {
                 readers.add(query.alarm);
             }
         }
-        feed(readers, end, () -> new ByteReader(rows.next()), rows::hasNext);
+        Readings readings = readers.get(0).readings;
+        for (int row = 0; row < rows.count(); ) {
+            for (readings.begin(end); row < rows.count() && !readings.isFull(); row++) {
+                readings.add(new ByteReader(rows.valuesOf(row)));
+            }
+            readers.forEach(this::feed);
+        }
+        readers.clear();
     }
 
     /** Gives the alarm the rows of its oldest open window, unless that began before the alarm did. */
     void takeWindow(StandingAlarm alarm, Bytes rows) {
         StandingQuery query = alarm.query;
         if (!query.isPartial()) {
-            ByteReader in = new ByteReader(rows);
-            feed(List.of(alarm), query.nextEnd, () -> in, () -> in.remaining() > 0);
+            for (ByteReader in = new ByteReader(rows); in.remaining() > 0; feed(alarm)) {
+                alarm.readings.begin(query.nextEnd);
+                while (in.remaining() > 0 && !alarm.readings.isFull()) {
+                    alarm.readings.add(in);
+                }
+            }
         }
     }
 
@@ -137,20 +149,11 @@ final class Alarms {
         }
     }
 
-    private void feed(List<StandingAlarm> readers, long end, Supplier<ByteReader> nextRow, BooleanSupplier hasRow) {
-        Readings readings = readers.get(0).readings;
-        while (hasRow.getAsBoolean()) {
-            readings.begin(end);
-            boolean full = false;
-            while (!full && hasRow.getAsBoolean()) {
-                full = readings.add(nextRow.get());
-            }
-            for (StandingAlarm alarm : readers) {
-                alarm.keys.take(readings);
-                results.addFaults(alarm.query, maker().takeFaults());
-                closeSoon(alarm);
-            }
+    private void feed(StandingAlarm alarm) {
+        if (alarm.keys.take(alarm.readings)) {
+            closeSoon(alarm);
         }
+        results.addFaults(alarm.query, maker().takeFaults());
     }
 
     private void closeSoon(StandingAlarm alarm) {

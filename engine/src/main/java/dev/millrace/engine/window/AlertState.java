@@ -9,60 +9,55 @@ import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The rows that an alert has had in the current millisecond. */
+/** The rows that a fold with no window has had in the current millisecond, for its alerts and alarms. */
 final class AlertState extends FoldState {
-    private record Row(long offset, Bytes values) {}
-
-    private final int rowLimit;
-    private List<Row> rows = new ArrayList<>();
+    private final List<Bytes> bodies = new ArrayList<>(1);
     private boolean fedAlarms;
 
-    AlertState(FoldIdentity identity, WindowLimits limits) {
+    AlertState(FoldIdentity identity) {
         super(identity);
-        rowLimit = limits.rows();
     }
 
     @Override
     boolean merge(PartialEntry entry, long time) {
-        // One row past the limit is enough to stop the query when its window closes.
-        for (ByteReader in = new ByteReader(entry.body());
-                in.remaining() > 0 && (rows.size() <= rowLimit || feedsAlarms); ) {
-            rows.add(new Row(in.getUnsigned(), in.getBytes()));
-        }
+        bodies.add(entry.body());
         return false;
     }
 
     @Override
     void enforceLimits(Results results) {}
 
+    /** The first alarm to close feeds them all, so that the rows are decoded once. */
     @Override
     boolean closeWindow(StandingQuery query, Results results) {
         if (query.alarm != null && fedAlarms) {
             return false;
         }
-        rows.sort((one, other) -> Long.compare(one.offset, other.offset));
+        TickRows rows = results.tickRows;
+        rows.sort(bodies);
         if (query.alarm != null) {
             fedAlarms = true;
-            results.alarms.takeRecords(
-                    queries, query.nextEnd, rows.stream().map(Row::values).iterator());
-            return false;
+            results.alarms.takeRecords(queries, query.nextEnd, rows);
+        } else {
+            // With too many rows the query stops, and none is needed.
+            for (int row = 0; row < rows.count() && rows.count() <= results.limits.rows(); row++) {
+                results.rows().putRaw(rows.valuesOf(row));
+            }
+            results.endWindow(query, rows.count());
         }
-        for (Row row : rows) {
-            results.rows().putRaw(row.values);
-        }
-        results.endWindow(query, rows.size());
+        rows.clear();
         return false;
     }
 
     @Override
     void clear() {
         fedAlarms = false;
-        rows = new ArrayList<>();
+        bodies.clear();
     }
 
     @Override
     void write(ByteWriter out) {
-        Invariants.check(rows.isEmpty(), "an alert holds no rows between epochs");
+        Invariants.check(bodies.isEmpty(), "an alert holds no rows between epochs");
     }
 
     @Override

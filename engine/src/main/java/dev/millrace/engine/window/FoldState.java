@@ -15,8 +15,7 @@ abstract class FoldState {
     /** In order of id. */
     final List<StandingQuery> queries = new ArrayList<>(1);
 
-    /** Whether any of them has been an alarm, which takes every row however many there are. */
-    boolean feedsAlarms;
+    
 
     /** How many of the queries are on the schedule. With none, the fold keeps no rows. */
     int scheduledCount;

@@ -71,14 +71,14 @@ public final class Shard implements WindowShard {
         FoldState fold = folds.computeIfAbsent(
                 new FoldIdentity(registered, plan.filter(), shape),
                 identity -> projection == null
-                        ? new AlertState(identity, results.limits)
+                        ? new AlertState(identity)
                         : new PaneState(identity, projection.foldRows(), writer, results.limits));
         StandingQuery query = new StandingQuery(registered, grids.share(WindowGrid.of(plan)), fold, projection);
         Invariants.check(queries.put(query.id, query) == null, "a query is added once");
         fold.queries.add(query);
         if (whole instanceof QueryPlan.Alarm alarm) {
             results.alarms.add(query, alarm);
-            fold.feedsAlarms = true;
+            
         }
     }
 

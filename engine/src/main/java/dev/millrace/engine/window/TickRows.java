@@ -1,0 +1,63 @@
+package dev.millrace.engine.window;
+
+import dev.millrace.engine.sharing.PartialEntry;
+import dev.millrace.records.ResultValues;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
+import java.util.Arrays;
+import java.util.List;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+/** One fold's rows of one tick, put in offset order with no object for each. One serves a whole shard. */
+final class TickRows {
+    private static final int MOST_KEPT_ROWS = 1 << 18;
+
+    /** For each row: its offset less the first's in the high half, and where its length stands in the low half. */
+    private final LongArrayList places = new LongArrayList(0);
+
+    private Bytes entries = Bytes.EMPTY;
+
+    /** Takes the bodies of an alert's {@link PartialEntry entries}. */
+    void sort(List<Bytes> bodies) {
+        entries = bodies.size() == 1 ? bodies.get(0) : joined(bodies);
+        boolean rising = true;
+        long firstOffset = 0;
+        for (ByteReader in = new ByteReader(entries); in.remaining() > 0; in.getBytes()) {
+            long offset = in.getUnsigned();
+            firstOffset = places.isEmpty() ? offset : firstOffset;
+            long place = ((long) Math.toIntExact(offset - firstOffset) << Integer.SIZE) | (entries.length() - in.remaining());
+            rising &= places.isEmpty() || place > places.topLong();
+            places.add(place);
+        }
+        if (!rising) {
+            Arrays.sort(places.elements(), 0, places.size());
+        }
+    }
+
+    int count() {
+        return places.size();
+    }
+
+    /** In the encoding of {@link ResultValues}. */
+    Bytes valuesOf(int row) {
+        int start = (int) places.getLong(row);
+        return new ByteReader(entries.slice(start, entries.length() - start)).getBytes();
+    }
+
+    void clear() {
+        entries = Bytes.EMPTY;
+        places.clear();
+        places.trim(MOST_KEPT_ROWS);
+    }
+
+    private static Bytes joined(List<Bytes> bodies) {
+        int length = 0;
+        for (Bytes body : bodies) {
+            length = Math.addExact(length, body.length());
+        }
+        ByteWriter all = new ByteWriter(length);
+        bodies.forEach(all::putRaw);
+        return all.view();
+    }
+}
