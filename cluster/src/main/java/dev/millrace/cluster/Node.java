@@ -123,7 +123,8 @@ public final class Node implements Backend {
         reruns = new RerunService(
                 environment.loop(), messenger, ticks, log.batches(), folds, heavyFolds, dispatcher::isRouting, memory);
         delivery = new Delivery(environment, messenger, ticks, memory / 4);
-        shards = new ShardHost(environment, messenger, ticks, log, transfers, delivery, memory, options.shardBudget());
+        shards = new ShardHost(
+                environment, messenger, ticks, log, tables, transfers, delivery, memory, options.shardBudget());
         alarms = new RaisedAlarms(environment.loop(), messenger, ticks, delivery);
         strain = new StrainMeter(shards::forEachLag);
         sql = new SqlRequests(environment, ticks, new DefinitionTexts(messenger, ticks, sequencer));

@@ -1,5 +1,6 @@
 package dev.millrace.engine;
 
+import dev.millrace.engine.table.Table;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
@@ -30,9 +31,15 @@ public interface WindowShard {
 
     /**
      * The tick with this time moved a watermark that follows the data. Like any change, it comes in the log's order. Such
-     * queries are in {@link Lane#LONG_PANES}.
+     * queries are in {@link Lane#LONG_PANES}, and such alarms on records in {@link Lane#ALERTS}.
      */
     void moveWatermark(int streamId, long time, long watermark);
+
+    /**
+     * Gives silence alarms, after their {@link #add}, the table whose keys they expect. Before any merge or advance, they must have
+     * a value that answers for every instant from the last advance through that time.
+     */
+    void useTable(Table table, List<Long> alarmIds);
 
     /** Takes in a partial. Every earlier epoch with records has been advanced past. */
     void merge(long epochEnd, Bytes partial);

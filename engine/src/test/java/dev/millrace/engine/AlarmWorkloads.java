@@ -1,8 +1,8 @@
 package dev.millrace.engine;
 
 import java.util.List;
-import java.util.function.IntFunction;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
 
 /** Alarms for {@link EngineBenchmark}: 2M meters on 10,000 feeders, each reporting once a second in a scattered order. */
 final class AlarmWorkloads {
@@ -16,12 +16,18 @@ final class AlarmWorkloads {
 
     static List<Workload> all() {
         return List.of(
-                of("sag-alerts-10000", FEEDERS, i -> "SELECT meter_id, voltage FROM s WHERE voltage < 207 AND feeder_id = " + i),
+                of(
+                        "sag-alerts-10000",
+                        FEEDERS,
+                        i -> "SELECT meter_id, voltage FROM s WHERE voltage < 207 AND feeder_id = " + i),
                 of("sag-1", 1, i -> "ON s PER meter_id" + SAG.formatted(207)),
                 of("sag-100-shared", 100, i -> "ON s PER meter_id" + SAG.formatted(197 + i / 10.0)),
                 of("sag-10000", FEEDERS, i -> "ON s PER meter_id WHERE feeder_id = " + i + SAG.formatted(207)),
-                of("load-10000", FEEDERS, i -> "ON HOP(s, accepted_at, INTERVAL '1 s', INTERVAL '10 s') WHERE feeder_id = " + i
-                        + " RAISE WHEN AVG(kw) > 2.2 FOR 2 SECONDS CLEAR WHEN AVG(kw) < 2"),
+                of(
+                        "load-10000",
+                        FEEDERS,
+                        i -> "ON HOP(s, accepted_at, INTERVAL '1 s', INTERVAL '10 s') WHERE feeder_id = " + i
+                                + " RAISE WHEN AVG(kw) > 2.2 FOR 2 SECONDS CLEAR WHEN AVG(kw) < 2"),
                 of("silence-1", 1, i -> "ON s PER meter_id" + SILENT),
                 of("silence-text-1", 1, i -> "ON s PER serial" + SILENT),
                 of("silence-10000", FEEDERS, i -> "ON s PER meter_id WHERE feeder_id = " + i + SILENT));

@@ -1,6 +1,5 @@
 package dev.millrace.engine;
 
-import java.util.Comparator;
 import dev.millrace.engine.expression.Evaluator;
 import dev.millrace.engine.table.Joins;
 import dev.millrace.engine.table.Tables;
@@ -12,6 +11,7 @@ import dev.millrace.sql.plan.Expr;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -145,7 +145,8 @@ public final class EngineBenchmark {
                 costs.medianBurstMs(2),
                 costs.bursts.get(costs.bursts.size() - 1) / 1e6,
                 addNanos / 1_000_000,
-                graphBytes / 1e6, (liveHeap() - heapBefore) / 1e6,
+                graphBytes / 1e6,
+                (liveHeap() - heapBefore) / 1e6,
                 checkpointCost());
     }
 
@@ -259,7 +260,10 @@ public final class EngineBenchmark {
 
     /** Of the largest shard, once the code is compiled. */
     private String checkpointCost() {
-        WindowShard largest = shards.values().stream().flatMap(List::stream).max(Comparator.comparingInt(shard -> shard.checkpoint().length())).orElseThrow();
+        WindowShard largest = shards.values().stream()
+                .flatMap(List::stream)
+                .max(Comparator.comparingInt(shard -> shard.checkpoint().length()))
+                .orElseThrow();
         long least = Long.MAX_VALUE;
         int bytes = 0;
         for (int i = 0; i < 10; i++) {

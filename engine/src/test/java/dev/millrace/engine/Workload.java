@@ -45,7 +45,8 @@ record Workload(
     static List<Workload> all() {
         return Stream.of(
                         stormsAndProbes(),
-                        AggregateWorkloads.all(), AlarmWorkloads.all(),
+                        AggregateWorkloads.all(),
+                        AlarmWorkloads.all(),
                         new FieldWorkloads(1).all(),
                         new FieldWorkloads(10).all())
                 .flatMap(List::stream)

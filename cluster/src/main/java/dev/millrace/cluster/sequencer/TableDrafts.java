@@ -72,7 +72,8 @@ final class TableDrafts {
         return table == null
                 ? query -> query.streamId() == stream.id()
                 : query -> table.joinedBy().contains(query.streamId())
-                        && Joins.tablesOf(query.plan()).contains(stream.name().key());
+                        && Joins.tablesOf(query.wholePlan())
+                                .contains(stream.name().key());
     }
 
     private @Nullable TableInfo find(StreamInfo stream) {

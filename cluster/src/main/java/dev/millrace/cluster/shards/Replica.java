@@ -6,6 +6,7 @@ import dev.millrace.cluster.delivery.ShardResults;
 import dev.millrace.cluster.log.TickHistory;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Transfers;
+import dev.millrace.cluster.tables.TableHost;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
@@ -43,6 +44,7 @@ final class Replica {
             Environment environment,
             Ticks ticks,
             TickHistory history,
+            TableHost tables,
             CheckpointTransfer transfer,
             long inboxBytes,
             long shardBudget) {}

@@ -9,6 +9,7 @@ import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.runtime.Transfers;
 import dev.millrace.cluster.runtime.WorkQueue;
+import dev.millrace.cluster.tables.TableHost;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
@@ -50,6 +51,7 @@ public final class ShardHost implements Ticks.Listener {
             Messenger messenger,
             Ticks ticks,
             Log log,
+            TableHost tables,
             Transfers transfers,
             Delivery delivery,
             long memoryBytes,
@@ -60,7 +62,12 @@ public final class ShardHost implements Ticks.Listener {
         reruns = new RerunRequests(messenger, environment.clock(), ticks.view(), log.batches());
         checkpointIo = environment.newIoQueue();
         CheckpointTransfer transfer = new CheckpointTransfer(transfers, this::freshCheckpoint);
-        context = new Replica.Context(environment, ticks, log.history(), transfer, memoryBytes / 64, shardBudget);
+        context =
+                new Replica.Context(environment, ticks, log.history(), tables, transfer, memoryBytes / 64, shardBudget);
+        tables.onProgress(() -> replicas.values().stream()
+                .map(Replica::run)
+                .filter(Objects::nonNull)
+                .forEach(ShardRun::onTableProgress));
         messenger.on(LanePartial.class, (from, partial) -> offer(partial));
         messenger.answer(AskRaised.class, AskRaised.Reply.class, (from, request, reply) -> answer(request, reply));
     }

@@ -17,6 +17,7 @@ import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.RegisteredQuery;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +64,7 @@ final class ShardRun {
     private final Pace pace;
     private final Inbox inbox;
     private final Windows windows;
+    private final ExpectedTables tables;
 
     /** The times of the ticks that have been read and are later than {@code advancedTo}. */
     private final Deque<Long> openTickTimes = new ArrayDeque<>();
@@ -73,6 +75,7 @@ final class ShardRun {
     private long checkpointAt;
     private long checkpointGapMs = CHECKPOINT_GAP_MS;
     private boolean readingHistory;
+    private boolean awaitsTable;
     private boolean stopped;
 
     /** The view must have reached the checkpoint's time, and the log must not be cut past it. */
@@ -81,6 +84,7 @@ final class ShardRun {
         this.inbox = inbox;
         ticks = context.ticks();
         history = context.history();
+        tables = new ExpectedTables(ticks.view(), context.tables());
         pace = shard.lane().isHeavy() ? HEAVY : ORDINARY;
         WorkQueue queue = shard.lane().isHeavy()
                 ? context.environment().newBackgroundQueue()
@@ -95,6 +99,7 @@ final class ShardRun {
                     && query.registration().startsAt() <= start.time()
                     && start.time() < query.endsAt()) {
                 windows.add(query.registration());
+                tables.add(query.registration(), start.nextTickIndex() - 1);
             }
         }
         if (start.state().length() > 0) {
@@ -133,6 +138,12 @@ final class ShardRun {
 
     void onCheckpointSize(int bytes) {
         checkpointGapMs = CHECKPOINT_GAP_MS * (1 + bytes / CHECKPOINT_BYTES_PER_GAP);
+    }
+
+    void onTableProgress() {
+        if (awaitsTable) {
+            run();
+        }
     }
 
     void stop() {
@@ -189,6 +200,9 @@ final class ShardRun {
                 readHistory();
                 return;
             }
+            if (!hasTablesFor(tick)) {
+                return;
+            }
             read(tick);
         }
     }
@@ -203,14 +217,26 @@ final class ShardRun {
             for (Tick tick : old) {
                 if (!stopped
                         && tick.index() == nextTickIndex
-                        && tick.index() <= ticks.view().tickIndex()) {
+                        && tick.index() <= ticks.view().tickIndex()
+                        && hasTablesFor(tick)) {
                     read(tick);
                 }
             }
-            if (!old.isEmpty()) {
+            if (!old.isEmpty() && !awaitsTable) {
                 run();
             }
         });
+    }
+
+    private boolean hasTablesFor(Tick tick) {
+        for (Change change : tick.changes()) {
+            if (change instanceof Change.QueryCreated created
+                    && isOurs(created.query().registration())) {
+                tables.add(created.query().registration(), tick.index());
+            }
+        }
+        awaitsTable = !tables.areReady(advancedTo, tick.index());
+        return !awaitsTable;
     }
 
     private void read(Tick tick) {
@@ -221,6 +247,7 @@ final class ShardRun {
                         .expect(new BatchRef(tick.index(), position, tick.acceptedAt(), batch));
             }
         }
+        List<Long> ended = new ArrayList<>(0);
         for (Change change : tick.changes()) {
             if (change instanceof Change.QueryCreated created
                     && isOurs(created.query().registration())) {
@@ -228,12 +255,15 @@ final class ShardRun {
             } else if (change instanceof Change.QueryDropped dropped
                     && dropped.shard().equals(shard)) {
                 windows.end(dropped.queryId(), dropped.endsAt());
+                ended.add(dropped.queryId());
             } else if (change instanceof Change.TimeSkipped skipped) {
                 windows.gap(skipped.gap());
             } else if (change instanceof Change.WatermarkMoved moved && shard.lane() == Lane.LONG_PANES) {
                 windows.moveWatermark(moved);
             }
         }
+        tables.supply(advancedTo, tick.index(), windows::useTable);
+        ended.forEach(tables::remove);
         nextTickIndex++;
         sealedThrough = tick.time();
         openTickTimes.add(tick.time());

@@ -9,6 +9,7 @@ import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.ResultBlock;
 import dev.millrace.engine.WindowShard;
+import dev.millrace.engine.table.Table;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
@@ -72,6 +73,10 @@ final class Windows {
 
     void moveWatermark(Change.WatermarkMoved moved) {
         step(() -> shard.moveWatermark(moved.streamId(), moved.time(), moved.watermark()));
+    }
+
+    void useTable(Table table, List<Long> alarmIds) {
+        step(() -> shard.useTable(table, alarmIds));
     }
 
     void restore(Bytes state) {

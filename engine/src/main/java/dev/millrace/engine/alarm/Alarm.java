@@ -12,7 +12,7 @@ public interface Alarm {
     long NEVER = Long.MAX_VALUE;
 
     /** Returns false if that changed nothing, not even a timer, so that it need not be closed. */
- boolean take(Readings readings);
+    boolean take(Readings readings);
 
     /** Runs the timers, and returns all that changed in the result that ends here. */
     Changes close(long end);

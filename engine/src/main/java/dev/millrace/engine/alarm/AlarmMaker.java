@@ -30,7 +30,7 @@ public final class AlarmMaker {
         KeyFormat keys = readingsFor(plan).keys;
         HoldClock clock = new HoldClock(outages);
         if (plan.rule() instanceof AlarmRule.OnSilence silence) {
-            return new SilenceAlarm(silence, keys, clock, startsAt);
+            return new SilenceAlarm(silence, keys, judge, clock, startsAt);
         }
         AlarmRule.OnCondition rule = (AlarmRule.OnCondition) plan.rule();
         return plan.source() instanceof QueryPlan.Windowed windows

@@ -1,14 +1,12 @@
 package dev.millrace.engine.alarm;
 
-import java.util.LinkedHashMap;
-import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import dev.millrace.engine.RaisedNow;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.AlarmRule;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -59,7 +57,7 @@ abstract class ConditionAlarm implements Alarm {
     private final Judge judge;
     private final Map<Key, KeyState> states = new LinkedHashMap<>();
     private final KeySieve sieve = new KeySieve();
-private Changes changes;
+    private Changes changes;
 
     ConditionAlarm(AlarmRule.OnCondition rule, KeyFormat keys, Judge judge) {
         this.rule = rule;
@@ -81,14 +79,14 @@ private Changes changes;
 
     @Override
     public final boolean take(Readings readings) {
-        int raisingCount = judge.findRaising(rule, readings);
+        int raisingCount = judge.find(rule.raise().condition(), readings.batch);
         if (raisingCount == 0 && states.isEmpty()) {
             return false;
         }
         int[] hashes = readings.hashes();
         boolean touched = false;
         for (int row = 0, next = 0; row < readings.count(); row++) {
-            boolean raises = next < raisingCount && judge.raising[next] == row;
+            boolean raises = next < raisingCount && judge.found[next] == row;
             if (raises || sieve.mayHold(hashes[row])) {
                 take(readings, row, raises);
                 next += raises ? 1 : 0;
@@ -140,7 +138,7 @@ private Changes changes;
             KeyState state = keep(new Key(in.getBytes().toArray()));
             Bytes raisedBy = in.getBytes();
             state.raisedBy = raisedBy.length() == 0 ? null : Bytes.of(raisedBy.toArray());
-            
+
             if (in.getByte() != 0) {
                 beginHold(state, in.getSigned());
                 state.latest = in.getSigned();
@@ -176,8 +174,8 @@ private Changes changes;
             state = states.get(key);
         }
         boolean raised = state != null && state.raisedBy != null;
- boolean awaited = raised ? !raises && judge.clears(rule, readings, row) : raises;
- if (!awaited) {
+        boolean awaited = raised ? !raises && judge.clears(rule, readings, row) : raises;
+        if (!awaited) {
             if (state != null && state.onHold) {
                 breakHold(state);
             }

@@ -1,6 +1,7 @@
 package dev.millrace.engine.alarm;
 
 import dev.millrace.engine.expression.Evaluator;
+import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
@@ -10,17 +11,17 @@ import java.util.stream.IntStream;
 
 /** Evaluates rules over readings, for all of a shard's alarms. */
 final class Judge {
-    /** The rows that {@link #findRaising} found, in order. */
-    final int[] raising = new int[Readings.CAPACITY];
+    /** The rows that {@link #find} found, in order. */
+    final int[] found = new int[ColumnBatch.MAX_ROWS];
 
     private final Evaluator evaluator = new Evaluator();
-    private final int[] everyRow = IntStream.range(0, Readings.CAPACITY).toArray();
+    private final int[] everyRow = IntStream.range(0, ColumnBatch.MAX_ROWS).toArray();
     private final int[] oneRow = new int[1];
     private final ByteWriter values = new ByteWriter();
 
-    /** Returns how many rows meet the condition for raising. */
-    int findRaising(AlarmRule.OnCondition rule, Readings readings) {
-        return evaluator.filter(rule.raise().condition(), readings.batch, everyRow, readings.count(), raising);
+    /** Returns how many rows meet the condition. */
+    int find(Expr condition, ColumnBatch rows) {
+        return evaluator.filter(condition, rows, everyRow, rows.rowCount(), found);
     }
 
     /** Asked only about the rows of raised keys, which are usually few. */

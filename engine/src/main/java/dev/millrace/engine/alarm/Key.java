@@ -1,8 +1,8 @@
 package dev.millrace.engine.alarm;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import dev.millrace.engine.group.GroupKeys;
 import dev.millrace.records.wire.Bytes;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +17,8 @@ final class Key implements Comparable<Key> {
     }
 
     static int hashOf(Bytes key) {
-        return (int) HashCommon.mix(key.length() <= Long.BYTES ? Long.reverseBytes(GroupKeys.prefixOf(key)) : key.checksum());
+        return (int) HashCommon.murmurHash3(
+                key.length() <= Long.BYTES ? Long.reverseBytes(GroupKeys.prefixOf(key)) : key.checksum());
     }
 
     @Override

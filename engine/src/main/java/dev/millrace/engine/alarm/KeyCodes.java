@@ -37,6 +37,11 @@ final class KeyCodes {
         return code;
     }
 
+    /** As {@link #codeOf}, but a long key that has no code gets one that no key has. */
+    long find(Bytes key) {
+        return key.length() <= Long.BYTES ? GroupKeys.prefixOf(key) : codesOfLongKeys.getOrDefault(key, -1);
+    }
+
     void release(long code) {
         if (isNumbered(code)) {
             codesOfLongKeys.removeLong(longKeys.remove(code));

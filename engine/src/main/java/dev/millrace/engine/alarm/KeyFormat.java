@@ -9,20 +9,27 @@ import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Takes keys of some types from rows to bytes, and from bytes to a result's values. */
 final class KeyFormat {
     private final ColumnBatch decoded;
+    private final int[] firstColumns;
     private final ByteWriter encoded = new ByteWriter();
 
     KeyFormat(List<ColumnType> types) {
         decoded = new ColumnBatch(types, 1);
+        firstColumns = IntStream.range(0, types.size()).toArray();
     }
 
     /** The key in a row's first columns. It lasts until the next call. */
     Bytes encode(ColumnBatch batch, int row) {
+        return encode(batch, firstColumns, row);
+    }
+
+    Bytes encode(ColumnBatch batch, int[] columns, int row) {
         encoded.truncate(0);
-        for (int column = 0; column < decoded.columnCount(); column++) {
+        for (int column : columns) {
             ColumnVector values = batch.column(column);
             if (values.isNull(row)) {
                 GroupKeys.putNull(encoded);

@@ -7,10 +7,10 @@ import java.util.Collection;
  * may share a bit, and a bit outlasts its key until the sieve is made again.
  */
 final class KeySieve {
-    
 
     /** At least one for each key that has been added, so that few bits are set. */
-private long[] words = new long[1];
+    private long[] words = new long[1];
+
     private int added;
 
     boolean mayHold(int hash) {
@@ -23,7 +23,7 @@ private long[] words = new long[1];
             set(key);
             return;
         }
-        words = new long[4 * Integer.highestOneBit(all.size()) ];
+        words = new long[4 * Integer.highestOneBit(all.size())];
         added = all.size();
         all.forEach(this::set);
     }

@@ -4,9 +4,7 @@ import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteReader;
-import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** A block of one source's rows, decoded once for all the alarms that read them. */
 public final class Readings {
@@ -36,13 +34,13 @@ public final class Readings {
     }
 
     /** Reads one row in the encoding of {@link ResultValues}. */
- public void add(ByteReader in) {
+    public void add(ByteReader in) {
         int row = count();
         for (int column = 0; column < batch.columnCount(); column++) {
             ResultValues.read(in, batch.column(column), row);
         }
         batch.setRowCount(row + 1);
-        }
+    }
 
     public boolean isFull() {
         return count() == CAPACITY;

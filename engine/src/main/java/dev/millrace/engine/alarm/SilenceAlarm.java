@@ -1,6 +1,8 @@
 package dev.millrace.engine.alarm;
 
 import dev.millrace.engine.RaisedNow;
+import dev.millrace.records.ColumnBatch;
+import dev.millrace.records.ColumnVector;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
@@ -8,9 +10,15 @@ import dev.millrace.sql.plan.AlarmRule;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongPriorityQueue;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Raises a key that has sent nothing for a time, and clears it at its next record.
@@ -18,27 +26,36 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
  * <p>A record only notes when its key was heard. Each key that is not raised has one timer, which is not moved by records. When
  * it runs out, the key is either raised or given a new timer from when it was last heard.
  */
-final class SilenceAlarm implements Alarm {
+public final class SilenceAlarm implements Alarm {
     private static final long UNKNOWN = Long.MIN_VALUE;
 
     private final long holdMs;
     private final KeyFormat keys;
     private final HoldClock clock;
+    private final Judge judge;
+    private final AlarmRule.@Nullable Roster roster;
     private final KeyCodes codes = new KeyCodes();
     private final Long2LongOpenHashMap heardAt = new Long2LongOpenHashMap(0);
     private final Long2LongOpenHashMap raisedAt = new Long2LongOpenHashMap(0);
 
     /** The keys that are not raised, each under a time at or before the one at which it was last heard. */
-    private final Long2ObjectSortedMap<LongArrayList> timers = new Long2ObjectRBTreeMap<>();
+    private final Long2ObjectMap<LongArrayList> timers = new Long2ObjectOpenHashMap<>(0);
+
+    private final LongPriorityQueue timerTimes = new LongHeapPriorityQueue();
+
+    /** The keys that left the table, and whose timers have yet to run out. */
+    private final LongSet departed = new LongOpenHashSet(0);
 
     private Changes changes;
 
-/** Only written, so that the compiler keeps the reads that warm the cache. */
- long warmed;
+    /** Only written, so that the compiler keeps the reads that warm the cache. */
+    long warmed;
 
-    SilenceAlarm(AlarmRule.OnSilence rule, KeyFormat keys, HoldClock clock, long startsAt) {
+    SilenceAlarm(AlarmRule.OnSilence rule, KeyFormat keys, Judge judge, HoldClock clock, long startsAt) {
         holdMs = rule.holdMs();
         this.keys = keys;
+        roster = rule.roster();
+        this.judge = judge;
         this.clock = clock;
         changes = new Changes(keys);
         heardAt.defaultReturnValue(UNKNOWN);
@@ -51,7 +68,8 @@ final class SilenceAlarm implements Alarm {
     public boolean take(Readings readings) {
         long[] rowCodes = readings.scratch;
         for (int row = 0; row < readings.count(); row++) {
-            rowCodes[row] = codes.codeOf(keys.encode(readings.batch, row));
+            Bytes key = keys.encode(readings.batch, row);
+            rowCodes[row] = roster == null ? codes.codeOf(key) : codes.find(key);
         }
         // In a loop of their own, so that the cache misses overlap.
         for (int row = 0; row < readings.count(); row++) {
@@ -59,9 +77,27 @@ final class SilenceAlarm implements Alarm {
         }
         boolean touched = false;
         for (int row = 0; row < readings.count(); row++) {
-            touched |= hear(rowCodes[row], clock.timeOf(readings, row));
+            if (roster == null || heardAt.containsKey(rowCodes[row])) {
+                touched |= hear(rowCodes[row], clock.timeOf(readings, row));
+            }
         }
         return touched;
+    }
+
+    /** Takes rows of the table that are in force from this time. A key is expected from then, or else no longer. */
+    public void takeTableRows(ColumnBatch rows, int[] keyColumns, long since) {
+        int foundCount = judge.find(Objects.requireNonNull(roster).condition(), rows);
+        ColumnVector deleted = rows.column(rows.columnCount() - 1);
+        for (int row = 0, next = 0; row < rows.rowCount() && (next < foundCount || !heardAt.isEmpty()); row++) {
+            boolean meets = next < foundCount && judge.found[next] == row;
+            next += meets ? 1 : 0;
+            Bytes key = keys.encode(rows, keyColumns, row);
+            if (meets && (deleted.isNull(row) || deleted.longs[row] == 0)) {
+                expect(codes.codeOf(key), since);
+            } else {
+                forget(codes.find(key), since - 1);
+            }
+        }
     }
 
     @Override
@@ -114,6 +150,7 @@ final class SilenceAlarm implements Alarm {
     public void read(ByteReader in) {
         heardAt.clear();
         timers.clear();
+        timerTimes.clear();
         // Keys come in the order of a table's slots, which would crowd one end of a table that grew as they came.
         heardAt.ensureCapacity(in.getCount());
         LongArrayList raised = new LongArrayList();
@@ -163,12 +200,35 @@ final class SilenceAlarm implements Alarm {
         changes.add(codes.keyOf(code), false, time, since, Bytes.EMPTY);
     }
 
+    private void expect(long code, long since) {
+        if (heardAt.putIfAbsent(code, since) == UNKNOWN && !departed.remove(code)) {
+            setTimer(code, since);
+        }
+    }
+
+    private void forget(long code, long time) {
+        long heard = heardAt.remove(code);
+        if (raisedAt.containsKey(code)) {
+            raisedAt.remove(code);
+            changes.add(codes.keyOf(code), false, time, heard, Bytes.EMPTY);
+            codes.release(code);
+        } else if (heard != UNKNOWN) {
+            departed.add(code);
+        }
+    }
+
     private void setTimer(long code, long since) {
-        timers.computeIfAbsent(since, absent -> new LongArrayList(1)).add(code);
+        LongArrayList together = timers.get(since);
+        if (together == null) {
+            together = new LongArrayList(1);
+            timers.put(since, together);
+            timerTimes.enqueue(since);
+        }
+        together.add(code);
     }
 
     private long firstDueAt() {
-        return timers.isEmpty() ? NEVER : clock.dueAt(timers.firstLongKey(), holdMs);
+        return timers.isEmpty() ? NEVER : clock.dueAt(timerTimes.firstLong(), holdMs);
     }
 
     /** Raises the keys that are due at each instant together, in order. */
@@ -176,11 +236,14 @@ final class SilenceAlarm implements Alarm {
         for (long dueAt = firstDueAt(); dueAt < reached; dueAt = firstDueAt()) {
             LongArrayList silent = new LongArrayList();
             while (firstDueAt() == dueAt) {
-                long since = timers.firstLongKey();
+                long since = timerTimes.dequeueLong();
                 timers.remove(since).forEach(code -> {
                     long heard = heardAt.get(code);
                     if (heard == since) {
                         silent.add(code);
+                    } else if (heard == UNKNOWN) {
+                        departed.remove(code);
+                        codes.release(code);
                     } else {
                         setTimer(code, heard);
                     }

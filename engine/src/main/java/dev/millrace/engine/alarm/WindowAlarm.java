@@ -26,7 +26,8 @@ final class WindowAlarm extends ConditionAlarm {
 
     @Override
     void catchUp(KeyState state, long time) {
-        if (state.latest + slideMs < time) {
+        // Half a slide to spare, since a day in a time zone may have 25 hours.
+        if (state.latest + slideMs + slideMs / 2 < time) {
             breakHold(state);
         }
     }

@@ -1,5 +1,6 @@
 package dev.millrace.engine.measured;
 
+import dev.millrace.engine.table.Table;
 import dev.millrace.engine.BlockBuilder;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.QueryStop;
@@ -79,6 +80,11 @@ public final class TwoClockShard implements WindowShard {
         if (stream != null) {
             stream.moveWatermark(time, watermark);
         }
+    }
+
+    @Override
+    public void useTable(Table table, List<Long> alarmIds) {
+        onArrival.useTable(table, alarmIds);
     }
 
     @Override

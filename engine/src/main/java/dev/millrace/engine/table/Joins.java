@@ -9,6 +9,7 @@ import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.Limits;
 import dev.millrace.records.Schema;
+import dev.millrace.sql.plan.AlarmRule;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.TableLookup;
@@ -18,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -60,6 +62,7 @@ public final class Joins {
     /** The keys of the names of the tables that a plan reads. */
     public static Set<String> tablesOf(QueryPlan plan) {
         Set<String> tables = new TreeSet<>();
+        Optional.ofNullable(AlarmRule.Roster.of(plan)).ifPresent(roster -> tables.add(roster.table()));
         addTables(plan.source().filter(), tables);
         FoldShape.of(plan.source()).expressions().forEach(expr -> addTables(expr, tables));
         return tables;

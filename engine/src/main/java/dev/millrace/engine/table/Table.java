@@ -94,6 +94,12 @@ public final class Table {
         }
     }
 
+    /** The instant since which the first later change is in force, or Long.MAX_VALUE if it has none. */
+    public long nextChangeAfter(long time) {
+        int next = versionAt(time) + 1;
+        return next > versions.newest() ? Long.MAX_VALUE : versions.times()[next];
+    }
+
     /** Changes come in order of time. */
     public Table with(TableChange change) {
         Invariants.check(change.since() >= versions.times()[versions.newest()], "a table's changes come in order");

@@ -6,22 +6,21 @@ import dev.millrace.engine.alarm.AlarmMaker;
 import dev.millrace.engine.alarm.Changes;
 import dev.millrace.engine.alarm.Outages;
 import dev.millrace.engine.alarm.Readings;
+import dev.millrace.engine.alarm.SilenceAlarm;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.records.Limits;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
+import dev.millrace.sql.plan.AlarmRule;
 import dev.millrace.sql.plan.QueryPlan;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A shard's alarms. It feeds them their sources' rows, wakes them for their timers, and gives out their changes. */
@@ -30,13 +29,14 @@ final class Alarms {
     record Saved(List<Gap> outages, Bytes states) {}
 
     final Outages outages = new Outages();
+    final Rosters rosters = new Rosters();
     private final Results results;
     private final Map<Long, StandingAlarm> byId = new TreeMap<>();
     private final TreeSet<StandingAlarm> byTimer =
             new TreeSet<>(Comparator.<StandingAlarm>comparingLong(alarm -> alarm.timerEnd)
                     .thenComparingLong(alarm -> alarm.query.id));
     private final List<StandingAlarm> toClose = new ArrayList<>();
-private final List<StandingAlarm> readers = new ArrayList<>();
+    private final List<StandingAlarm> readers = new ArrayList<>();
 
     /** Made for the first alarm, since most shards never have one. */
     private @Nullable AlarmMaker maker;
@@ -49,6 +49,9 @@ private final List<StandingAlarm> readers = new ArrayList<>();
         StandingAlarm alarm = new StandingAlarm(query, maker().make(plan, query.startsAt), maker().readingsFor(plan));
         query.alarm = alarm;
         byId.put(query.id, alarm);
+        if (AlarmRule.Roster.of(plan) != null) {
+            rosters.add(alarm, (SilenceAlarm) alarm.keys);
+        }
         resetTimer(alarm);
     }
 
@@ -58,6 +61,7 @@ private final List<StandingAlarm> readers = new ArrayList<>();
         if (alarm != null) {
             byTimer.remove(alarm);
             byId.remove(query.id);
+            rosters.remove(query.id);
             query.alarm = null;
         }
     }
@@ -93,14 +97,23 @@ private final List<StandingAlarm> readers = new ArrayList<>();
         }
     }
 
-    /** No timer needs a result that ends before this. */
+    /** No timer or table needs a result that ends before this. */
     long nextEnd() {
+        return Math.min(firstTimerEnd(), rosters.nextEnd());
+    }
+
+    private long firstTimerEnd() {
         return byTimer.isEmpty() ? Alarm.NEVER : byTimer.first().timerEnd;
     }
 
     /** Gives the changes of the results that end here, once every source has given its rows. */
     void close(long end, Consumer<StandingQuery> onStop) {
-        while (nextEnd() <= end) {
+        if (rosters.nextEnd() <= end) {
+            rosters.apply(this::closeSoon);
+            // A fault in the condition on a table belongs to no record, and only leaves its row out.
+            maker().takeFaults();
+        }
+        while (firstTimerEnd() <= end) {
             StandingAlarm alarm = byTimer.pollFirst();
             alarm.timerEnd = Alarm.NEVER;
             closeSoon(alarm);
@@ -136,7 +149,8 @@ private final List<StandingAlarm> readers = new ArrayList<>();
     }
 
     /** Called once the checkpoint's stops are known. */
-    void restore(Saved saved) {
+    void restore(Saved saved, long time) {
+        rosters.passTime(time);
         saved.outages().forEach(outages::add);
         List.copyOf(byId.values()).stream().filter(alarm -> alarm.query.stopped).forEach(alarm -> remove(alarm.query));
         for (ByteReader in = new ByteReader(saved.states()); in.remaining() > 0; ) {

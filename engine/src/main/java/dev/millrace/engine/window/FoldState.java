@@ -15,8 +15,6 @@ abstract class FoldState {
     /** In order of id. */
     final List<StandingQuery> queries = new ArrayList<>(1);
 
-    
-
     /** How many of the queries are on the schedule. With none, the fold keeps no rows. */
     int scheduledCount;
 

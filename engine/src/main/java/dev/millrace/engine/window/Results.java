@@ -20,7 +20,7 @@ final class Results {
     final WindowLimits limits;
     final WorkMeter work = new WorkMeter();
     final TickRows tickRows = new TickRows();
-final Alarms alarms = new Alarms(this);
+    final Alarms alarms = new Alarms(this);
     final Gaps gaps = new Gaps();
     private final Long2LongOpenHashMap faults = new Long2LongOpenHashMap();
     private final NavigableMap<Long, QueryStop> stops = new TreeMap<>();

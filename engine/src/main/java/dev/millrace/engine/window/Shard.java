@@ -9,6 +9,7 @@ import dev.millrace.engine.WindowShard;
 import dev.millrace.engine.sharing.FoldIdentity;
 import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.engine.sharing.PartialEntry;
+import dev.millrace.engine.table.Table;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.WindowGrid;
 import dev.millrace.records.Invariants;
@@ -78,7 +79,6 @@ public final class Shard implements WindowShard {
         fold.queries.add(query);
         if (whole instanceof QueryPlan.Alarm alarm) {
             results.alarms.add(query, alarm);
-            
         }
     }
 
@@ -99,6 +99,11 @@ public final class Shard implements WindowShard {
 
     @Override
     public void moveWatermark(int streamId, long time, long watermark) {}
+
+    @Override
+    public void useTable(Table table, List<Long> alarmIds) {
+        results.alarms.rosters.useTable(table, alarmIds);
+    }
 
     @Override
     public void merge(long epochEnd, Bytes partial) {
@@ -214,7 +219,7 @@ public final class Shard implements WindowShard {
         for (ByteReader in = new ByteReader(checkpoint.folds()); in.remaining() > 0; ) {
             restoreFold(in, checkpoint.time());
         }
-        results.alarms.restore(checkpoint.alarms());
+        results.alarms.restore(checkpoint.alarms(), checkpoint.time());
         closeThrough(checkpoint.time());
     }
 

@@ -5,9 +5,9 @@ import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /** One fold's rows of one tick, put in offset order with no object for each. One serves a whole shard. */
 final class TickRows {
@@ -26,7 +26,8 @@ final class TickRows {
         for (ByteReader in = new ByteReader(entries); in.remaining() > 0; in.getBytes()) {
             long offset = in.getUnsigned();
             firstOffset = places.isEmpty() ? offset : firstOffset;
-            long place = ((long) Math.toIntExact(offset - firstOffset) << Integer.SIZE) | (entries.length() - in.remaining());
+            long place = ((long) Math.toIntExact(offset - firstOffset) << Integer.SIZE)
+                    | (entries.length() - in.remaining());
             rising &= places.isEmpty() || place > places.topLong();
             places.add(place);
         }

@@ -4,11 +4,14 @@ import dev.millrace.simulator.history.AlarmSpec;
 import dev.millrace.simulator.history.History;
 import dev.millrace.simulator.history.Life;
 import dev.millrace.simulator.history.QuerySpec;
+import dev.millrace.simulator.history.Row;
+import dev.millrace.simulator.history.TableWrite;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** One alarm, run a millisecond at a time with a stopwatch for each key. It shares no code with the engine. */
@@ -51,16 +54,30 @@ final class SerialAlarm {
         if (spec.silence() && spec.key() == QuerySpec.Grouping.NONE) {
             take(new Reading(0, List.of(), false, false, 0), life.startsAt(), true);
         }
-        for (long now = life.startsAt();
-                now < life.endsAt() && (readings.higherKey(now) != null || !timing().isEmpty());
-                now++) {
+        List<TableWrite> writes = history.tableWrites;
+        long lastInput = Math.max(
+                readings.isEmpty() ? 0 : readings.lastKey(),
+                writes.stream().mapToLong(TableWrite::since).max().orElse(0));
+        if (spec.expectsTable()) {
+            LongStream.range(0, Row.KEYS).forEach(k -> followTable(k, life.startsAt(), writes));
+        }
+        for (long now = life.startsAt(); now < life.endsAt() && (now < lastInput || !timing().isEmpty()); now++) {
             boolean running = !history.hasGapIn(now, now + 1);
             for (Reading reading : readings.getOrDefault(now + 1, List.of())) {
-                take(reading, now, running);
+                if (!spec.expectsTable() || keys.containsKey(reading.rank())) {
+                    take(reading, now, running);
+                }
+            }
+            for (int i = 0; spec.expectsTable() && i < writes.size(); i++) {
+                if (writes.get(i).since() == now + 1) {
+                    followTable(writes.get(i).k(), now + 1, writes.subList(0, i + 1));
+                }
             }
             for (KeyState state : running ? timing() : List.<KeyState>of()) {
-                changeIfDue(state, now);
-                state.elapsedMs++;
+                if (state.since <= now) {
+                    changeIfDue(state, now);
+                    state.elapsedMs++;
+                }
             }
             endResult(now + 1);
         }
@@ -82,6 +99,21 @@ final class SerialAlarm {
             endResult(end);
         }
         return results;
+    }
+
+    private void followTable(long k, long since, List<TableWrite> writes) {
+        Long feeder = TableWrite.feederAt(since, k, writes);
+        KeyState state = keys.get(k);
+        if (feeder != null && feeder != 1) {
+            if (state == null) {
+                take(new Reading(k, List.of(k), false, false, 0), since, true);
+            }
+        } else if (state != null) {
+            keys.remove(k);
+            if (state.raised) {
+                change(state, since - 1);
+            }
+        }
     }
 
     private List<KeyState> timing() {

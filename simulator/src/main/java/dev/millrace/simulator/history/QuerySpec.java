@@ -17,9 +17,6 @@ public record QuerySpec(
         @Nullable Window window,
         @Nullable AlarmSpec alarm,
         long retentionMs) {
-    public QuerySpec(String name, StreamSpec stream, Filter filter, @Nullable Window window, long retentionMs) {
-        this(name, stream, filter, window, null, retentionMs);
-    }
 
     public record Filter(String sql, Predicate<Row> test) {}
 
@@ -45,7 +42,7 @@ public record QuerySpec(
                     : "HOP(%s, accepted_at, %s, %s)"
                             .formatted(stream.name(), interval(window.slideMs()), interval(window.sizeMs()));
             return "CREATE ALARM " + name + StreamSpec.optionsFor(retentionMs) + " ON " + source
-                    + alarm.sql(filter.sql(), window != null);
+                    + alarm.sql(join.sql(filter.sql()), window != null);
         }
         String head = "CREATE QUERY " + name + StreamSpec.optionsFor(retentionMs) + " AS SELECT ";
         if (window == null) {

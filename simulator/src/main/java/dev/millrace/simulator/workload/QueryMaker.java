@@ -1,8 +1,8 @@
 package dev.millrace.simulator.workload;
 
 import dev.millrace.simulator.fleet.Dice;
-import dev.millrace.simulator.history.JoinSpec;
 import dev.millrace.simulator.history.AlarmSpec;
+import dev.millrace.simulator.history.JoinSpec;
 import dev.millrace.simulator.history.QuerySpec;
 import dev.millrace.simulator.history.StreamSpec;
 import java.util.List;
@@ -35,8 +35,14 @@ final class QueryMaker {
         QuerySpec.Window window = dice.chance(0.3) ? window() : null;
         QuerySpec.Grouping key = window != null ? window.grouping() : dice.oneOf(List.of(QuerySpec.Grouping.values()));
         boolean silence = window == null && dice.chance(0.5);
-        AlarmSpec alarm = new AlarmSpec(key, silence, silence ? dice.anyScale(20, 4000) : holdMs(), holdMs());
-        return new QuerySpec(name, dice.oneOf(streams), filter(), window, alarm, retentionMs);
+        boolean expectsTable = silence && hasTable && dice.chance(0.6);
+        AlarmSpec alarm = new AlarmSpec(
+                expectsTable ? QuerySpec.Grouping.BY_K : key,
+                silence,
+                expectsTable,
+                silence ? dice.anyScale(20, 4000) : holdMs(),
+                holdMs());
+        return new QuerySpec(name, dice.oneOf(streams), filter(), join(), window, alarm, retentionMs);
     }
 
     private long holdMs() {

@@ -81,10 +81,12 @@ alarm
     : ON source (AS? alias=name)?? join*
       (PER keys+=alarmKey (',' keys+=alarmKey)*)?
       (WHERE where=condition)?
-      RAISE WHEN (SILENT silence=hold | raise=trigger)
+      RAISE WHEN (SILENT silence=hold roster? | raise=trigger)
       (CLEAR WHEN clear=trigger)?
       (REPORT item (',' item)*)?
     ;
+
+roster : EXPECTING table=name (WHERE where=condition)? ;
 
 alarmKey : value (AS name)? ;
 
@@ -132,7 +134,7 @@ branch : WHEN when=condition THEN then=condition ;
 
 name
     : IDENTIFIER | QUOTED_NAME
-    | ALARM | CLEAR | FOR | ON | PER | RAISE | REPORT | SILENT
+    | ALARM | CLEAR | EXPECTING | FOR | ON | PER | RAISE | REPORT | SILENT
     | BY | CAST | CREATE | DESCRIPTOR | DROP | END | ESCAPE | INTERVAL | QUERY | STREAM | TABLE | TIMESTAMP | UNIT
     | CROSS | DELETE | ENFORCED | FULL | INNER | INSERT | INTO | JOIN | KEY | LEFT | NATURAL | ON | OUTER | PRIMARY | RIGHT
     | SET | UPDATE | UPSERT | USING | VALUES
@@ -200,6 +202,7 @@ WITHIN : 'WITHIN' ;
 // Words of alarms, which work as names too.
 ALARM : 'ALARM' ;
 CLEAR : 'CLEAR' ;
+EXPECTING : 'EXPECTING' ;
 FOR : 'FOR' ;
 ON : 'ON' ;
 PER : 'PER' ;

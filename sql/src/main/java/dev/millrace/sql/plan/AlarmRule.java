@@ -24,5 +24,22 @@ public sealed interface AlarmRule {
     record OnCondition(int keyCount, @Nullable Measured measured, Trigger raise, Trigger clear, List<Expr> report)
             implements AlarmRule {}
 
-    record OnSilence(int keyCount, @Nullable Measured measured, long holdMs) implements AlarmRule {}
+    record OnSilence(
+            int keyCount,
+            @Nullable Measured measured,
+            long holdMs,
+            @Nullable Roster roster) implements AlarmRule {}
+
+    /**
+     * The keys to expect, in place of those that were seen: the primary keys of a table's rows that meet a condition.
+     *
+     * @param table the key of its name
+     */
+    record Roster(String table, Expr condition) {
+        public static @Nullable Roster of(QueryPlan plan) {
+            return (plan instanceof QueryPlan.Alarm alarm && alarm.rule() instanceof OnSilence silence)
+                    ? silence.roster()
+                    : null;
+        }
+    }
 }

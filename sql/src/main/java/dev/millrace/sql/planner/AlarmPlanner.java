@@ -42,9 +42,9 @@ final class AlarmPlanner {
 
     private final AlarmContext alarm;
     private final StreamColumns columns;
-
     private final PlanBudget budget;
     private final Sources sources;
+    private final Function<NameContext, Schema> tables;
     private final Grouping grouping;
     private final Scope scope;
     private final boolean windowed;
@@ -63,8 +63,8 @@ final class AlarmPlanner {
             PlanBudget budget) {
         this.alarm = alarm;
         this.columns = columns;
-
         this.budget = budget;
+        this.tables = tables;
         sources = new Sources(alarm.alias != null ? Tokens.name(alarm.alias) : stream, columns, budget);
         grouping = new Grouping(columns, sources);
         scope = new Scope(sources, columns, grouping, budget);
@@ -95,7 +95,11 @@ final class AlarmPlanner {
     }
 
     List<Statement.JoinedTable> tables() {
-        return sources.tables();
+        List<Statement.JoinedTable> read = new ArrayList<>(sources.tables());
+        if (alarm.roster() != null) {
+            read.add(new Statement.JoinedTable(Tokens.name(alarm.roster().table), tables.apply(alarm.roster().table)));
+        }
+        return read;
     }
 
     private QueryPlan windowsOf(Expr filter) {
@@ -136,7 +140,10 @@ final class AlarmPlanner {
         if (holdMs == 0) {
             throw SqlErrors.bad(alarm.silence.start, "a silence must be longer than zero");
         }
-        return new AlarmRule.OnSilence(keys.size(), measured(), holdMs);
+        AlarmRule.Roster roster = alarm.roster() == null
+                ? null
+                : RosterPlanner.plan(alarm.roster(), tables.apply(alarm.roster().table), keys, budget);
+        return new AlarmRule.OnSilence(keys.size(), measured(), holdMs, roster);
     }
 
     private AlarmRule planConditions() {

@@ -1,0 +1,80 @@
+package dev.millrace.cluster.shards;
+
+import dev.millrace.cluster.tables.TableHost;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.TableInfo;
+import dev.millrace.engine.RegisteredQuery;
+import dev.millrace.engine.table.Table;
+import dev.millrace.sql.plan.AlarmRule;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The tables whose keys a shard's silence alarms expect. The shard reads no tick until this node has them through it. */
+final class ExpectedTables {
+    /** A table that the catalog has forgotten. The shard is then behind the log's cut, and waits for a checkpoint. */
+    private static final int FORGOTTEN = -1;
+
+    private static final class Followed {
+        final Set<Long> alarmIds = new TreeSet<>();
+
+        /** The value that all of them have been given. */
+        @Nullable
+        Table given;
+    }
+
+    private final ClusterView view;
+    private final TableHost tables;
+    private final Map<Integer, Followed> byTableId = new TreeMap<>();
+
+    ExpectedTables(ClusterView view, TableHost tables) {
+        this.view = view;
+        this.tables = tables;
+    }
+
+    /** For a query that is live at this tick. It may be added again. */
+    void add(RegisteredQuery query, long tickIndex) {
+        AlarmRule.Roster roster = query.isAlarm() ? AlarmRule.Roster.of(query.wholePlan()) : null;
+        if (roster != null) {
+            Followed followed = byTableId.computeIfAbsent(idOf(roster.table(), tickIndex), id -> new Followed());
+            followed.alarmIds.add(query.id());
+            followed.given = null;
+        }
+    }
+
+    void remove(long queryId) {
+        byTableId.values().removeIf(followed -> followed.alarmIds.remove(queryId) && followed.alarmIds.isEmpty());
+    }
+
+    /** Whether every table has its changes from this time through this tick. */
+    boolean areReady(long time, long tickIndex) {
+        return byTableId.isEmpty()
+                || byTableId.keySet().stream().allMatch(id -> tables.asOf(id, tickIndex, time) != null);
+    }
+
+    /** Gives the tables that have changed, once they are ready. */
+    @SuppressWarnings("ReferenceEquality") // A table is a value, and each change makes another.
+    void supply(long time, long tickIndex, BiConsumer<Table, List<Long>> shard) {
+        byTableId.forEach((id, followed) -> {
+            Table table = Objects.requireNonNull(tables.asOf(id, tickIndex, time));
+            if (table != followed.given) {
+                followed.given = table;
+                shard.accept(table, List.copyOf(followed.alarmIds));
+            }
+        });
+    }
+
+    private int idOf(String name, long tickIndex) {
+        return view.catalog().tables().stream()
+                .filter(table -> table.createdByTick() <= tickIndex
+                        && view.catalog().stream(table.id()).name().key().equals(name))
+                .mapToInt(TableInfo::id)
+                .max()
+                .orElse(FORGOTTEN);
+    }
+}
