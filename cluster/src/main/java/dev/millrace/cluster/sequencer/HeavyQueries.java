@@ -62,8 +62,9 @@ final class HeavyQueries {
      * a second or two, in which a few such queries at once would stall everybody.
      */
     boolean suspects(RegisteredQuery query) {
-        if (byId.isEmpty()) {
-            return false;
+        // An alarm could not come back, since no understudy can rebuild its keys.
+if (byId.isEmpty() || query.isAlarm()) {
+return false;
         }
         Grouping grouping = Grouping.of(query);
         return !grouping.keys().isEmpty() && groupingCounts.containsKey(grouping);
