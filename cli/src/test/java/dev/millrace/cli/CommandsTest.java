@@ -73,6 +73,7 @@ class CommandsTest {
         assertThat(succeed("tail", url, "big", "--from-start", "-n1"))
                 .hasLineCount(2)
                 .contains("big  k=2  note=\"é\\nx\"", "k=3  note=null");
+        raiseAnAlarm(url);
         succeed("sql", url, "DROP QUERY big");
         assertThat(succeed("tail", url, "big", "--after=0", "--json"))
                 .hasLineCount(1)
@@ -102,6 +103,27 @@ class CommandsTest {
             assertThat(client.readLog("s_late", 0, late::add)).isEqualTo(4);
             assertThat(late).singleElement().asString().contains("\"kw\":8,\"_offset\":3");
         }
+    }
+
+    private void raiseAnAlarm(String url) throws IOException {
+        assertThat(succeed("sql", url, """
+                CREATE STREAM volts (k INT, v INT); CREATE ALARM low ON volts PER k RAISE WHEN v < 207;
+                CREATE QUERY few AS SELECT k FROM TUMBLE(volts, accepted_at, INTERVAL '1 s')
+                GROUP BY window_end, k HAVING COUNT(*) < 10""")).contains("RAISE WHEN SILENT");
+        succeed(
+                "ingest",
+                url,
+                "volts",
+                Files.writeString(dir.resolve("volts.csv"), "k,v\n1,200\n2,201\n1,230\n")
+                        .toString());
+        assertThat(succeed("alarms", url))
+                .hasLineCount(1)
+                .contains("low  [raised now]  k=2  alarm=\"raised\"", "v=201");
+        assertFails(run("alarms", url, "few"), 1, "not an alarm");
+        succeed("sql", url, "DROP ALARM low");
+        assertThat(succeed("tail", url, "low", "--raised", "--json"))
+                .hasLineCount(1)
+                .contains("\"raised\":[]");
     }
 
     @Test

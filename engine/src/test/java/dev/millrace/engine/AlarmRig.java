@@ -1,8 +1,9 @@
 package dev.millrace.engine;
 
+import dev.millrace.engine.measured.TwoClockShard;
 import dev.millrace.engine.time.Gap;
-import dev.millrace.engine.window.Shard;
 import dev.millrace.engine.window.WindowLimits;
+import dev.millrace.records.Watermark;
 import dev.millrace.records.wire.Bytes;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -22,6 +23,7 @@ final class AlarmRig {
     private final Map<Long, List<Window>> windows = new HashMap<>();
     private WindowShard shard;
     private long offset;
+    private long watermark;
 
     AlarmRig(String columns, String definition) {
         this(columns, definition, 0, WindowLimits.DEFAULT);
@@ -43,11 +45,20 @@ final class AlarmRig {
         long epochEnd = alarm.lane().epochEnd(START + time);
         advanceTo(alarm.lane().epochStart(START + time) - START);
         MegaGraph.Fold fold = graph.open(alarm.lane(), epochEnd);
+        Watermark rule = stream.schema().watermark();
+        long judgedBy = rule == null || rule.followsData() ? watermark : rule.behind(START + time);
         graph.fold(
-                new LoggedRows(0, stream.schema(), START + time, offset, stream.encode(List.of(rows)), new int[0]),
+                new LoggedRows(
+                        0, stream.schema(), START + time, offset, stream.encode(List.of(rows)), new int[0], judgedBy),
                 List.of(fold));
         offset += rows.length;
         shard.merge(epochEnd, fold.finish().get(0));
+        return this;
+    }
+
+    AlarmRig moveWatermark(long time, long to) {
+        watermark = START + to;
+        shard.moveWatermark(0, START + time, watermark);
         return this;
     }
 
@@ -103,7 +114,7 @@ final class AlarmRig {
     }
 
     private WindowShard newShard() {
-        WindowShard fresh = new Shard(alarm.lane(), limits);
+        WindowShard fresh = new TwoClockShard(alarm.lane(), limits);
         fresh.add(alarm);
         return fresh;
     }

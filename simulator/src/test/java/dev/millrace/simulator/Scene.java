@@ -101,7 +101,7 @@ final class Scene {
         return reply.join();
     }
 
-    private void awaitReady() {
+    void awaitReady() {
         CompletableFuture<Boolean> ready = new CompletableFuture<>();
         new Operator(fleet).whenReady(() -> ready.complete(true));
         await(ready);

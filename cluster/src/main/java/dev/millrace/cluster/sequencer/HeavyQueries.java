@@ -63,8 +63,8 @@ final class HeavyQueries {
      */
     boolean suspects(RegisteredQuery query) {
         // An alarm could not come back, since no understudy can rebuild its keys.
-if (byId.isEmpty() || query.isAlarm()) {
-return false;
+        if (byId.isEmpty() || query.isAlarm()) {
+            return false;
         }
         Grouping grouping = Grouping.of(query);
         return !grouping.keys().isEmpty() && groupingCounts.containsKey(grouping);

@@ -258,7 +258,8 @@ final class ShardRun {
                 ended.add(dropped.queryId());
             } else if (change instanceof Change.TimeSkipped skipped) {
                 windows.gap(skipped.gap());
-            } else if (change instanceof Change.WatermarkMoved moved && shard.lane() == Lane.LONG_PANES) {
+            } else if (change instanceof Change.WatermarkMoved moved
+                    && (shard.lane() == Lane.LONG_PANES || !shard.lane().hasWindows())) {
                 windows.moveWatermark(moved);
             }
         }

@@ -26,9 +26,9 @@ public final class AlarmMaker {
                 new Shape(types, plan.rule().keyCount()), shape -> new Readings(types, shape.keyCount()));
     }
 
-    public Alarm make(QueryPlan.Alarm plan, long startsAt) {
+    public Alarm make(QueryPlan.Alarm plan, long startsAt, WatermarkMoves moves) {
         KeyFormat keys = readingsFor(plan).keys;
-        HoldClock clock = new HoldClock(outages);
+        HoldClock clock = HoldClock.of(plan.rule().measured(), outages, moves);
         if (plan.rule() instanceof AlarmRule.OnSilence silence) {
             return new SilenceAlarm(silence, keys, judge, clock, startsAt);
         }

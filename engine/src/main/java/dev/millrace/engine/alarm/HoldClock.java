@@ -1,29 +1,70 @@
 package dev.millrace.engine.alarm;
 
-/** The time that an alarm's holds follow. */
-final class HoldClock {
-    private final Outages outages;
+import dev.millrace.sql.plan.AlarmRule;
+import org.jspecify.annotations.Nullable;
 
-    HoldClock(Outages outages) {
-        this.outages = outages;
+/** The time that an alarm's holds follow. */
+sealed interface HoldClock {
+    /** Stands for a column, where a reading's time is when it was accepted. */
+    int ACCEPTED_AT = -1;
+
+    static HoldClock of(AlarmRule.@Nullable Measured measured, Outages outages, WatermarkMoves moves) {
+        if (measured == null) {
+            return new OfLog(ACCEPTED_AT, 0, outages);
+        }
+        return measured.watermark().followsData()
+                ? new OfData(measured.column(), moves)
+                : new OfLog(measured.column(), measured.watermark().delayMs(), outages);
     }
 
-    long timeOf(Readings readings, int row) {
-        return readings.end() - 1;
+    int column();
+
+    default long timeOf(Readings readings, int row) {
+        return column() == ACCEPTED_AT ? readings.end() - 1 : readings.batch.column(column()).longs[row];
     }
 
     /** The instant at which a hold that began then is over. */
-    long dueAt(long since, long holdMs) {
-        return outages.after(since, holdMs);
-    }
+    long dueAt(long since, long holdMs);
 
     /** With the result that ends here, every reading before the returned time has come. */
-    long reached(long end) {
-        return end;
+    long reached(long end);
+
+    /** The end of the first result that is known to reach past this instant. */
+    long endThatPasses(long time);
+
+    /** Runs a fixed delay behind the log's clock, and stops in its gaps. */
+    record OfLog(int column, long delayMs, Outages outages) implements HoldClock {
+        @Override
+        public long dueAt(long since, long holdMs) {
+            return outages.after(since, holdMs);
+        }
+
+        @Override
+        public long reached(long end) {
+            return end - delayMs;
+        }
+
+        @Override
+        public long endThatPasses(long time) {
+            return time + delayMs + 1;
+        }
     }
 
-    /** The end of the first result that can have reached past this instant. */
-    long endThatPasses(long time) {
-        return time + 1;
+    /** Moves only with the stream's stamps, so the log's gaps are nothing to it. */
+    record OfData(int column, WatermarkMoves moves) implements HoldClock {
+        @Override
+        public long dueAt(long since, long holdMs) {
+            return since + holdMs;
+        }
+
+        @Override
+        public long reached(long end) {
+            return moves.watermarkAt(end);
+        }
+
+        @Override
+        public long endThatPasses(long time) {
+            return moves.timeThatPasses(time);
+        }
     }
 }

@@ -1,6 +1,5 @@
 package dev.millrace.engine.measured;
 
-import dev.millrace.engine.table.Table;
 import dev.millrace.engine.BlockBuilder;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.QueryStop;
@@ -9,6 +8,7 @@ import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.ResultBlock;
 import dev.millrace.engine.WindowShard;
 import dev.millrace.engine.sharing.PartialEntry;
+import dev.millrace.engine.table.Table;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.window.Shard;
 import dev.millrace.engine.window.WindowLimits;
@@ -76,6 +76,7 @@ public final class TwoClockShard implements WindowShard {
 
     @Override
     public void moveWatermark(int streamId, long time, long watermark) {
+        onArrival.moveWatermark(streamId, time, watermark);
         MeasuredStream stream = streams.get(streamId);
         if (stream != null) {
             stream.moveWatermark(time, watermark);

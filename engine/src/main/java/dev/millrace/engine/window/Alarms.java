@@ -7,6 +7,7 @@ import dev.millrace.engine.alarm.Changes;
 import dev.millrace.engine.alarm.Outages;
 import dev.millrace.engine.alarm.Readings;
 import dev.millrace.engine.alarm.SilenceAlarm;
+import dev.millrace.engine.alarm.WatermarkMoves;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.records.Limits;
 import dev.millrace.records.wire.ByteReader;
@@ -16,8 +17,10 @@ import dev.millrace.sql.plan.AlarmRule;
 import dev.millrace.sql.plan.QueryPlan;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -28,9 +31,13 @@ final class Alarms {
     /** The states are, for each alarm that has keys: its id, then the length and bytes of its state */
     record Saved(List<Gap> outages, Bytes states) {}
 
+    /** A stream's watermark, and the alarms whose timers wait for it to move. */
+    private record Measured(WatermarkMoves moves, Set<StandingAlarm> alarms) {}
+
     final Outages outages = new Outages();
     final Rosters rosters = new Rosters();
     private final Results results;
+    private final Map<Integer, Measured> byStream = new TreeMap<>();
     private final Map<Long, StandingAlarm> byId = new TreeMap<>();
     private final TreeSet<StandingAlarm> byTimer =
             new TreeSet<>(Comparator.<StandingAlarm>comparingLong(alarm -> alarm.timerEnd)
@@ -45,10 +52,16 @@ final class Alarms {
         this.results = results;
     }
 
-    void add(StandingQuery query, QueryPlan.Alarm plan) {
-        StandingAlarm alarm = new StandingAlarm(query, maker().make(plan, query.startsAt), maker().readingsFor(plan));
+    void add(StandingQuery query, int streamId, QueryPlan.Alarm plan) {
+        Measured stream =
+                byStream.computeIfAbsent(streamId, id -> new Measured(new WatermarkMoves(), new LinkedHashSet<>()));
+        StandingAlarm alarm =
+                new StandingAlarm(query, maker().make(plan, query.startsAt, stream.moves), maker().readingsFor(plan));
         query.alarm = alarm;
         byId.put(query.id, alarm);
+        if (plan.rule().measured() != null) {
+            stream.alarms.add(alarm);
+        }
         if (AlarmRule.Roster.of(plan) != null) {
             rosters.add(alarm, (SilenceAlarm) alarm.keys);
         }
@@ -61,8 +74,18 @@ final class Alarms {
         if (alarm != null) {
             byTimer.remove(alarm);
             byId.remove(query.id);
+            byStream.values().forEach(stream -> stream.alarms.remove(alarm));
             rosters.remove(query.id);
             query.alarm = null;
+        }
+    }
+
+    void moveWatermark(int streamId, long time, long watermark, long closedThrough) {
+        Measured stream = byStream.get(streamId);
+        if (stream != null && !stream.alarms.isEmpty()) {
+            stream.moves.forgetThrough(closedThrough);
+            stream.moves.add(time, watermark);
+            stream.alarms.forEach(this::resetTimer);
         }
     }
 

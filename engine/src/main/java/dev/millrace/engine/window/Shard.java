@@ -78,7 +78,7 @@ public final class Shard implements WindowShard {
         Invariants.check(queries.put(query.id, query) == null, "a query is added once");
         fold.queries.add(query);
         if (whole instanceof QueryPlan.Alarm alarm) {
-            results.alarms.add(query, alarm);
+            results.alarms.add(query, registered.streamId(), alarm);
         }
     }
 
@@ -98,7 +98,9 @@ public final class Shard implements WindowShard {
     }
 
     @Override
-    public void moveWatermark(int streamId, long time, long watermark) {}
+    public void moveWatermark(int streamId, long time, long watermark) {
+        results.alarms.moveWatermark(streamId, time, watermark, closedThrough);
+    }
 
     @Override
     public void useTable(Table table, List<Long> alarmIds) {

@@ -80,6 +80,7 @@ window
 alarm
     : ON source (AS? alias=name)?? join*
       (PER keys+=alarmKey (',' keys+=alarmKey)*)?
+      (TIMED BY timedBy=name)?
       (WHERE where=condition)?
       RAISE WHEN (SILENT silence=hold roster? | raise=trigger)
       (CLEAR WHEN clear=trigger)?
@@ -134,7 +135,7 @@ branch : WHEN when=condition THEN then=condition ;
 
 name
     : IDENTIFIER | QUOTED_NAME
-    | ALARM | CLEAR | EXPECTING | FOR | ON | PER | RAISE | REPORT | SILENT
+    | ALARM | CLEAR | EXPECTING | FOR | ON | PER | RAISE | REPORT | SILENT | TIMED
     | BY | CAST | CREATE | DESCRIPTOR | DROP | END | ESCAPE | INTERVAL | QUERY | STREAM | TABLE | TIMESTAMP | UNIT
     | CROSS | DELETE | ENFORCED | FULL | INNER | INSERT | INTO | JOIN | KEY | LEFT | NATURAL | ON | OUTER | PRIMARY | RIGHT
     | SET | UPDATE | UPSERT | USING | VALUES
@@ -209,6 +210,7 @@ PER : 'PER' ;
 RAISE : 'RAISE' ;
 REPORT : 'REPORT' ;
 SILENT : 'SILENT' ;
+TIMED : 'TIMED' ;
 
 // The words of tables and joins, which work as names too.
 CROSS : 'CROSS' ;

@@ -1,5 +1,6 @@
 package dev.millrace.sql.plan;
 
+import dev.millrace.records.Watermark;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,7 @@ public sealed interface AlarmRule {
     Measured measured();
 
     /** Names the reading's column that holds the stream's measurement time. */
-    record Measured(int column) {}
+    record Measured(int column, Watermark watermark) {}
 
     /** A condition, and how long it must stay TRUE. */
     record Trigger(Expr condition, long holdMs) {}

@@ -4,11 +4,13 @@ import dev.millrace.records.ColumnType;
 import dev.millrace.records.Limits;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
+import dev.millrace.records.Watermark;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.AlarmRule;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.QueryPlan;
+import dev.millrace.sql.plan.RowScope;
 import dev.millrace.sql.plan.TableLookup;
 import dev.millrace.sql.plan.Timing;
 import dev.millrace.sql.syntax.SqlErrors;
@@ -85,7 +87,11 @@ final class AlarmPlanner {
         return new QueryPlan.Alarm(
                 windowed
                         ? windowsOf(filter)
-                        : new QueryPlan.Alert(columns.scoped(filter, Timing.PLAIN), List.copyOf(reading)),
+                        : new QueryPlan.Alert(
+                                rule.measured() != null
+                                        ? RowScope.ON_TIME.wrap(filter)
+                                        : columns.scoped(filter, Timing.PLAIN),
+                                List.copyOf(reading)),
                 rule);
     }
 
@@ -160,8 +166,14 @@ final class AlarmPlanner {
         return new AlarmRule.OnCondition(keys.size(), measured(), raise, clear, reported);
     }
 
+    /** Adds the measured time to the reading, if the timers follow it. */
     private AlarmRule.@Nullable Measured measured() {
-        return null;
+        Watermark watermark = AlarmTiming.watermarkOf(alarm, columns);
+        if (watermark == null) {
+            return null;
+        }
+        Expr.Input stamp = (Expr.Input) readInputs(new Expr.Input(watermark.column(), ColumnType.TIMESTAMP));
+        return new AlarmRule.Measured(stamp.index(), watermark);
     }
 
     private AlarmRule.Trigger trigger(TriggerContext trigger) {

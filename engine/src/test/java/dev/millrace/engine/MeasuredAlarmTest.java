@@ -1,0 +1,79 @@
+package dev.millrace.engine;
+
+import static dev.millrace.engine.AlarmRig.row;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** Alarms whose timers follow a stream's stamps. Those count from {@link AlarmRig#START}, as all times here do. */
+class MeasuredAlarmTest {
+    private static final String REPLAYED =
+            "ts TIMESTAMP, k INT, v DOUBLE, WATERMARK FOR ts AS ts - INTERVAL '1' SECOND";
+    private static final String LIVE =
+            "ts TIMESTAMP, k INT, v DOUBLE, WATERMARK FOR ts AS accepted_at - INTERVAL '1' SECOND";
+    private static final String SAG = "ON s PER k RAISE WHEN v < 207 FOR 3 SECONDS CLEAR WHEN v > 212 FOR 1 SECOND";
+    private static final String SILENT = "ON s PER k TIMED BY ts RAISE WHEN SILENT FOR 3 SECONDS";
+
+    @Test
+    void aRuleMeansTheSameLiveAndOnARecording() {
+        for (String rule : List.of(SAG, SILENT)) {
+            Random random = new Random(1);
+            List<Object[]> rows = new ArrayList<>();
+            AlarmRig live = new AlarmRig(LIVE, rule);
+            long time = 0;
+            for (int i = 0; i < 1000; i++) {
+                time += 100L * random.nextInt(1, 8);
+                rows.add(reading(time, random.nextInt(5), 200 + random.nextInt(18)));
+                live.send(time + 50, rows.get(i));
+                if (random.nextInt(50) == 0) {
+                    live.restartAt(time + 60);
+                }
+            }
+            AlarmRig replay = new AlarmRig(REPLAYED, rule);
+            long tick = time;
+            for (int from = 0; from < rows.size(); from += 100) {
+                List<Object[]> request = rows.subList(from, from + 100);
+                tick += 20;
+                replay.send(tick - 1, request.toArray(Object[][]::new))
+                        .moveWatermark(tick, (Long) request.get(99)[0] - AlarmRig.START - 1000)
+                        .restartAt(tick);
+            }
+            replay.moveWatermark(tick + 20, time + 5000);
+            assertThat(replay.changesBy(tick + 20))
+                    .hasSizeGreaterThan(50)
+                    .containsExactlyInAnyOrderElementsOf(live.changesBy(time + 6000));
+        }
+    }
+
+    @Test
+    void aHoldEndsAtTheKeysNextRecordOrTheWatermark() {
+        AlarmRig rig =
+                new AlarmRig(REPLAYED, SAG).send(50_000, reading(0, 1, 200), reading(0, 2, 200), reading(3001, 1, 230));
+        assertThat(rig.moveWatermark(50_001, 3000).changesBy(90_000)).containsExactly("1 raised 3000 0 200.0");
+        assertThat(rig.moveWatermark(90_020, 3001).changesBy(90_020)).endsWith("2 raised 3000 0 200.0");
+    }
+
+    @Test
+    void aLateRecordCountsOnlyByArrival() {
+        assertThat(new AlarmRig(LIVE, SAG).send(9000, reading(0, 1, 200)).changesBy(20_000))
+                .isEmpty();
+        assertThat(new AlarmRig(LIVE, SAG.replace("RAISE", "TIMED BY accepted_at RAISE"))
+                        .send(9000, reading(0, 1, 200))
+                        .changesBy(20_000))
+                .containsExactly("1 raised 12000 9000 200.0");
+    }
+
+    @Test
+    void aWatermarkThatFollowsTheClockSkipsItsGaps() {
+        AlarmRig rig = new AlarmRig(LIVE, SILENT).send(100, reading(0, 1, 230)).gap(1000, 60_000);
+        assertThat(rig.changesBy(63_000)).isEmpty();
+        assertThat(rig.changesBy(63_001)).containsExactly("1 raised 62000 0");
+    }
+
+    private static Object[] reading(long stamp, int key, double voltage) {
+        return row(AlarmRig.START + stamp, key, voltage);
+    }
+}

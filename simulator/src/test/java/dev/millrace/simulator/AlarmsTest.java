@@ -1,0 +1,113 @@
+package dev.millrace.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.cluster.delivery.Cursor;
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.delivery.Subscriber;
+import dev.millrace.cluster.view.StatementResult;
+import dev.millrace.records.ResultValues;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.simulator.fleet.Host;
+import dev.millrace.simulator.world.Machine;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class AlarmsTest {
+    private static final String DEAD = "CREATE ALARM dead ON s PER id RAISE WHEN SILENT FOR 3 SECONDS";
+
+    private final Scene scene = new Scene(3, "SELECT id FROM s WHERE id < 0");
+    private final List<String> heard = new ArrayList<>();
+
+    @Test
+    void theClustersOwnOutageRaisesNothingButADeadMeterIsSeen() {
+        sql(DEAD);
+        sendFor(1000, 1, 2);
+        scene.world.machines().forEach(Machine::kill);
+        scene.fleet.hosts().forEach(Host::hold);
+        scene.world.runFor(20_000);
+        scene.fleet.hosts().forEach(Host::release);
+        scene.awaitReady();
+        sendFor(5000, 1);
+        follow(new Cursor("dead", 0L));
+        sendFor(500, 1);
+        assertThat(heard).containsExactly("2 raised");
+    }
+
+    @Test
+    void aNewSubscriberGetsWhatIsRaisedAndThenEachChange() {
+        sql(DEAD + " WITH (retention = '1 second')");
+        sendFor(100, 1, 2, 3);
+        sendFor(25_000, 3);
+        follow(new Cursor("dead", null, true));
+        sendFor(500, 1, 3);
+        assertThat(heard).containsExactly("now 1 raised", "now 2 raised", "1 cleared");
+    }
+
+    @Test
+    void aTableNamesTheKeysToExpect() {
+        sql("CREATE TABLE meters (id BIGINT PRIMARY KEY, live BOOLEAN)");
+        sql("INSERT INTO meters VALUES (1, TRUE), (2, TRUE), (3, TRUE), (4, FALSE)");
+        sql(DEAD + " EXPECTING meters WHERE live");
+        follow(new Cursor("dead", 0L));
+        sendFor(100, 9);
+        sendFor(4000, 1);
+        sql("UPDATE meters SET live = FALSE WHERE id = 2");
+        sql("DELETE FROM meters WHERE id = 3");
+        sql("INSERT INTO meters VALUES (5, TRUE)");
+        sendFor(4000, 1);
+        assertThat(heard).containsExactly("2 raised", "3 raised", "2 cleared", "3 cleared", "5 raised");
+        assertThatThrownBy(() -> sql("DROP TABLE meters")).hasMessageContaining("dead");
+    }
+
+    @Test
+    void mistakesAreNamed() {
+        sql(DEAD);
+        assertThat(
+                        sql("CREATE QUERY few AS SELECT k FROM TUMBLE(s, accepted_at, INTERVAL '1 s') GROUP BY window_end, k HAVING COUNT(*) < 10")
+                                .notice())
+                .contains("RAISE WHEN SILENT");
+        assertThatThrownBy(() -> scene.await(scene.node(1).raised(List.of("few"))))
+                .hasMessageContaining("not an alarm");
+        assertThatThrownBy(() -> sql("CREATE OR REPLACE QUERY dead AS SELECT id FROM s"))
+                .hasMessageContaining("an alarm cannot be replaced");
+        assertThat(sql("DESCRIBE dead").listing().rows()).hasSize(4);
+    }
+
+    private StatementResult sql(String statement) {
+        return scene.await(scene.node(0).sql(statement, null)).get(0);
+    }
+
+    private void sendFor(long durationMs, long... ids) {
+        for (long until = scene.world.wallMs() + durationMs; scene.world.wallMs() < until; scene.world.runFor(100)) {
+            for (long id : ids) {
+                scene.await(scene.ingest(0, id, 1));
+            }
+        }
+    }
+
+    private void follow(Cursor cursor) {
+        Subscriber subscriber = (lines, sent) -> {
+            for (ResultLine line : lines) {
+                if (line instanceof ResultLine.Raised raised) {
+                    note("now ", raised.keys().rows());
+                } else if (line instanceof ResultLine.Window window) {
+                    note("", window.rows());
+                }
+            }
+            sent.run();
+        };
+        scene.await(scene.node(1).subscribe(List.of(cursor), subscriber)).start();
+    }
+
+    private void note(String prefix, Bytes rows) {
+        for (ByteReader in = new ByteReader(rows); in.remaining() > 0; ) {
+            heard.add(prefix + ResultValues.read(in) + " " + ResultValues.read(in));
+            ResultValues.read(in);
+            ResultValues.read(in);
+        }
+    }
+}
