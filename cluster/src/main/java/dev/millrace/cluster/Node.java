@@ -175,7 +175,9 @@ public final class Node implements Backend {
     @Override
     public CompletableFuture<Ack> ingest(
             String stream, RecordFormat format, Bytes body, @Nullable ProducerNumber number) {
-        return evenDozing(reply -> reserve.ingest(new Ingest(stream, format, body, number), reply));
+        CompletableFuture<Ack> reply = new CompletableFuture<>();
+ environment.loop().executeSoon(() -> reserve.ingest(new Ingest(stream, format, body, number), reply));
+ return reply;
     }
 
     @Override

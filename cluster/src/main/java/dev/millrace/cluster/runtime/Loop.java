@@ -8,6 +8,11 @@ import java.util.function.Consumer;
 public interface Loop extends Executor {
     Timer schedule(long delayMs, Runnable task);
 
+    /** As {@link #execute}, for a task that can wait a millisecond for others to share the cost of waking the loop. */
+    default void executeSoon(Runnable task) {
+        execute(task);
+    }
+
     /** Runs the task after each gap of this length, for the life of the node. */
     default void every(long gapMs, Runnable task) {
         schedule(gapMs, () -> {

@@ -12,11 +12,14 @@ import java.util.function.Consumer;
 /** The node's loop on a Netty event loop. Tasks run in short turns, so that sockets and timers are never starved. */
 public final class NettyLoop implements Loop {
     private static final long TURN_NANOS = 1_000_000;
+ private static final long POLL_GAP_MS = 1;
 
     private final EventLoop thread;
     private final Consumer<Throwable> onFailure;
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean turnComing = new AtomicBoolean();
+ private final AtomicBoolean polling = new AtomicBoolean();
+ 
 
     /** Whatever escapes a task goes to {@code onFailure}, where Netty would log it and carry on. */
     public NettyLoop(EventLoop thread, Consumer<Throwable> onFailure) {
@@ -31,8 +34,15 @@ public final class NettyLoop implements Loop {
     @Override
     public void execute(Runnable task) {
         tasks.add(task);
-        if (!turnComing.get() && turnComing.compareAndSet(false, true)) {
-            thread.execute(this::takeTurn);
+        askForTurn();
+    }
+
+    /** While such tasks keep coming, the loop looks for them by its own timer, and nobody has to wake it. */
+    @Override
+    public void executeSoon(Runnable task) {
+        tasks.add(task);
+        if (!polling.get() && polling.compareAndSet(false, true)) {
+            thread.execute(this::poll);
         }
     }
 
@@ -53,6 +63,23 @@ public final class NettyLoop implements Loop {
 
     public void fail(Throwable failure) {
         onFailure.accept(failure);
+    }
+
+    private void askForTurn() {
+        if (!turnComing.get() && turnComing.compareAndSet(false, true)) {
+            thread.execute(this::takeTurn);
+        }
+    }
+
+    private void poll() {
+        if (tasks.isEmpty()) {
+            polling.set(false);
+        } else {
+            schedule(POLL_GAP_MS, this::poll);
+        }
+        if (!tasks.isEmpty()) {
+            askForTurn();
+        }
     }
 
     private void takeTurn() {
