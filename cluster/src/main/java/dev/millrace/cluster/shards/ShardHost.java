@@ -28,12 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps a {@link Replica} of each shard that the view gives this node, and feeds them ticks and partials. */
 public final class ShardHost implements Ticks.Listener {
-
-    private static final long SAVE_WITHIN_MS = 3000;
-
-    /** A node has caught up only once its results are on time. After that, a moment's lag does not count against it. */
-    private static final long LEVEL_LAG_MS = 200;
-
     private final Environment environment;
     private final Ticks ticks;
     private final Delivery delivery;
@@ -41,10 +35,8 @@ public final class ShardHost implements Ticks.Listener {
     private final Replica.Context context;
     private final WorkQueue checkpointIo;
     private final Map<ShardId, Replica> replicas = new LinkedHashMap<>();
+    private final CatchUp catchUp = new CatchUp();
     private long layoutVersion = -1;
-    private long requiredCutTime;
-    private long requireCutAt = Long.MAX_VALUE;
-    private boolean caughtUp;
 
     public ShardHost(
             Environment environment,
@@ -99,23 +91,8 @@ public final class ShardHost implements Ticks.Listener {
         replicas.forEach((shard, replica) -> action.accept(shard, replica.lagMs()));
     }
 
-    /** The cut follows the two quickest replicas, so the third is given a moment to save the same checkpoint. */
     public boolean isCaughtUp() {
-        ClusterView view = ticks.view();
-        if (!caughtUp || view.time() >= requireCutAt) {
-            requiredCutTime = view.cut().time();
-        }
-        if (requiredCutTime == view.cut().time()) {
-            requireCutAt = Long.MAX_VALUE;
-        } else {
-            requireCutAt = Math.min(requireCutAt, view.time() + SAVE_WITHIN_MS);
-        }
-        caughtUp = progress().stream()
-                .allMatch(shard -> shard.isCaughtUp(requiredCutTime)
-                        && (caughtUp
-                                || shard.lagMs() < LEVEL_LAG_MS
-                                || shard.shard().lane().isHeavy()));
-        return caughtUp;
+        return catchUp.review(ticks.view(), progress());
     }
 
     public List<String> problems() {

@@ -1,0 +1,36 @@
+package dev.millrace.cluster.shards;
+
+import dev.millrace.cluster.ticks.NodeReport;
+import dev.millrace.cluster.view.ClusterView;
+import java.util.List;
+
+/** Whether a node's replicas have caught up. Getting there takes more than staying there, so that readiness does not flap. */
+final class CatchUp {
+    /** The cut follows the two quickest replicas, so the third is given a moment to save the same checkpoint. */
+    private static final long SAVE_WITHIN_MS = 3000;
+
+    /** To catch up, results must be on time. After that, a moment's lag does not count. */
+    private static final long LEVEL_LAG_MS = 200;
+
+    private long requiredCutTime;
+    private long requireCutAt = Long.MAX_VALUE;
+    private boolean caughtUp;
+
+    /** Takes in how the replicas stand now, and gives the verdict. */
+    boolean review(ClusterView view, List<NodeReport.ShardProgress> shards) {
+        followCut(view);
+        caughtUp = shards.stream().allMatch(shard -> shard.isCaughtUp(requiredCutTime) && (caughtUp || isLevel(shard)));
+        return caughtUp;
+    }
+
+    private void followCut(ClusterView view) {
+        if (!caughtUp || view.time() >= requireCutAt) {
+            requiredCutTime = view.cut().time();
+        }
+        requireCutAt = requiredCutTime == view.cut().time() ? Long.MAX_VALUE : Math.min(requireCutAt, view.time() + SAVE_WITHIN_MS);
+    }
+
+    private static boolean isLevel(NodeReport.ShardProgress shard) {
+        return shard.lagMs() < LEVEL_LAG_MS || shard.shard().lane().isHeavy();
+    }
+}
