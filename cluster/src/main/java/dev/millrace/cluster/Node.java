@@ -176,8 +176,8 @@ public final class Node implements Backend {
     public CompletableFuture<Ack> ingest(
             String stream, RecordFormat format, Bytes body, @Nullable ProducerNumber number) {
         CompletableFuture<Ack> reply = new CompletableFuture<>();
- environment.loop().executeSoon(() -> reserve.ingest(new Ingest(stream, format, body, number), reply));
- return reply;
+        environment.loop().executeSoon(() -> reserve.ingest(new Ingest(stream, format, body, number), reply));
+        return reply;
     }
 
     @Override

@@ -27,7 +27,9 @@ final class CatchUp {
         if (!caughtUp || view.time() >= requireCutAt) {
             requiredCutTime = view.cut().time();
         }
-        requireCutAt = requiredCutTime == view.cut().time() ? Long.MAX_VALUE : Math.min(requireCutAt, view.time() + SAVE_WITHIN_MS);
+        requireCutAt = requiredCutTime == view.cut().time()
+                ? Long.MAX_VALUE
+                : Math.min(requireCutAt, view.time() + SAVE_WITHIN_MS);
     }
 
     private static boolean isLevel(NodeReport.ShardProgress shard) {

@@ -4,6 +4,7 @@ import dev.millrace.records.Invariants;
 import dev.millrace.records.Name;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,7 @@ public final class Catalog {
 
     private final Map<String, QueryInfo> understudiesByKey = new LinkedHashMap<>();
     private final Map<Integer, TableInfo> tables = new LinkedHashMap<>();
+    private final Map<List<String>, WeakReference<List<String>>> columnLists = new WeakHashMap<>();
     private int liveQueryCount;
 
     /** By id, from 0. Dropped ones are among them. */
@@ -169,7 +172,8 @@ public final class Catalog {
     }
 
     /** Adds the query, or replaces the one with its id. */
-    void put(QueryInfo query) {
+    void put(QueryInfo given) {
+        QueryInfo query = given.withColumnNames(shared(given.columnNames()));
         QueryInfo before = queries.put(query.id(), query);
         liveQueryCount += countIfLive(query) - countIfLive(before);
         String key = query.name().key();
@@ -218,6 +222,12 @@ public final class Catalog {
                 livesByKey.put(query.name().key(), List.copyOf(lives));
             }
         }
+    }
+
+    /** Thousands of queries have the same columns. One list for them all stays in the cache while results are written. */
+    private List<String> shared(List<String> columnNames) {
+        return Objects.requireNonNullElse(
+                columnLists.computeIfAbsent(columnNames, WeakReference::new).get(), columnNames);
     }
 
     private static int countIfLive(@Nullable QueryInfo query) {

@@ -136,6 +136,11 @@ public record QueryInfo(
         return measured == null ? startsAt : registration.completeFrom();
     }
 
+    QueryInfo withColumnNames(List<String> names) {
+        return new QueryInfo(
+                name, registration, names, sizeMs, retentionMs, startsAt, givesAfter, endsAt, ending, measured);
+    }
+
     QueryInfo takingOverAt(long time, ClusterView view) {
         Measured from = measured == null ? null : new Measured(clock(), clock().endAt(time, view));
         return new QueryInfo(

@@ -12,14 +12,13 @@ import java.util.function.Consumer;
 /** The node's loop on a Netty event loop. Tasks run in short turns, so that sockets and timers are never starved. */
 public final class NettyLoop implements Loop {
     private static final long TURN_NANOS = 1_000_000;
- private static final long POLL_GAP_MS = 1;
+    private static final long POLL_GAP_MS = 1;
 
     private final EventLoop thread;
     private final Consumer<Throwable> onFailure;
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean turnComing = new AtomicBoolean();
- private final AtomicBoolean polling = new AtomicBoolean();
- 
+    private final AtomicBoolean polling = new AtomicBoolean();
 
     /** Whatever escapes a task goes to {@code onFailure}, where Netty would log it and carry on. */
     public NettyLoop(EventLoop thread, Consumer<Throwable> onFailure) {
