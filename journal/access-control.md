@@ -54,4 +54,7 @@ that `Codec` can encode, URLs and two JSON bodies.
 It found one fault, at seed 5229 of `CodecTest`: 20,008 bytes of nested values overflowed the stack. A plan is such a value, and
 an error on a node's loop stops it. Nesting is now limited to a little over the deepest expression.
 
+Ten times as many seeds found nothing more in the product. Seed 45111 of the frames did find the test too strict: four bytes of
+0xFF are their own CRC-32C, so the fuzzer had written a sound frame.
+
 It does not fuzz what a node does with a well-formed message. Nodes trust each other, which is why their TLS is mutual.

@@ -15,10 +15,14 @@ gave a wrong or missing result.
 | 40,000 queries, 30 s of calm, 20 s of storm | Plain | BoringSSL | JDK |
 |---|---|---|---|
 | Round 1 | 2.98; 195 | 3.66; 176 | 3.32; 620 |
-| Round 2 | starved | starved | 3.76; 633 |
+| Round 2 | 1.89; 16,431 | 1.88; 34,559 | 3.76; 633 |
 | Round 3 | 2.98; 326 | 3.31; 310 | 3.46; 4,175 |
+| Round 4 | 2.80; 440 | 2.87; 15,327 | not run |
+| Round 5 | 2.83; 1,212 | 2.92; 4,263 | not run |
 
-The two starved runs got under 1.9 cores and fell over 15 s behind, with or without TLS.
+In rounds 2, 4 and 5 the secure run did not keep up, so its cores are what it got and not what it needed. It was later than the
+plain run each time. That may be only its greater need of CPU. It may also be that a client which falls behind opens more
+connections, each now with a handshake. The two were not told apart, and that needs a quiet machine.
 
 | Nodes with only the quick compiler: 4,000 queries, 8 s of calm, 15 s of storm, one round | Plain | BoringSSL | JDK |
 |---|---|---|---|

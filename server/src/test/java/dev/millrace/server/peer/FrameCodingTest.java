@@ -24,6 +24,9 @@ import org.junit.jupiter.api.Test;
 class FrameCodingTest {
     private static final Address SENDER = Address.parse("127.0.0.1:7400");
 
+    /** Their checksums are 0 and -1, so the extreme numbers that the fuzzer writes can spell them out in full. */
+    private static final List<Bytes> SOUND_BY_CHANCE = List.of(Bytes.EMPTY, Bytes.of(new byte[] {-1, -1, -1, -1}));
+
     private final List<Bytes> received = new ArrayList<>();
     private final FrameReader reader = new FrameReader((from, frame) -> {
         assertThat(from).isEqualTo(SENDER.toString());
@@ -67,9 +70,8 @@ class FrameCodingTest {
                     .limit(1 + random.nextInt(4))
                     .toList();
             return new Fuzzer.Case(ByteBufUtil.getBytes(encode(frames)), input -> {
-                // Eight zero bytes are an empty frame with its right checksum.
-                FrameReader fresh =
-                        new FrameReader((from, frame) -> assertThat(frame.length() == 0 || frames.contains(frame))
+                FrameReader fresh = new FrameReader(
+                        (from, frame) -> assertThat(frames.contains(frame) || SOUND_BY_CHANCE.contains(frame))
                                 .isTrue());
                 ByteBuf stream = Unpooled.wrappedBuffer(input);
                 while (stream.isReadable()) {
