@@ -300,6 +300,7 @@ public final class Node implements Backend {
                 rack,
                 startId,
                 joining,
+                ticks.self() != null,
                 environment.clock().wallMs(),
                 log.history().syncedThrough(),
                 reserve.service(),

@@ -77,10 +77,12 @@ public final class Simulation {
     }
 
     private void recover() {
+        long faultsEndAtMs = world.busyUntilMs();
         await("the cluster mends", () -> nemesis.isMended() ? List.of() : List.of("a lost disk or node"));
         AtomicBoolean ready = new AtomicBoolean();
         operator.whenReady(() -> operator.whenStatus(this::keepsTime, () -> ready.set(true)));
         await("the cluster is ready", () -> ready.get() ? List.of() : List.of("the status"));
+        world.runFor(Math.max(0, faultsEndAtMs - world.nowMs()));
         long readyAt = world.wallMs();
         await("the clients catch up", () -> workload.behind(readyAt));
     }

@@ -117,6 +117,25 @@ class DataLossTest {
     }
 
     @Test
+    void resultsThatRotUnreadAreMendedBeforeTheOtherCopiesAreLost() {
+        scene.await(scene.ingest(0, 1, 1));
+        scene.world.runFor(11_000);
+        FakeDisk disk = scene.machine(0).disk();
+        disk.paths().stream().filter(path -> path.endsWith(".segment")).forEach(disk::corruptFile);
+        scene.world.runFor(25_000);
+
+        for (int node = 1; node < 3; node++) {
+            scene.machine(node).kill();
+            scene.machine(node).disk().deleteAll("results/");
+        }
+        scene.world.runFor(5_000);
+        scene.subscribe(0);
+        scene.world.runFor(1_000);
+
+        assertThat(scene.results()).containsExactly(1L);
+    }
+
+    @Test
     void aRunningNodeCannotBeDeclaredLost() {
         for (String address : List.of("n0:7000", "n1:7000")) {
             assertThatThrownBy(() -> scene.await(scene.node(0).setStanding(address, Member.Standing.LOST)))

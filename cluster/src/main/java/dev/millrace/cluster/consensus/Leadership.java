@@ -139,6 +139,11 @@ final class Leadership {
     /** The library would step back one entry for each round trip. */
     private void stepBack(Seat seat, FollowerState follower, RaftEnvelope.Mismatch mismatch) {
         long nextIndex = Math.max(mismatch.tryIndex(), follower.matchIndex() + 1);
+        long afterPromotion = raft.effectiveGroupMembers().getLogIndex() + 1;
+        if (ThirdVoter.isPending(raft, seat, nextIndex - 1) && afterPromotion < follower.nextIndex()) {
+            // It would not be sent its promotion again, so first find out whether it has that already.
+            nextIndex = afterPromotion;
+        }
         if (mismatch.refusedIndex() == follower.nextIndex() && nextIndex < follower.nextIndex()) {
             follower.nextIndex(nextIndex);
             follower.resetRequestBackoff();

@@ -1,6 +1,7 @@
 package dev.millrace.cluster.reserve;
 
 import dev.millrace.cluster.consensus.Consensus;
+import dev.millrace.cluster.log.Log;
 import dev.millrace.cluster.routing.Entrance;
 import dev.millrace.cluster.routing.Ingest;
 import dev.millrace.cluster.runtime.Environment;
@@ -23,6 +24,7 @@ import java.util.stream.Stream;
 public final class Reserve {
     private static final long JOINING_GAP_MS = 250;
     private static final long DOZE_AFTER_MS = 60_000;
+    private static final long PROBE_GAP_MS = 350;
 
     /**
      * What it needs of its node.
@@ -108,7 +110,20 @@ public final class Reserve {
                     ErrorCode.UNAVAILABLE, "this reserve cannot reach a working node; nothing was applied"));
         } else {
             host.entrance().handOver(request, self, contact, reply, () -> checkIns.onSilence(contact.address()));
+            giveUpIfStopped(contact.address(), request, reply);
         }
+    }
+
+    /** A contact that is only slow gets time to answer. One that has stopped must not stall this node's clients too. */
+    private void giveUpIfStopped(String contact, Ingest request, CompletableFuture<Ack> reply) {
+        host.environment().loop().schedule(PROBE_GAP_MS, () -> {
+            if (!reply.isDone()) {
+                host.messenger().probe(contact, PROBE_GAP_MS, () -> giveUpIfStopped(contact, request, reply), () -> {
+                    checkIns.onSilence(contact);
+                    reply.completeExceptionally(Log.inDoubt(contact, request.number() != null));
+                });
+            }
+        });
     }
 
     /** A reserve has nothing to catch up with, and is ready while it is in touch. */

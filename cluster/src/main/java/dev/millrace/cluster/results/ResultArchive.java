@@ -35,6 +35,7 @@ final class ResultArchive {
     private final String folder;
     private final SealedFile manifestFile;
     private final List<Segment> segments = new ArrayList<>();
+    private final ArchiveScrub scrub = new ArchiveScrub(this::open);
     private Spans held = Spans.NONE;
     private long nextSegmentId;
     private LastWindows deleted = LastWindows.NONE;
@@ -115,6 +116,14 @@ final class ResultArchive {
                     dropDamaged(e.segmentId());
                 }
             }
+        }
+    }
+
+    void scrubALittle() {
+        try {
+            scrub.step(segments);
+        } catch (DamagedException e) {
+            dropDamaged(e.segmentId());
         }
     }
 

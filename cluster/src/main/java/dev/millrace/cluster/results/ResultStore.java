@@ -224,6 +224,7 @@ public final class ResultStore {
                     archive.store(span, blocks, retentionsMs);
                     archive.noteDeleted(deleted);
                     archive.expire(now, cutTime);
+                    archive.scrubALittle();
                     archive.forgetQueries(forgotten);
                     List<QueryStop> unseen =
                             knowsAllStops ? List.of() : archive.manifest().stops();

@@ -51,6 +51,8 @@ public final class Messenger {
             Responder<Q, R> responder,
             @Nullable Class<R> replyType) {}
 
+    record SignOfLife() {}
+
     private record Call<R>(Class<R> replyType, Consumer<R> onReply, Loop.Timer timeout) {}
 
     private final Environment environment;
@@ -68,6 +70,7 @@ public final class Messenger {
         // A reply meant for this node's previous start must not match a new call.
         lastCallId = environment.random().nextLong(1L << 62);
         environment.network().listen(this::onFrame);
+        answer(SignOfLife.class, SignOfLife.class, (from, request, reply) -> reply.accept(request));
     }
 
     public String address() {
@@ -112,6 +115,11 @@ public final class Messenger {
         });
         calls.put(callId, new Call<>(replyType, onReply, timeout));
         transmit(List.of(to), request, callId);
+    }
+
+    /** Asks only whether the node is running. */
+    public void probe(String to, long timeoutMs, Runnable onAlive, Runnable onSilence) {
+        ask(to, new SignOfLife(), SignOfLife.class, timeoutMs, sign -> onAlive.run(), onSilence);
     }
 
     /** How long ago anything came from this node. Long.MAX_VALUE if nothing ever has. */

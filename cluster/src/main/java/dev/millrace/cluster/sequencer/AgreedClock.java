@@ -26,6 +26,9 @@ final class AgreedClock {
     private static final int READINGS_KEPT = 6;
     private static final long READING_LIFE_MS = 3000;
 
+    /** A smaller move does little harm, and may only be that readings come sooner than they did. */
+    private static final long JUMP_MS = 1000;
+
     /** Long enough to set a clock right. After that the median has its way, since the jump may have been a correction. */
     private static final long DOUBT_MS = 300_000;
 
@@ -79,7 +82,7 @@ final class AgreedClock {
 
     private long doubtIfJumped(long medianMs, long ownMs, long steadyMs) {
         long expectedMs = runningOffsetMs.isPresent() ? runningOffsetMs.getAsLong() + steadyMs : medianMs;
-        Optional<Long> witnessedMs = Math.abs(medianMs - expectedMs) <= TOLERANCE_MS || steadyMs >= doubtEndsAtMs
+        Optional<Long> witnessedMs = Math.abs(medianMs - expectedMs) <= JUMP_MS || steadyMs >= doubtEndsAtMs
                 ? Optional.empty()
                 : clockNear(expectedMs, ownMs, steadyMs);
         if (witnessedMs.isEmpty()) {

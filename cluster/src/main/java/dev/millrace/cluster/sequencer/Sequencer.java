@@ -9,6 +9,7 @@ import dev.millrace.cluster.ticks.Envelope;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Root;
 import dev.millrace.cluster.ticks.TickLink;
+import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Roles;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.records.wire.Bytes;
@@ -122,7 +123,7 @@ public final class Sequencer implements Root {
         for (NodeReport report : nodeReports) {
             reports.add(report);
             agreedClock.observe(report.address(), report.wallMs());
-            if (report.joining()) {
+            if (report.joining() && !isOverdue(report)) {
                 boolean reservist = report.service() != NodeReport.Service.REGULAR;
                 admissions.put(
                         report.address(),
@@ -134,6 +135,12 @@ public final class Sequencer implements Root {
     @Override
     public @Nullable Tick unarchived(long index) {
         return state.unarchived(index);
+    }
+
+    /** A start's first request to join may be held up until that start has died, and must not undo its loss. */
+    private boolean isOverdue(NodeReport joining) {
+        Member member = state.view().member(joining.address());
+        return !joining.admitted() && member != null && member.startId() == joining.startId();
     }
 
     private void runAgainAndAgain(Consensus raft) {

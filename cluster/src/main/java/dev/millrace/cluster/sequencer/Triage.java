@@ -8,6 +8,7 @@ import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.Lane;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 /** Decides which queries move to a heavy lane or back, and which heavy shards are too late to be sent live partials. */
 final class Triage {
     private static final long BEHIND_LAG_MS = 2000;
+
+    /** A shard that has just restarted is late in its first reports, and may be level before they arrive. */
+    private static final long LATE_FOR_MS = 800;
 
     /** A shard that reads from the log asks only for overdue batches, so it cannot come much closer than this. */
     private static final long REJOINED_LAG_MS = 1000;
@@ -34,6 +38,9 @@ final class Triage {
 
     /** For each heavy query, the time that its shard must reach for it to go back. A new leader starts afresh. */
     private final Map<Long, Long> releaseTimes = new TreeMap<>();
+
+    /** Never iterated. */
+    private final Map<ShardId, Long> lateSince = new HashMap<>();
 
     Triage(ClusterView view, HeavyQueries heavyQueries, Reports reports, long shardBudget) {
         this.view = view;
@@ -116,6 +123,11 @@ final class Triage {
 
     private boolean isBehind(ShardId shard, HeavyLane heavy) {
         long lagMs = Math.min(reports.lagMs(shard, view).orElse(0), view.time() - heavy.openedAt());
-        return lagMs > (heavy.isBehind(shard.partition()) ? REJOINED_LAG_MS : BEHIND_LAG_MS);
+        if (lagMs <= (heavy.isBehind(shard.partition()) ? REJOINED_LAG_MS : BEHIND_LAG_MS)) {
+            lateSince.remove(shard);
+            return false;
+        }
+        return heavy.isBehind(shard.partition())
+                || view.time() - lateSince.computeIfAbsent(shard, late -> view.time()) >= LATE_FOR_MS;
     }
 }

@@ -225,7 +225,7 @@ final class Replica {
         whenViewReaches(
                 theirs,
                 () -> results.save(() -> {
-                    if (closed || savedThrough() < view.cut().time()) {
+                    if (closed || !couldCarryOnAlone()) {
                         startFrom(theirs);
                         return;
                     }
@@ -238,6 +238,12 @@ final class Replica {
                         }
                     });
                 }));
+    }
+
+    /** Until the log is cut past a lane's beginning, that takes no checkpoint. */
+    private boolean couldCarryOnAlone() {
+        return Math.max(savedThrough(), Checkpoint.beginning(shard.lane(), view).time())
+                >= view.cut().time();
     }
 
     /** The catalog must be as new as the checkpoint. */
@@ -266,6 +272,11 @@ final class Replica {
         if (start.state().length() == 0 && start.time() > 0) {
             // A heavy lane opens late, and has no earlier results for anyone to wait for.
             output.results(0, start.time(), ResultBlock.EMPTY, List.of());
+        }
+        if (checkpointedThrough == 0 && start.state().length() > 0) {
+            // A new replica counts once it has a checkpoint on disk, and its own first may be a second away.
+            unsaved = start;
+            saveIfWaiting();
         }
         run = new ShardRun(shard, start, inbox, context, output);
         run.run();

@@ -73,6 +73,7 @@ final class ShardRun {
     private long sealedThrough;
     private long advancedTo;
     private long checkpointAt;
+    private long scheduledCheckpointTime;
     private long checkpointGapMs = CHECKPOINT_GAP_MS;
     private boolean readingHistory;
     private boolean awaitsTable;
@@ -308,7 +309,9 @@ final class ShardRun {
             openTickTimes.remove();
         }
         Long checkpointTickIndex = null;
-        if (time >= checkpointAt) {
+        if (time >= checkpointAt || isCutPastCheckpoint(time)) {
+            // Only once in a gap, since replicas that answered each other's would never stop.
+            scheduledCheckpointTime = time >= checkpointAt ? time : Long.MAX_VALUE;
             checkpointTickIndex = nextTickIndex - openTickTimes.size();
             checkpointAt = time - Math.floorMod(time - CHECKPOINT_PHASE_MS, CHECKPOINT_GAP_MS) + checkpointGapMs;
         }
@@ -317,6 +320,12 @@ final class ShardRun {
         inbox.closeThrough(time);
         windows.advance(from, time, checkpointTickIndex);
         return true;
+    }
+
+    /** The others may have saved out of turn. Until this replica follows, its disk could not carry the shard on. */
+    private boolean isCutPastCheckpoint(long time) {
+        long cutTime = ticks.view().cut().time();
+        return scheduledCheckpointTime < cutTime && cutTime <= time;
     }
 
     private boolean isOurs(RegisteredQuery query) {

@@ -19,8 +19,6 @@ public final class StandingChanges {
     private static final long LOOK_GAP_MS = 50;
     private static final long SIGN_OF_LIFE_WITHIN_MS = 300;
 
-    record SignOfLife() {}
-
     private final Loop loop;
     private final Messenger messenger;
     private final Ticks ticks;
@@ -31,19 +29,16 @@ public final class StandingChanges {
         this.messenger = messenger;
         this.ticks = ticks;
         this.consensus = consensus;
-        messenger.answer(SignOfLife.class, SignOfLife.class, (from, request, reply) -> reply.accept(request));
     }
 
     public void set(Caller caller, String address, Member.Standing standing, CompletableFuture<Void> reply) {
         if (standing != Member.Standing.LOST) {
             submit(new Submission.SetStanding(caller, address, standing), reply, () -> reply.complete(null));
         } else if (isKnown(address)) {
-            messenger.ask(
+            messenger.probe(
                     address,
-                    new SignOfLife(),
-                    SignOfLife.class,
                     SIGN_OF_LIFE_WITHIN_MS,
-                    sign -> reply.completeExceptionally(stillRunning(address)),
+                    () -> reply.completeExceptionally(stillRunning(address)),
                     () -> declareLost(caller, address, reply));
         } else {
             declareLost(caller, address, reply);

@@ -10,6 +10,7 @@ import java.util.List;
  * What a node tells the leader a few times a second.
  *
  * @param joining it asks to be admitted under this start id, because it is new or finds itself declared lost
+ * @param admitted it has seen this start in the view
  * @param historySynced see {@link TickHistory#syncedThrough}
  */
 public record NodeReport(
@@ -17,6 +18,7 @@ public record NodeReport(
         String rack,
         long startId,
         boolean joining,
+        boolean admitted,
         long wallMs,
         long historySynced,
         Service service,

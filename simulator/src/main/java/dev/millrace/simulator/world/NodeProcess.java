@@ -201,6 +201,7 @@ final class NodeProcess implements Loop, Clock, Network {
             try {
                 spend(taskNanos.getAsLong());
                 task.run();
+                world.noteBusyFor(billNanos);
                 post(0, () -> {
                     idleThreads++;
                     running.remove(task);

@@ -19,6 +19,7 @@ public final class World {
     private final EventQueue events = new EventQueue();
     private final Map<String, Machine> machines = new LinkedHashMap<>();
     private final FakeNetwork network;
+    private long busyUntilNanos;
 
     public World(long seed) {
         this.seed = seed;
@@ -83,6 +84,15 @@ public final class World {
             }
         }
         return true;
+    }
+
+    /** When every task that has begun will have ended. One that began on a slow machine stays slow. */
+    public long busyUntilMs() {
+        return busyUntilNanos / NANOS_PER_MS;
+    }
+
+    void noteBusyFor(long nanos) {
+        busyUntilNanos = Math.max(busyUntilNanos, nowNanos() + nanos);
     }
 
     /** A hash of the time of every event so far. Runs that replay each other agree on it. */

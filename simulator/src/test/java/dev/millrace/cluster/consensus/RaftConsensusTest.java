@@ -254,6 +254,29 @@ class RaftConsensusTest {
     }
 
     @Test
+    void aThirdVoterWithAStaleTailCountsAfterARestartHasPutItsPromotionInDoubt() {
+        startSettled(Group.addresses(2));
+        group.start("n2");
+        moveTo(THREE);
+        while (!leader().equals("n2")) {
+            Machine leader = world.machine(leader());
+            leader.pause();
+            world.runFor(2_000);
+            leader.resume();
+            group.awaitVoters(THREE, 2_000);
+        }
+        world.network().isolate("n2");
+        world.runFor(3_000);
+        world.machines().forEach(Machine::cutPower);
+        world.network().heal();
+
+        List.of("n1", "n2").forEach(group::start);
+        group.node("n1").declareLost("n0");
+
+        group.awaitCommit(5_000);
+    }
+
+    @Test
     void aThirdVoterIsNotAddedBehindTheBackOfTheSecond() {
         startSettled(Group.addresses(2));
         String leader = leader();
