@@ -105,6 +105,9 @@ public final class Staffing {
             Member added = best(staying, replicas, byLoad);
             if (added != null
                     && isBetter(added, leaving, staying, loads[leaving.id()] - loads[added.id()] >= 2 * REPLICA_LOAD)) {
+                // The newcomer asks for a checkpoint in this order, and the one that leaves may be slow.
+                next.remove(leaving);
+                next.add(leaving);
                 next.add(added);
                 loads[added.id()] += REPLICA_LOAD;
                 loads[leaving.id()] -= REPLICA_LOAD;

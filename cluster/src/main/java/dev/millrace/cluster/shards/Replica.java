@@ -188,7 +188,9 @@ final class Replica {
                 : Math.max(have, view.cut().time() - 1);
         List<Member> others = new ArrayList<>(view.replicaMembers(shard.partition()));
         others.removeIf(member -> member.address().equals(context.environment().address()));
-        Collections.rotate(others, shard.partition());
+        if (others.size() < ClusterView.COPIES) {
+            Collections.rotate(others, shard.partition());
+        }
         others.sort(Comparator.comparing(member -> view.warming().contains(member.id())));
         List<String> up =
                 others.stream().filter(Member::up).map(Member::address).toList();
