@@ -64,6 +64,22 @@ class InquiriesTest {
     }
 
     @Test
+    void coversTablesAndAlarms() {
+        scene.sql(0, """
+                CREATE TABLE meters (id BIGINT, feeder INT, PRIMARY KEY (id));
+                CREATE ALARM low ON s PER id RAISE WHEN v < 207 CLEAR WHEN v > 212;
+                CREATE QUERY joined AS SELECT feeder FROM s JOIN meters USING (id)""");
+        Scene copy = new Scene(1, "SELECT id FROM s WHERE k = 1");
+        copy.sql(0, scriptOf(scene));
+
+        assertThat(copy.rows(0, "SHOW ALARMS")).map(row -> row.get(0)).containsExactly("low");
+        assertThat(copy.rows(0, "SHOW TABLES")).map(row -> row.get(0)).containsExactly("meters");
+        assertThat(copy.rows(0, "DESCRIBE ALARM low")).map(row -> row.get(0)).contains("id");
+        assertThat(explain("joined")).containsEntry("stream", "s");
+        assertThat(explain("ALARM low")).containsKey("alarm");
+    }
+
+    @Test
     void aScriptOfManyPagesIsWhole() {
         scene.sql(
                 0,

@@ -11,7 +11,10 @@ public sealed interface Inquiry {
         QUERY,
 
         /** Only for listing. A table shares the streams' names, so as a subject it is a stream. */
-        TABLE
+        TABLE,
+
+        /** Likewise: as a subject it is a query. */
+        ALARM
     }
 
     /** Something in the catalog. With no kind, a stream goes before a query of the same name. */

@@ -31,6 +31,7 @@ final class Listings {
             case STREAM -> streams(chosen(withKey(false, inventory), StreamInfo::name, show), inventory);
             case TABLE -> tables(chosen(withKey(true, inventory), StreamInfo::name, show));
             case QUERY -> queries(chosen(inventory.queries(), QueryInfo::name, show), inventory);
+            case ALARM -> queries(chosen(alarms(inventory), QueryInfo::name, show), inventory);
         };
     }
 
@@ -56,6 +57,12 @@ final class Listings {
             }
         }
         return listing.build();
+    }
+
+    private static List<QueryInfo> alarms(Inventory inventory) {
+        return inventory.queries().stream()
+                .filter(query -> query.registration().isAlarm())
+                .toList();
     }
 
     private static List<StreamInfo> withKey(boolean keyed, Inventory inventory) {

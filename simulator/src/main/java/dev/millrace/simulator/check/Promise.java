@@ -19,6 +19,7 @@ public interface Promise {
                         new Seen(),
                         new Final(),
                         new RaisedIsExact(),
+                        new Seamless(),
                         new NeverSilentlyStale(),
                         new Prompt(),
                         new BarelyFlinches())

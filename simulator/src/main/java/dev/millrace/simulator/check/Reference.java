@@ -159,10 +159,13 @@ public final class Reference {
     private static List<List<@Nullable Object>> aggregate(List<Row> rows, QuerySpec.Window window) {
 
         List<List<@Nullable Object>> output = new ArrayList<>();
-        for (List<Row> group : groupsOf(rows, window.grouping())) {
-            if (group.size() >= window.leastCount()) {
-                output.add(summarise(group, window.grouping()));
-            }
+        List<List<Row>> passed = groupsOf(rows, window.grouping()).stream()
+                .filter(group -> group.size() >= window.leastCount())
+                .toList();
+        for (List<Row> group : window.extras().rank(passed)) {
+            List<@Nullable Object> values = summarise(group, window.grouping());
+            values.addAll(window.extras().valuesOf(group));
+            output.add(values);
         }
         return output;
     }

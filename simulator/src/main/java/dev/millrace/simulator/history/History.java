@@ -71,6 +71,16 @@ public final class History {
     /** From then on, every node was healthy. */
     public long calmFrom = Long.MAX_VALUE;
 
+    private @Nullable Replacements replacements;
+
+    /** Made on first use, since it has a history of its own. */
+    public Replacements replacements() {
+        if (replacements == null) {
+            replacements = new Replacements();
+        }
+        return replacements;
+    }
+
     public void noteFailure(String node, Asked asked, @Nullable MillraceException error, long heardAt) {
         if (error != null && !error.code().retryable()) {
             refusals.add(new Refusal(node, asked, error, heardAt));

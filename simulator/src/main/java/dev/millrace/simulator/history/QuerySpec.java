@@ -20,8 +20,8 @@ public record QuerySpec(
 
     public record Filter(String sql, Predicate<Row> test) {}
 
-    /** Each group gives its key, if any, and then COUNT(*), SUM(v), AVG(v), MIN(v), MAX(id) and SUM(id). */
-    public record Window(long slideMs, long sizeMs, Grouping grouping, int leastCount) {}
+    /** Each group gives its key, if any, and then COUNT(*), SUM(v), AVG(v), MIN(v), MAX(id), SUM(id) and its extras. */
+    public record Window(long slideMs, long sizeMs, Grouping grouping, int leastCount, Extras extras) {}
 
     public enum Grouping {
         NONE(""),
@@ -50,10 +50,11 @@ public record QuerySpec(
         }
         String keys = window.grouping().keys;
         return head + keys + "COUNT(*) AS n, SUM(v) AS s, AVG(v) AS a, MIN(v) AS lo, MAX(id) AS hi, SUM(id) AS ids"
+                + window.extras().outputs
                 + " FROM TABLE(HOP(TABLE " + stream.name() + ", DESCRIPTOR(accepted_at), "
                 + interval(window.slideMs()) + ", " + interval(window.sizeMs()) + "))" + join.sql(filter.sql())
                 + " GROUP BY " + keys + "window_start, window_end"
-                + (window.leastCount() > 1 ? " HAVING COUNT(*) >= " + window.leastCount() : "");
+                + (window.leastCount() > 1 ? " HAVING COUNT(*) >= " + window.leastCount() : "") + window.extras().tail;
     }
 
     public boolean expires() {

@@ -68,7 +68,7 @@ final class Definer {
         });
     }
 
-    private void define(String name, String sql, Consumer<StatementResult> then) {
+    void define(String name, String sql, Consumer<StatementResult> then) {
         busyNames.add(name);
         send(sql, new ProducerNumber("sql-" + name, statements++), new ArrayList<>(), reply -> {
             busyNames.remove(name);

@@ -2,6 +2,7 @@ package dev.millrace.simulator.workload;
 
 import dev.millrace.simulator.fleet.Dice;
 import dev.millrace.simulator.history.AlarmSpec;
+import dev.millrace.simulator.history.Extras;
 import dev.millrace.simulator.history.JoinSpec;
 import dev.millrace.simulator.history.QuerySpec;
 import dev.millrace.simulator.history.StreamSpec;
@@ -68,6 +69,11 @@ final class QueryMaker {
                 dice.oneOf(dice.chance(0.7) ? List.of(200L, 400L, 1000L, 3000L) : List.of(70L, 130L, 250L, 1500L));
         long sizeMs = slideMs * dice.anyScale(1, 15) + (dice.chance(0.15) ? 200 : 0);
         int leastCount = dice.chance(0.3) ? dice.between(2, 6) : 1;
-        return new QuerySpec.Window(slideMs, sizeMs, dice.oneOf(List.of(QuerySpec.Grouping.values())), leastCount);
+        return new QuerySpec.Window(
+                slideMs,
+                sizeMs,
+                dice.oneOf(List.of(QuerySpec.Grouping.values())),
+                leastCount,
+                dice.oneOf(List.of(Extras.values())));
     }
 }

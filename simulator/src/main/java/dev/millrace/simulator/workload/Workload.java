@@ -118,6 +118,12 @@ public final class Workload {
         repeat(dice.anyScale(50, 5000), () -> hasTable && changingQueries, switcher::switchOne);
         repeat(dice.anyScale(500, 4000), () -> changingQueries, this::sampleLog);
         repeat(dice.anyScale(300, 3000), () -> producing, alarms::askWhatIsRaised);
+        if (dice.chance(0.5)) {
+            repeat(
+                    dice.anyScale(300, 8000),
+                    () -> changingQueries,
+                    new Reviser(fleet, history, definer, followers::add)::reviseOne);
+        }
     }
 
     private void sendBurst(Producer producer) {

@@ -22,7 +22,7 @@ inquiry
     | SHOW CREATE subject                                                 # showCreate
     | SHOW name (LIKE pattern=STRING)? limit?                             # show
     | (DESCRIBE | DESC) subject                                           # describe
-    | EXPLAIN QUERY? name                                                 # explainQuery
+    | EXPLAIN (QUERY | ALARM)? name                                       # explainQuery
     | EXPLAIN (CREATE (OR REPLACE)? QUERY name settings? AS)? select settings? # explainSelect
     ;
 
@@ -38,7 +38,7 @@ assignment : name '=' condition ;
 
 tableColumn : column (PRIMARY KEY (NOT ENFORCED)?)? ;
 
-subject : kind=(STREAM | TABLE | QUERY)? name ;
+subject : kind=(STREAM | TABLE | QUERY | ALARM)? name ;
 
 limit : LIMIT INTEGER ;
 

@@ -31,6 +31,10 @@ public record Aggregate(Kind kind, Expr argument, ColumnType type, Expr.@Nullabl
         PERCENTILE_CONT,
         PERCENTILE_DISC;
 
+        public boolean isCount() {
+            return this == COUNT || this == COUNT_DISTINCT;
+        }
+
         public boolean isPercentile() {
             return this == PERCENTILE_CONT || this == PERCENTILE_DISC;
         }

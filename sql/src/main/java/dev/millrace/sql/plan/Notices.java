@@ -63,6 +63,6 @@ public final class Notices {
         int aggregate = ofGroupRow instanceof Expr.Input input
                 ? input.index() - 2 - windows.keys().size()
                 : -1;
-        return aggregate >= 0 && windows.aggregates().get(aggregate).kind() == Aggregate.Kind.COUNT;
+        return aggregate >= 0 && windows.aggregates().get(aggregate).kind().isCount();
     }
 }

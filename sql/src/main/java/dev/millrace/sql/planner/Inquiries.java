@@ -35,13 +35,19 @@ final class Inquiries {
             case "STREAMS" -> Inquiry.Kind.STREAM;
             case "TABLES" -> Inquiry.Kind.TABLE;
             case "QUERIES" -> Inquiry.Kind.QUERY;
-            default -> throw SqlErrors.bad(plural, "SHOW takes STREAMS, TABLES, QUERIES, CREATE name or CREATE ALL");
+            case "ALARMS" -> Inquiry.Kind.ALARM;
+            default ->
+                throw SqlErrors.bad(plural, "SHOW takes STREAMS, TABLES, QUERIES, ALARMS, CREATE name or CREATE ALL");
         };
     }
 
     private static Inquiry.Subject subject(SubjectContext subject) {
-        Inquiry.Kind kind = subject.kind == null ? null : Inquiry.Kind.valueOf(Tokens.keyword(subject.kind));
-        return new Inquiry.Subject(
-                kind == Inquiry.Kind.TABLE ? Inquiry.Kind.STREAM : kind, Tokens.name(subject.name()));
+        Inquiry.Kind kind = subject.kind == null
+                ? null
+                : switch (Tokens.keyword(subject.kind)) {
+                    case "STREAM", "TABLE" -> Inquiry.Kind.STREAM;
+                    default -> Inquiry.Kind.QUERY;
+                };
+        return new Inquiry.Subject(kind, Tokens.name(subject.name()));
     }
 }
