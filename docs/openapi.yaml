@@ -292,6 +292,7 @@ components:
               starts_at: {$ref: "#/components/schemas/Time"}
               ends_at: {$ref: "#/components/schemas/Time"}
               notice: {type: string}
+              dropped_queries: {$ref: "#/components/schemas/Texts"}
               columns: {$ref: "#/components/schemas/Texts"}
               types: {$ref: "#/components/schemas/Texts"}
               rows: {type: array, items: {type: array}}

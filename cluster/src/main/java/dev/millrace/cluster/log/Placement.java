@@ -41,7 +41,11 @@ final class Placement {
     /** Everyone who may have a copy, the likeliest first. A draining member may have been a stand-in. */
     static List<Member> sourcesOf(TickBatch batch, ClusterView view) {
         Set<Member> sources = new LinkedHashSet<>();
-        Arrays.stream(batch.holders()).mapToObj(view::member).forEach(sources::add);
+        // A rerun may be asked of a node whose view has yet to show one of the holders.
+        Arrays.stream(batch.holders())
+                .filter(id -> id < view.members().size())
+                .mapToObj(view::member)
+                .forEach(sources::add);
         boolean allActive = sources.stream().allMatch(Member::isActive);
         sources.addAll(holdersOf(batch, view));
         if (!allActive || batch.holders().length < ClusterView.COPIES) {
