@@ -50,7 +50,8 @@ class AccessTest {
         scene.await(definer.sql("CREATE STREAM t (k INT)", null));
         StreamInfo stream = scene.await(writer.stream("s"));
         assertThat(scene.await(reader.read(stream, 0)).nextOffset()).isEqualTo(1);
-        for (CompletableFuture<?> call : List.of(
+        assertThat(scene.await(reader.sql("SHOW STREAMS", null))).hasSize(1);
+for (CompletableFuture<?> call : List.of(
                 ingest(reader, 1, null),
                 ingest(definer, 1, null),
                 reader.sql("CREATE STREAM u (k INT)", null),
@@ -60,7 +61,9 @@ class AccessTest {
                 writer.status(),
                 writer.vitals(),
                 definer.setStanding(scene.machine(0).address(), Member.Standing.LOST),
-                definer.tokens(),
+                definer.sql("DROP STREAM t", null),
+writer.sql("SHOW CREATE ALL", null),
+definer.tokens(),
                 definer.revokeToken("reader"),
                 definer.createToken(token("mine", "definer", Role.ADMIN)),
                 reader.audit(0))) {
