@@ -51,7 +51,7 @@ class AccessTest {
         StreamInfo stream = scene.await(writer.stream("s"));
         assertThat(scene.await(reader.read(stream, 0)).nextOffset()).isEqualTo(1);
         assertThat(scene.await(reader.sql("SHOW STREAMS", null))).hasSize(1);
-for (CompletableFuture<?> call : List.of(
+        for (CompletableFuture<?> call : List.of(
                 ingest(reader, 1, null),
                 ingest(definer, 1, null),
                 reader.sql("CREATE STREAM u (k INT)", null),
@@ -62,8 +62,8 @@ for (CompletableFuture<?> call : List.of(
                 writer.vitals(),
                 definer.setStanding(scene.machine(0).address(), Member.Standing.LOST),
                 definer.sql("DROP STREAM t", null),
-writer.sql("SHOW CREATE ALL", null),
-definer.tokens(),
+                writer.sql("SHOW CREATE ALL", null),
+                definer.tokens(),
                 definer.revokeToken("reader"),
                 definer.createToken(token("mine", "definer", Role.ADMIN)),
                 reader.audit(0))) {

@@ -1,17 +1,17 @@
 package dev.millrace.cli.client;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.client.Listing;
+import dev.millrace.client.StatementResult;
 import dev.millrace.records.ColumnType;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import dev.millrace.client.Listing;
-import dev.millrace.client.StatementResult;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 
 class StatementTextTest {
     @Test
@@ -30,7 +30,8 @@ class StatementTextTest {
 
     @Test
     void definitionsKeepTheirLinesButCannotSteerTheTerminal() {
-        Listing listing = new Listing(List.of("sql"), List.of(ColumnType.VARCHAR), List.of(List.of("SELECT '$1\\' -- \033[2J\n\tFROM s;")));
+        Listing listing = new Listing(
+                List.of("sql"), List.of(ColumnType.VARCHAR), List.of(List.of("SELECT '$1\\' -- \033[2J\n\tFROM s;")));
 
         assertThat(print(listing)).isEqualTo("SELECT '$1\\' -- \\" + "u001b[2J\n\tFROM s;\n");
     }
@@ -38,7 +39,13 @@ class StatementTextTest {
     private static String print(Listing listing) {
         StringWriter out = new StringWriter();
         StatementText.print(
-                new StatementResult("", OptionalLong.empty(), OptionalLong.empty(), Optional.empty(), Optional.empty(), Optional.of(listing)),
+                new StatementResult(
+                        "",
+                        OptionalLong.empty(),
+                        OptionalLong.empty(),
+                        Optional.empty(),
+                        Optional.empty(),
+                        Optional.of(listing)),
                 new PrintWriter(out));
         return out.toString();
     }
