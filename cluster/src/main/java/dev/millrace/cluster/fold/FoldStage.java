@@ -263,7 +263,7 @@ public final class FoldStage {
 
     private boolean isNextReady(Queue<Job> queue) {
         while (!queue.isEmpty() && knowsQueriesOf(queue.element())) {
-            if (hasTablesOf(queue.element()) || ageMs(queue.element()) > MOST_TABLE_WAIT_MS) {
+            if (isDoneWaitingForTables(queue.element())) {
                 return true;
             }
             awaitingTables.add(queue.remove());
@@ -272,12 +272,21 @@ public final class FoldStage {
     }
 
     private void requeueAwaitingTables() {
-        awaitingTables.removeIf(job -> (hasTablesOf(job) || ageMs(job) > MOST_TABLE_WAIT_MS)
-                && queueOf(job).add(job));
+        awaitingTables.removeIf(
+                job -> isDoneWaitingForTables(job) && queueOf(job).add(job));
     }
 
     private Queue<Job> queueOf(Job job) {
         return job.spareLanes() == null ? live : spare;
+    }
+
+    /** Tables forget what lies before the cut, and a job from there would hold up the reruns behind it in vain. */
+    private boolean isDoneWaitingForTables(Job job) {
+        return isBeforeCut(job) || hasTablesOf(job) || ageMs(job) > MOST_TABLE_WAIT_MS;
+    }
+
+    private boolean isBeforeCut(Job job) {
+        return job.first().acceptedAt() < view.cut().time();
     }
 
     private boolean hasTablesOf(Job job) {
@@ -301,7 +310,7 @@ public final class FoldStage {
             job.then().accept(partials);
             run();
         };
-        if (job.first().acceptedAt() < view.cut().time() || !hasTablesOf(job)) {
+        if (isBeforeCut(job) || !hasTablesOf(job)) {
             // Before the cut, the graph may have forgotten queries that these batches matched, and no shard needs them.
             job.batches().forEach(batch -> unsentLanes.remove(batch.ref().key()));
             environment.loop().execute(() -> finish.accept(List.of()));

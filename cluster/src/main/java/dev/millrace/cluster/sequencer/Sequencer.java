@@ -201,7 +201,10 @@ public final class Sequencer implements Root {
             triage.review(decisions::add);
             callUps.review(decisions::add);
             staffing.review();
-            staffing.nextSteps().forEach(step -> decisions.add(new Decision.Make(step)));
+            // The cut may rest on the very replica that would be removed, so the two are never decided together.
+            if (decisions.stream().noneMatch(Decision.ShardsSaved.class::isInstance)) {
+                staffing.nextSteps().forEach(step -> decisions.add(new Decision.Make(step)));
+            }
             raft.steerVoters(staffing.wantedVoters(raft.voters()));
         }
         Proposal proposal = new Proposal(time, List.copyOf(waiting.values()), decisions);

@@ -187,7 +187,8 @@ final class Replica {
                 ? have + worthMs
                 : Math.max(have, view.cut().time() - 1);
         List<Member> others = new ArrayList<>(view.replicaMembers(shard.partition()));
-        others.removeIf(member -> member.address().equals(context.environment().address()));
+        others.removeIf(member ->
+                member.address().equals(context.environment().address()) || member.standing() == Member.Standing.LOST);
         if (others.size() < ClusterView.COPIES) {
             Collections.rotate(others, shard.partition());
         }

@@ -193,7 +193,8 @@ final class TableReplica {
     private void follow(List<Tick> ticks) {
         TableStep step = new TableStep(stream.id());
         for (Tick tick : ticks) {
-            if (step.rowCount() < ROWS_IN_STEP) {
+            // History may run ahead of the view, which then does not know the holders of its batches.
+            if (step.rowCount() < ROWS_IN_STEP && tick.index() <= view.tickIndex()) {
                 step.add(tick);
             }
         }
