@@ -8,6 +8,7 @@ import dev.millrace.records.ColumnType;
 import dev.millrace.records.encoding.RowsReader;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.Expr;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -117,6 +118,7 @@ public final class EngineBenchmark {
         queries.forEach(query -> shardOf(query).add(query));
         runFor(WARMUP_SECONDS);
         costs = new Costs();
+        long cpuBefore = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         LongSummaryStatistics seconds = new LongSummaryStatistics();
         for (int second = 0; second < MEASURED_SECONDS; second++) {
             started = System.nanoTime();
@@ -125,13 +127,15 @@ public final class EngineBenchmark {
         }
         double records = (double) workload.recordsPerSecond() * MEASURED_SECONDS;
         double nanos = seconds.getSum() / records;
+        double cpuNanos = (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - cpuBefore) / records;
         Collections.sort(costs.bursts);
         System.out.printf(
-                "%-16s %5.1fM/s %6.1f ns (best second %.1f; fold %.1f, finish %.1f, merge %.1f, windows %.1f); %.1f matches a record; %d rows/s; partials %.1f MB/s;"
+                "%-16s %5.1fM/s %6.1f ns (on a core %.1f; best second %.1f; fold %.1f, finish %.1f, merge %.1f, windows %.1f); %.1f matches a record; %d rows/s; partials %.1f MB/s;"
                         + " burst %.1f + %.1f + %.1f ms; worst advance %.1f ms; add %d ms; graph %.1f MB; heap %.0f MB; %s%n",
                 workload.name(),
                 1e3 / nanos,
                 nanos,
+                cpuNanos,
                 (double) seconds.getMin() / workload.recordsPerSecond(),
                 costs.fold / records,
                 costs.finish / records,

@@ -7,8 +7,6 @@ import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.AlarmRule;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -27,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * it runs out, the key is either raised or given a new timer from when it was last heard.
  */
 public final class SilenceAlarm implements Alarm {
-    private static final long UNKNOWN = Long.MIN_VALUE;
+    private static final long UNKNOWN = HeardTimes.UNKNOWN;
 
     private final long holdMs;
     private final KeyFormat keys;
@@ -35,7 +33,7 @@ public final class SilenceAlarm implements Alarm {
     private final Judge judge;
     private final AlarmRule.@Nullable Roster roster;
     private final KeyCodes codes = new KeyCodes();
-    private final Long2LongOpenHashMap heardAt = new Long2LongOpenHashMap(0);
+    private HeardTimes heardAt = new HeardTimes();
     private final Long2LongOpenHashMap raisedAt = new Long2LongOpenHashMap(0);
 
     /** The keys that are not raised, each under a time at or before the one at which it was last heard. */
@@ -48,9 +46,6 @@ public final class SilenceAlarm implements Alarm {
 
     private Changes changes;
 
-    /** Only written, so that the compiler keeps the reads that warm the cache. */
-    long warmed;
-
     SilenceAlarm(AlarmRule.OnSilence rule, KeyFormat keys, Judge judge, HoldClock clock, long startsAt) {
         holdMs = rule.holdMs();
         this.keys = keys;
@@ -58,7 +53,7 @@ public final class SilenceAlarm implements Alarm {
         this.judge = judge;
         this.clock = clock;
         changes = new Changes(keys);
-        heardAt.defaultReturnValue(UNKNOWN);
+
         if (rule.keyCount() == 0) {
             hear(codes.codeOf(Bytes.EMPTY), startsAt);
         }
@@ -71,13 +66,10 @@ public final class SilenceAlarm implements Alarm {
             Bytes key = keys.encode(readings.batch, row);
             rowCodes[row] = roster == null ? codes.codeOf(key) : codes.find(key);
         }
-        // In a loop of their own, so that the cache misses overlap.
-        for (int row = 0; row < readings.count(); row++) {
-            warmed += heardAt.get(rowCodes[row]);
-        }
+        heardAt.warm(rowCodes, 0, readings.count());
         boolean touched = false;
         for (int row = 0; row < readings.count(); row++) {
-            if (roster == null || heardAt.containsKey(rowCodes[row])) {
+            if (roster == null || heardAt.get(rowCodes[row]) != UNKNOWN) {
                 touched |= hear(rowCodes[row], clock.timeOf(readings, row));
             }
         }
@@ -88,7 +80,7 @@ public final class SilenceAlarm implements Alarm {
     public void takeTableRows(ColumnBatch rows, int[] keyColumns, long since) {
         int foundCount = judge.find(Objects.requireNonNull(roster).condition(), rows);
         ColumnVector deleted = rows.column(rows.columnCount() - 1);
-        for (int row = 0, next = 0; row < rows.rowCount() && (next < foundCount || !heardAt.isEmpty()); row++) {
+        for (int row = 0, next = 0; row < rows.rowCount() && (next < foundCount || heardAt.size() > 0); row++) {
             boolean meets = next < foundCount && judge.found[next] == row;
             next += meets ? 1 : 0;
             Bytes key = keys.encode(rows, keyColumns, row);
@@ -137,22 +129,21 @@ public final class SilenceAlarm implements Alarm {
     @Override
     public void write(ByteWriter out) {
         out.putUnsigned(heardAt.size());
-        long previous = 0;
-        for (Long2LongMap.Entry entry : Long2LongMaps.fastIterable(heardAt)) {
-            long heard = entry.getLongValue();
-            codes.write(entry.getLongKey(), out);
-            out.putSigned(heard - previous).putUnsigned(raisedAt.getOrDefault(entry.getLongKey(), heard) - heard);
-            previous = heard;
-        }
+        long[] previous = {0};
+        heardAt.forEach((code, heard) -> {
+            codes.write(code, out);
+            out.putSigned(heard - previous[0]).putUnsigned(raisedAt.getOrDefault(code, heard) - heard);
+            previous[0] = heard;
+        });
     }
 
     @Override
     public void read(ByteReader in) {
-        heardAt.clear();
+        heardAt = new HeardTimes();
         timers.clear();
         timerTimes.clear();
         // Keys come in the order of a table's slots, which would crowd one end of a table that grew as they came.
-        heardAt.ensureCapacity(in.getCount());
+        heardAt.makeRoomFor(in.getCount());
         LongArrayList raised = new LongArrayList();
         for (long heard = 0; in.remaining() > 0; ) {
             long code = codes.read(in);
@@ -201,8 +192,11 @@ public final class SilenceAlarm implements Alarm {
     }
 
     private void expect(long code, long since) {
-        if (heardAt.putIfAbsent(code, since) == UNKNOWN && !departed.remove(code)) {
-            setTimer(code, since);
+        if (heardAt.get(code) == UNKNOWN) {
+            heardAt.put(code, since);
+            if (!departed.remove(code)) {
+                setTimer(code, since);
+            }
         }
     }
 
@@ -237,23 +231,32 @@ public final class SilenceAlarm implements Alarm {
             LongArrayList silent = new LongArrayList();
             while (firstDueAt() == dueAt) {
                 long since = timerTimes.dequeueLong();
-                timers.remove(since).forEach(code -> {
-                    long heard = heardAt.get(code);
-                    if (heard == since) {
-                        silent.add(code);
-                    } else if (heard == UNKNOWN) {
-                        departed.remove(code);
-                        codes.release(code);
-                    } else {
-                        setTimer(code, heard);
-                    }
-                });
+                runOut(timers.remove(since), since, silent);
             }
             codes.sort(silent);
             for (int i = 0; i < silent.size(); i++) {
                 long code = silent.getLong(i);
                 raisedAt.put(code, dueAt);
                 changes.add(codes.keyOf(code), true, dueAt, heardAt.get(code), Bytes.EMPTY);
+            }
+        }
+    }
+
+    /** Of the keys whose timers were set at this time, finds those not heard since, and gives the others new timers. */
+    private void runOut(LongArrayList timed, long since, LongArrayList silent) {
+        for (int i = 0; i < timed.size(); i++) {
+            if (i % Readings.CAPACITY == 0) {
+                heardAt.warm(timed.elements(), i, Math.min(timed.size(), i + Readings.CAPACITY));
+            }
+            long code = timed.getLong(i);
+            long heard = heardAt.get(code);
+            if (heard == since) {
+                silent.add(code);
+            } else if (heard == UNKNOWN) {
+                departed.remove(code);
+                codes.release(code);
+            } else {
+                setTimer(code, heard);
             }
         }
     }
