@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What the randomised test does not check: faults, very long histories, and the sizes of partials. */
@@ -62,6 +63,41 @@ class EngineTest {
         send(START, row(1, 0, 2), row(2, 1, 2), row(1, 0, 4), row(1, 1, 4));
         assertThat(shard.arithmeticFaults())
                 .isEqualTo(Map.of(inArgument, 2L, inResidual, 2L, inRange, 2L, inProbe, 2L, loose, 2L, tight, 1L));
+    }
+
+    @Test
+    void thresholdsOnAnotherColumnAreScreenedWithoutLosingARowOrAFault() {
+        long[][] pairs = {{7, 2}, {-7, 2}, {7, -2}, {-7, -2}, {0, 0}, {1, 0}, {30, 3}, {5, 1L << 60}, {5, 1}};
+        Map<Long, Long> factors = new HashMap<>();
+        for (long factor = -20; factor <= 20; factor++) {
+            factors.put(
+                    add("SELECT COUNT(*)" + SECOND + "WHERE k <> 1 AND k >= n * " + factor + " GROUP BY window_end"),
+                    factor);
+        }
+        for (int epoch = 0; epoch < 2; epoch++) {
+            // The row that overflows comes only once, since a fault turns the screen off.
+            boolean overflows = epoch == 0;
+            send(
+                    START + 200L * epoch,
+                    Arrays.stream(pairs)
+                            .filter(pair -> overflows || pair[1] < 1000)
+                            .flatMap(pair -> Stream.of(pair, pair))
+                            .map(pair -> row(pair[0], pair[1], 0))
+                            .toArray(Object[][]::new));
+        }
+        advanceTo(START + 1000);
+
+        factors.forEach((query, factor) -> {
+            boolean overflows = factor >= 8 || factor < -8;
+            long small = Arrays.stream(pairs)
+                    .filter(pair -> pair[0] != 1 && pair[1] < 1000 && pair[0] >= pair[1] * factor)
+                    .count();
+            long large = !overflows && factor <= 0 ? 1 : 0;
+            assertThat(windows.get(query).get(0).rows())
+                    .as("factor %d", factor)
+                    .containsExactly(List.of(4 * small + 2 * large));
+            assertThat(shard.arithmeticFaults().getOrDefault(query, 0L)).isEqualTo(overflows ? 2 : 0);
+        });
     }
 
     @Test

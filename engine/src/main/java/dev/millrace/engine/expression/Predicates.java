@@ -84,6 +84,14 @@ final class Predicates {
             }
             return passedCount;
         }
+        if (left.type == ColumnType.VARCHAR && ifLess == ifGreater) {
+            for (int i = 0; i < count; i++) {
+                int row = rows[i];
+                rows[passedCount] = row;
+                passedCount += left.texts[row].equals(right.texts[row]) ? ifEqual : ifLess;
+            }
+            return passedCount;
+        }
         for (int i = 0; i < count; i++) {
             int row = rows[i];
             int order = order(left, right, row);

@@ -61,6 +61,19 @@ final class Dispatcher {
         }
     }
 
+    /** The rows that pass, or all of them if any faults: each term must then count its own faults. */
+    int[] mayPass(Expr condition, int[] rows, int count) {
+        boolean[] faulted = {false};
+        int[] passed = work.delivered.rows;
+        int passedCount =
+                work.evaluator.filter(condition, batch, rows, count, passed, (row, faults) -> faulted[0] = true);
+        return faulted[0] ? Arrays.copyOf(rows, count) : Arrays.copyOf(passed, passedCount);
+    }
+
+    Screen screenOf(Bucket bucket) {
+        return new Screen(bucket, terms);
+    }
+
     /** Makes a changed bucket a ladder if it can be one, and tells the sink. */
     void arrangeLadder(Bucket bucket) {
         int template = terms.templates[bucket.term(0)];

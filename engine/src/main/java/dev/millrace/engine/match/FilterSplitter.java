@@ -182,7 +182,7 @@ enum FilterSplitter {
         return ((Expr.Call) comparison).operands().get(0);
     }
 
-    private static List<Expr> operandsOf(Operator connective, Expr expr) {
+    static List<Expr> operandsOf(Operator connective, Expr expr) {
         return expr instanceof Expr.Call call && call.operator() == connective ? call.operands() : List.of(expr);
     }
 

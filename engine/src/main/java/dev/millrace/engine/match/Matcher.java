@@ -40,6 +40,9 @@ final class Matcher {
     /** Holds every range that any term has had. Testing it first is kept up only while that drops most rows. */
     private Range wholeHull = Range.NONE;
 
+    /** Of the only bucket of a route that is not indexed. */
+    private @Nullable Screen screen;
+
     private boolean wholeHullPays = true;
     private int blocks;
     private int bucketCount;
@@ -148,7 +151,10 @@ final class Matcher {
             keepWithinHulls(ranged, batch, work);
         }
         if (!key.route.isIndexed() && hasResiduals() && candidates.count >= ROWS_FOR_A_PASS) {
-            termsOf(candidates.ids[0]).forEach(term -> out.filter(term, candidates.rows, candidates.count));
+            if (screen == null) {
+                screen = out.screenOf(bucket(candidates.ids[0]));
+            }
+            screen.match(candidates.rows, candidates.count, out);
         } else if (ranged == null && placementCount == bucketCount) {
             for (int i = 0; i < candidates.count; i++) {
                 candidates.ids[i] = firstTerms[candidates.ids[i]];
@@ -181,6 +187,7 @@ final class Matcher {
             }
         }
         changedBuckets.clear();
+        screen = null;
     }
 
     /** Most rows are far from every threshold, and are dropped here without a visit to their bucket. */

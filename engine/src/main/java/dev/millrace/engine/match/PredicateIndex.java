@@ -107,7 +107,9 @@ public final class PredicateIndex {
             residualsByShape.put(shape, residual);
         }
         residual.uses++;
-        return new Residual.Use(
-                residual, constants.toArray(Expr[]::new), clause.route().isIndexed() ? null : condition);
+        Expr[] operands = constants.toArray(Expr[]::new);
+        return clause.route().isIndexed()
+                ? new Residual.Use(residual, operands, null, null)
+                : new Residual.Use(residual, operands, condition, Threshold.in(condition));
     }
 }

@@ -27,10 +27,13 @@ final class Residual {
     /**
      * One term's use of a residual.
      *
-     * @param condition over the record row, and kept only on a route that is not indexed
+     * @param condition over the record row, and like its threshold kept only on a route that is not indexed
      */
     record Use(
-            Residual residual, Expr[] constants, @Nullable Expr condition) {}
+            Residual residual,
+            Expr[] constants,
+            @Nullable Expr condition,
+            @Nullable Threshold threshold) {}
 
     final int id;
     final Shape shape;
