@@ -7,6 +7,7 @@ import dev.millrace.cli.client.IngestCommand;
 import dev.millrace.cli.client.SqlCommand;
 import dev.millrace.cli.client.StandingCommand;
 import dev.millrace.cli.client.StatusCommand;
+import dev.millrace.cli.client.TableCommand;
 import dev.millrace.cli.client.TailCommand;
 import dev.millrace.cli.client.Terminal;
 import dev.millrace.cli.client.TokenCommand;
@@ -52,6 +53,7 @@ public final class Millrace {
             SqlCommand.class,
             IngestCommand.class,
             TailCommand.class,
+            TableCommand.class,
             AlarmsCommand.class,
             StatusCommand.class,
             StandingCommand.Drain.class,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.millrace.cli.local.LocalCluster;
 import dev.millrace.cli.local.LocalNode;
 import dev.millrace.client.MillraceClient;
+import dev.millrace.client.TableWriter;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -55,6 +56,8 @@ class CommandsTest {
         assertFails(run("sql", url, "CREATE QUERY q AS SELECT nope FROM s"), 1, "nope");
         assertFails(run("tail", url, "nope"), 1, "nope");
 
+        fillATable(url);
+
         List<LocalNode> before = cluster.nodes();
         ProcessHandle victim = ProcessHandle.of(before.get(0).pid()).orElseThrow();
         victim.destroyForcibly();
@@ -74,10 +77,35 @@ class CommandsTest {
                 .hasLineCount(2)
                 .contains("big  k=2  note=\"é\\nx\"", "k=3  note=null");
         raiseAnAlarm(url);
+        assertThat(succeed("table", url, "sites").lines())
+                .containsExactlyInAnyOrder("{\"k\":2,\"site\":\"north\"}", "{\"k\":4,\"site\":\"last\"}");
+        assertFails(run("table", url, "s"), 1, "no table named s");
         succeed("sql", url, "DROP QUERY big");
         assertThat(succeed("tail", url, "big", "--after=0", "--json"))
                 .hasLineCount(1)
                 .contains("{\"k\":3,\"note\":null}]}");
+    }
+
+    /** By a file, by SQL and by the Java client. */
+    private void fillATable(String url) throws IOException {
+        assertThat(succeed("sql", url, "CREATE TABLE sites (k INT PRIMARY KEY, site VARCHAR)"))
+                .contains("sites: table is ready");
+        succeed(
+                "ingest",
+                url,
+                "sites",
+                Files.writeString(dir.resolve("sites.csv"), "k,site\n1,a\n2,b\n")
+                        .toString());
+        assertThat(succeed("sql", url, "UPDATE sites SET site = 'north' WHERE k = 2"))
+                .contains("sites: table changes at");
+        try (MillraceClient client = MillraceClient.connect(List.of(URI.create(url.substring("--url=".length()))));
+                TableWriter sites = client.tableWriter("sites")) {
+            for (int i = 0; i < 30_000; i++) {
+                var unused = sites.upsert(4, "version " + i);
+            }
+            var unused = sites.upsert(4, "last");
+            unused = sites.delete(1);
+        }
     }
 
     @Test

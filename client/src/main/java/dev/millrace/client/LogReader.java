@@ -5,7 +5,6 @@ import dev.millrace.client.transport.LineFeed;
 import dev.millrace.client.transport.Refusal;
 import dev.millrace.client.transport.Request;
 import dev.millrace.client.transport.Route;
-import dev.millrace.client.transport.Transport;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
@@ -40,12 +39,7 @@ final class LogReader implements LineFeed.Reader {
 
     /** Returns the offset after the last record. */
     long readToEnd() {
-        feed.start();
-        try {
-            Transport.await(feed.done());
-        } finally {
-            feed.done().complete(null);
-        }
+        feed.runToEnd();
         return offset;
     }
 

@@ -8,6 +8,7 @@ import dev.millrace.client.transport.Route;
 import dev.millrace.client.transport.Transport;
 import dev.millrace.records.Column;
 import dev.millrace.records.ColumnType;
+import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
@@ -81,7 +82,16 @@ public final class MillraceClient implements AutoCloseable {
                         Name.unquoted(Json.field(column, "name", String.class)),
                         ColumnType.valueOf(
                                 Json.field(column, "type", String.class).toUpperCase(Locale.ROOT))));
-        return new Schema(columns, "ignore".equals(reply.get("unknown_fields")));
+        boolean ignores = "ignore".equals(reply.get("unknown_fields"));
+        if (!(reply.get("key") instanceof List<?> key)) {
+            return new Schema(columns, ignores);
+        }
+        List<String> names =
+                columns.stream().map(column -> column.name().written()).toList();
+        return Schema.ofTable(
+                columns.subList(0, columns.size() - 1),
+                ignores,
+                key.stream().map(names::indexOf).toList());
     }
 
     public Producer producer(String stream) {
@@ -95,6 +105,20 @@ public final class MillraceClient implements AutoCloseable {
                 producerOptions,
                 () -> schemas.computeIfAbsent(stream, this::schema),
                 transport.requestRoute(producerOptions.entryNodes));
+    }
+
+    /** Waits for the table's columns, so an unknown table is reported here. */
+    public TableWriter tableWriter(String table) {
+        Schema schema = schemas.computeIfAbsent(table, this::schema);
+        if (!schema.isTable()) {
+            throw new MillraceException(ErrorCode.UNKNOWN_STREAM, table + " is a stream, and not a table");
+        }
+        return new TableWriter(schema, producer(table, ProducerOptions.DEFAULTS.withMaxInFlight(1)));
+    }
+
+    /** Reads a table as it is now, and waits until that is done. The consumer gets each row as a JSON object, on one of the client's threads. */
+    public void readTable(String table, Consumer<String> rows) {
+        new TableReader(transport.feedRoute(), table, rows, options.timeout()).readToEnd();
     }
 
     /** Returns at once. An unknown query fails {@link Subscription#done}. */

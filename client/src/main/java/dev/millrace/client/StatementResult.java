@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * The outcome of one SQL statement.
  *
  * @param name empty for a listing
- * @param startsAt present for a created query
+ * @param startsAt present for a created query, or for a change to a table
+ * @param ofTable the statement created, changed or dropped a table
  * @param endsAt present for a dropped query
  * @param notice something that the statement's author should know, for people to read
  * @param droppedQueries present for a dropped stream: the queries that went with it
@@ -25,10 +26,11 @@ public record StatementResult(
         OptionalLong endsAt,
         Optional<String> notice,
         Optional<List<String>> droppedQueries,
-        Optional<Listing> listing) {
+        Optional<Listing> listing,
+        boolean ofTable) {
 
     public StatementResult(String name, OptionalLong startsAt, OptionalLong endsAt) {
-        this(name, startsAt, endsAt, Optional.empty(), Optional.empty(), Optional.empty());
+        this(name, startsAt, endsAt, Optional.empty(), Optional.empty(), Optional.empty(), false);
     }
 
     /** Reads an entry of the reply. */
@@ -40,7 +42,8 @@ public record StatementResult(
                 optionalLong(entry.get("ends_at")),
                 Optional.ofNullable((String) entry.get("notice")),
                 entry.containsKey("dropped_queries") ? Optional.of(texts(entry, "dropped_queries")) : Optional.empty(),
-                listed ? Optional.of(listing(entry)) : Optional.empty());
+                listed ? Optional.of(listing(entry)) : Optional.empty(),
+                "table".equals(entry.get("kind")));
     }
 
     private static Listing listing(Map<?, ?> entry) {

@@ -47,6 +47,7 @@ import dev.millrace.cluster.status.StandingChanges;
 import dev.millrace.cluster.status.StatusService;
 import dev.millrace.cluster.status.Vitals;
 import dev.millrace.cluster.tables.TableHost;
+import dev.millrace.cluster.tables.TableVersion;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.TickLink;
 import dev.millrace.cluster.view.Member;
@@ -127,7 +128,8 @@ public final class Node implements Backend {
                 environment, messenger, ticks, log, tables, transfers, delivery, memory, options.shardBudget());
         alarms = new RaisedAlarms(environment.loop(), messenger, ticks, delivery);
         strain = new StrainMeter(shards::forEachLag);
-        sql = new SqlRequests(environment, ticks, new DefinitionTexts(messenger, ticks, sequencer));
+        sql = new SqlRequests(
+                environment, ticks, tables::memoryRefusal, new DefinitionTexts(messenger, ticks, sequencer));
         administration = new Administration(environment.loop(), messenger, ticks, sequencer);
         delays = new DelayMeter(environment.clock());
         ticks.addListener(tables);
@@ -183,6 +185,11 @@ public final class Node implements Backend {
     @Override
     public CompletableFuture<LogPage> read(StreamInfo stream, long fromOffset) {
         return onLoop(reply -> log.read(stream, fromOffset, reply));
+    }
+
+    @Override
+    public CompletableFuture<TableVersion> table(String name) {
+        return onLoop(reply -> tables.read(name, reply));
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.delivery.Subscription;
 import dev.millrace.cluster.log.LogPage;
 import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.cluster.tables.TableVersion;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.cluster.view.StreamInfo;
@@ -31,6 +32,9 @@ public interface NodeApi {
 
     /** The next page of the log. It is empty only at the end. */
     CompletableFuture<LogPage> read(StreamInfo stream, long fromOffset);
+
+    /** The table with every change that was acknowledged before the call. */
+    CompletableFuture<TableVersion> table(String name);
 
     CompletableFuture<Subscription> subscribe(List<Cursor> cursors, Subscriber subscriber);
 

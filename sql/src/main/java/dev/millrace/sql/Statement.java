@@ -45,7 +45,8 @@ public sealed interface Statement {
      *
      * @param kept for an UPDATE, the columns that keep their values
      */
-    record WriteRows(Name name, int line, Schema schema, Bytes rows, int[] kept) implements Statement {}
+    record WriteRows(Name name, int line, Schema schema, Bytes rows, int[] kept, boolean addsRows)
+            implements Statement {}
 
     record DropQuery(Name name, int line) implements Statement {}
 

@@ -53,12 +53,14 @@ final class StatementText {
 
     private static String outcome(StatementResult result) {
         if (result.startsAt().isPresent()) {
-            return "query starts at " + Terminal.time(result.startsAt().getAsLong());
+            return (result.ofTable() ? "table changes at " : "query starts at ")
+                    + Terminal.time(result.startsAt().getAsLong());
         } else if (result.endsAt().isPresent()) {
             return "query ends at " + Terminal.time(result.endsAt().getAsLong());
         }
+        String kind = result.ofTable() ? "table" : "stream";
         return result.droppedQueries()
-                .map(names -> "stream is dropped" + (names.isEmpty() ? "" : ", with " + String.join(", ", names)))
-                .orElse("stream is ready");
+                .map(names -> kind + " is dropped" + (names.isEmpty() ? "" : ", with " + String.join(", ", names)))
+                .orElse(kind + " is ready");
     }
 }

@@ -66,6 +66,16 @@ public final class LineFeed {
         route.dispatcher().later(CHECK_MS, this::check);
     }
 
+    /** Starts, and waits until the feed is over. An interrupt ends it. */
+    public void runToEnd() {
+        start();
+        try {
+            Transport.await(done);
+        } finally {
+            done.complete(null);
+        }
+    }
+
     /** Completes when the feed is over. Completing it ends the feed. */
     public CompletableFuture<Void> done() {
         return done;

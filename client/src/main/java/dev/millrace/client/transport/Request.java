@@ -28,8 +28,15 @@ public record Request(
     }
 
     public static String streamPath(String stream) {
-        return "/v1/streams/"
-                + URLEncoder.encode(stream, StandardCharsets.UTF_8).replace("+", "%20");
+        return "/v1/streams/" + pathPart(stream);
+    }
+
+    public static String tablePath(String table) {
+        return "/v1/tables/" + pathPart(table);
+    }
+
+    private static String pathPart(String name) {
+        return URLEncoder.encode(name, StandardCharsets.UTF_8).replace("+", "%20");
     }
 
     Request numbered(ProducerNumber producerNumber) {

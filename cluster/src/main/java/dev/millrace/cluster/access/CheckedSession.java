@@ -8,6 +8,7 @@ import dev.millrace.cluster.delivery.Subscription;
 import dev.millrace.cluster.log.LogPage;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.cluster.status.Vitals;
+import dev.millrace.cluster.tables.TableVersion;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.cluster.view.StreamInfo;
@@ -61,6 +62,11 @@ final class CheckedSession implements Session {
     @Override
     public CompletableFuture<LogPage> read(StreamInfo stream, long fromOffset) {
         return checked(() -> node.read(stream, fromOffset), Role.READ);
+    }
+
+    @Override
+    public CompletableFuture<TableVersion> table(String name) {
+        return checked(() -> node.table(name), Role.READ);
     }
 
     @Override

@@ -36,6 +36,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Compiles SQL on the node that received it, so that it is parsed once, and has the sequencer apply it. */
@@ -53,13 +55,19 @@ public final class SqlRequests {
             CompletableFuture<List<StatementResult>> reply) {}
 
     private final Ticks ticks;
+    private final Supplier<@Nullable MillraceException> tablesFull;
     private final Inquiries inquiries;
     private final WorkQueue shortRequests;
     private final WorkQueue longRequests;
     private long waitingChars;
 
-    public SqlRequests(Environment environment, Ticks ticks, DefinitionTexts texts) {
+    public SqlRequests(
+            Environment environment,
+            Ticks ticks,
+            Supplier<@Nullable MillraceException> tablesFull,
+            DefinitionTexts texts) {
         this.ticks = ticks;
+        this.tablesFull = tablesFull;
         inquiries = new Inquiries(environment, ticks, texts);
         shortRequests = environment.newCpuQueue();
         longRequests = environment.newCpuQueue();
@@ -109,6 +117,9 @@ public final class SqlRequests {
             if (!(statements.get(0) instanceof Statement.Ask)) {
                 request.caller().require(Role.DEFINE);
             }
+            if (statements.stream().anyMatch(Statement.WriteRows.class::isInstance)) {
+                request.caller().require(Role.INGEST);
+            }
         } catch (MillraceException error) {
             if (request.number() != null
                     && !consulted.isEmpty()
@@ -127,7 +138,9 @@ public final class SqlRequests {
         }
         Submission submission = submissionOf(request, statements);
         Map<Integer, String> notices = noticesFor(statements);
-        return () -> ticks.submit(submission, outcome -> {
+        boolean addsRows = statements.stream()
+                .anyMatch(statement -> statement instanceof Statement.WriteRows write && write.addsRows());
+        return () -> submit(submission, addsRows, outcome -> {
             if (!viewIsFresh
                     && outcome instanceof Outcome.Refused refused
                     && refused.code().retryable()) {
@@ -145,6 +158,15 @@ public final class SqlRequests {
             ticks.submit(asSubmission(request, List.of(refusal)), outcome -> reply(request, outcome, Map.of()));
         } else {
             ticks.afterFreshTick(() -> compile(request, true), request.reply()::completeExceptionally);
+        }
+    }
+
+    private void submit(Submission submission, boolean addsRows, Consumer<Outcome> then) {
+        MillraceException refusal = addsRows ? tablesFull.get() : null;
+        if (refusal == null) {
+            ticks.submit(submission, then);
+        } else {
+            then.accept(new Outcome.Refused(refusal.code(), refusal.getMessage()));
         }
     }
 

@@ -97,11 +97,13 @@ final class Draft {
         streams.drop(stream);
         tables.drop(stream);
         return StatementResult.ofDroppedStream(
-                stream.name().written(), readers.stream().map(Name::written).toList());
+                        stream.name().written(),
+                        readers.stream().map(Name::written).toList())
+                .about(stream);
     }
 
     private static StatementResult resultOf(StreamInfo stream) {
-        return new StatementResult(stream.name().written(), null, null);
+        return new StatementResult(stream.name().written(), null, null).about(stream);
     }
 
     private static StatementResult resultOf(QueryInfo query) {

@@ -55,7 +55,7 @@ final class TableDrafts {
     StatementResult write(Definition.OfRows write) {
         StreamInfo table = streams.asPlanned(write.table(), write.schemaChecksum(), write.line());
         steps.accept(new Step(new Change.RowsWritten(table.id(), write.rows(), write.kept()), ""));
-        return StatementResult.ofChangedTable(table.name().written(), view.time());
+        return new StatementResult(table.name().written(), view.time(), null).about(table);
     }
 
     /** Does nothing for a plain stream. */

@@ -15,6 +15,8 @@ final class Endpoints {
             post("/v1/streams/{stream}/records", StreamEndpoints::ingest, INGEST),
             get("/v1/streams/{stream}/records", StreamEndpoints::readBack, READ),
             get("/v1/streams/{stream}", StreamEndpoints::describe, READ, INGEST, DEFINE),
+            post("/v1/tables/{table}/rows", StreamEndpoints::ingest, INGEST),
+            get("/v1/tables/{table}/rows", StreamEndpoints::readTable, READ),
             post("/v1/sql", QueryEndpoints::sql, READ, DEFINE),
             post("/v1/subscribe", QueryEndpoints::subscribe, READ),
             get("/v1/alarms", QueryEndpoints::raised, READ),

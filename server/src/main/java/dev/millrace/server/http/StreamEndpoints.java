@@ -12,13 +12,19 @@ import java.util.Map;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
-/** Writing, reading and describing streams. */
+/** Writing, reading and describing streams and tables. */
 final class StreamEndpoints {
     private static final AsciiString BACKLOG_MS = AsciiString.cached("Backlog-Ms");
 
     record ColumnReply(String name, String type) {}
 
-    record StreamReply(String name, List<ColumnReply> columns, String unknownFields, long retentionMs) {}
+    record StreamReply(
+            String name,
+            List<ColumnReply> columns,
+            String unknownFields,
+            long retentionMs,
+            String priority,
+            @Nullable List<String> key) {}
 
     private StreamEndpoints() {}
 
@@ -44,6 +50,11 @@ final class StreamEndpoints {
                                 request.thread())));
     }
 
+    static Call readTable(Request request) {
+        return Call.withoutBody(
+                () -> request.node().table(request.name()).thenApplyAsync(TableReply::new, request.thread()));
+    }
+
     static Call describe(Request request) {
         return Call.withoutBody(
                 () -> request.reply(request.node().stream(request.name()), StreamEndpoints::description));
@@ -63,6 +74,15 @@ final class StreamEndpoints {
                         new ColumnReply(column.name().written(), column.type().name()))
                 .toList();
         String unknownFields = stream.schema().ignoresUnknownFields() ? "ignore" : "reject";
-        return new StreamReply(stream.name().written(), columns, unknownFields, stream.retentionMs());
+        List<String> key = stream.schema().key().stream()
+                .map(column -> columns.get(column).name())
+                .toList();
+        return new StreamReply(
+                stream.name().written(),
+                columns,
+                unknownFields,
+                stream.retentionMs(),
+                stream.priority().wireName(),
+                key.isEmpty() ? null : key);
     }
 }

@@ -15,6 +15,7 @@ import dev.millrace.cluster.delivery.Subscription;
 import dev.millrace.cluster.log.LogPage;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.cluster.status.Vitals;
+import dev.millrace.cluster.tables.TableVersion;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.cluster.view.StreamInfo;
@@ -102,6 +103,11 @@ final class FakeNode implements Session, Gate {
         return pages.containsKey(fromOffset)
                 ? completedFuture(pages.get(fromOffset))
                 : failedFuture(new MillraceException(ErrorCode.PAST_RETENTION, "gone"));
+    }
+
+    @Override
+    public CompletableFuture<TableVersion> table(String name) {
+        return CompletableFuture.failedFuture(new MillraceException(ErrorCode.UNKNOWN_STREAM, "no table"));
     }
 
     @Override

@@ -70,7 +70,12 @@ final class RowsPlanner {
         EncodedRows encoded = rows.finish();
         budget.chargeRows(encoded, write.start);
         return new Statement.WriteRows(
-                table, write.start.getLine(), schema, Bytes.of(encoded.bytes().toArray()), kept);
+                table,
+                write.start.getLine(),
+                schema,
+                Bytes.of(encoded.bytes().toArray()),
+                kept,
+                write instanceof UpsertContext);
     }
 
     private void upsert(UpsertContext upsert) {
