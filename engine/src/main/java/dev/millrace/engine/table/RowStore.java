@@ -7,6 +7,7 @@ import dev.millrace.records.Schema;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.stream.Stream;
 
 /**
  * Room for a fixed number of rows, which are only appended, with a hash index from each key to its newest row. A row
@@ -38,14 +39,40 @@ final class RowStore {
     private int liveRows;
 
     RowStore(Schema schema, int capacity) {
-        key = schema.key().stream().mapToInt(Integer::intValue).toArray();
-        columns = schema.types().stream()
-                .map(type -> new StoredColumn(type, capacity))
-                .toArray(StoredColumn[]::new);
+        this(
+                schema.key().stream().mapToInt(Integer::intValue).toArray(),
+                schema.types().stream().map(type -> new StoredColumn(type, capacity)),
+                capacity);
+    }
+
+    private RowStore(int[] key, Stream<StoredColumn> stored, int capacity) {
+        this.key = key;
+        columns = stored.toArray(StoredColumn[]::new);
         deleted = columns[columns.length - 1];
         replaced = new int[capacity];
         slots = new AtomicIntegerArray(2 * Integer.highestOneBit(capacity + capacity / 3));
         shift = Long.numberOfLeadingZeros(slots.length() - 1L);
+    }
+
+    /** A copy with more room, and the same numbers for its rows. The links say which rows share a key, so none is compared. */
+    RowStore grownTo(int capacity) {
+        RowStore grown = new RowStore(key, Arrays.stream(columns).map(column -> column.grownTo(capacity)), capacity);
+        System.arraycopy(replaced, 0, grown.replaced, 0, size);
+        for (int row = 0; row < size; row++) {
+            long hash = 0;
+            for (int part : key) {
+                hash = mix(hash, columns[part].codeOf(row));
+            }
+            int slot = (int) (hash >>> grown.shift);
+            while (grown.slots.getPlain(slot) - 1 != replaced[row]) {
+                slot = grown.next(slot);
+            }
+            grown.slots.setPlain(slot, row + 1);
+        }
+        grown.hasDeletions = hasDeletions;
+        grown.size = size;
+        grown.liveRows = liveRows;
+        return grown;
     }
 
     int size() {
@@ -184,14 +211,18 @@ final class RowStore {
         return (slot + 1) & (slots.length() - 1);
     }
 
-    /** Fibonacci hashing, which spreads runs of consecutive ids with hardly a collision. */
     private int home(ColumnVector[] keys, int at) {
         long hash = 0;
         for (ColumnVector part : keys) {
             long value = part.type == ColumnType.VARCHAR ? part.texts[at].hashCode() : part.longs[at];
-            hash = (Long.rotateLeft(hash, 29) + value) * SPREAD;
+            hash = mix(hash, value);
         }
         return (int) (hash >>> shift);
+    }
+
+    /** Fibonacci hashing, which spreads runs of consecutive ids with hardly a collision. */
+    private static long mix(long hash, long value) {
+        return (Long.rotateLeft(hash, 29) + value) * SPREAD;
     }
 
     private static boolean hasNull(ColumnVector[] keys, int at) {

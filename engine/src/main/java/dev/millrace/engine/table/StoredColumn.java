@@ -2,6 +2,7 @@ package dev.millrace.engine.table;
 
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,19 @@ final class StoredColumn {
         longs = new long[capacity - flags.length - ints.length - texts.length];
     }
 
+    /** A copy with more room. */
+    StoredColumn grownTo(int newCapacity) {
+        StoredColumn grown = new StoredColumn(type, newCapacity);
+        System.arraycopy(flags, 0, grown.flags, 0, flags.length);
+        System.arraycopy(ints, 0, grown.ints, 0, ints.length);
+        System.arraycopy(longs, 0, grown.longs, 0, longs.length);
+        System.arraycopy(texts, 0, grown.texts, 0, texts.length);
+        grown.nulls = nulls == null ? null : Arrays.copyOf(nulls, newCapacity);
+        grown.commonTexts.putAll(commonTexts);
+        grown.textBytes = textBytes;
+        return grown;
+    }
+
     long retainedBytes() {
         return flags.length
                 + 4L * ints.length
@@ -60,6 +74,16 @@ final class StoredColumn {
 
     boolean isTrue(int row) {
         return flags[row];
+    }
+
+    /** What a key hashes by. */
+    long codeOf(int row) {
+        return switch (type) {
+            case BOOLEAN -> flags[row] ? 1 : 0;
+            case INT -> ints[row];
+            case BIGINT, TIMESTAMP, DOUBLE -> longs[row];
+            case VARCHAR -> texts[row].hashCode();
+        };
     }
 
     /** Whether the row has this value, counting NULL as one. */

@@ -161,14 +161,21 @@ public final class Table {
     }
 
     private static Table withRoomFor(int rows, Schema schema, long horizon) {
-        return new Table(schema, new RowStore(schema, LEAST_CAPACITY + rows + rows / 2), Versions.empty(), horizon);
+        return new Table(schema, new RowStore(schema, capacityFor(rows)), Versions.empty(), horizon);
+    }
+
+    private static int capacityFor(int rows) {
+        return LEAST_CAPACITY + rows + rows / 2;
     }
 
     private Table with(long since, ColumnBatch batch, int[] positions, int count) {
         int before = versions.ends()[versions.newest()];
         Invariants.check(before == store.size(), "only the newest value of a table is changed");
         if (store.room() < count) {
-            return rebuilt(count).with(since, batch, positions, count);
+            Table roomier = garbage() > before / 8
+                    ? rebuilt(count)
+                    : new Table(schema, store.grownTo(capacityFor(before + count)), versions, horizon);
+            return roomier.with(since, batch, positions, count);
         }
         store.append(batch, positions, count);
         return store.size() == before
