@@ -70,6 +70,34 @@ paths:
           content: {application/x-ndjson: {}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/tables/{table}/rows:
+    post:
+      operationId: changeTable
+      summary: Replace rows by key, or delete those whose _deleted is true, whole or not at all
+      x-roles: [ingest]
+      parameters:
+        - $ref: "#/components/parameters/Table"
+        - $ref: "#/components/parameters/ProducerId"
+        - $ref: "#/components/parameters/ProducerSeq"
+      requestBody:
+        required: true
+        content: {application/x-ndjson: {}, text/csv: {}, application/x-millrace-rows: {}}
+      responses:
+        "200":
+          description: The changes are saved, and the records accepted later see them
+          content: {application/json: {schema: {$ref: "#/components/schemas/Ack"}}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: readTable
+      summary: Read a table as it is now
+      x-roles: [read]
+      parameters: [$ref: "#/components/parameters/Table"]
+      responses:
+        "200":
+          description: A line for each row
+          content: {application/x-ndjson: {}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/subscribe:
     post:
       operationId: subscribe
@@ -241,6 +269,7 @@ components:
 
   parameters:
     Stream: {name: stream, in: path, required: true, schema: {type: string}}
+    Table: {name: table, in: path, required: true, schema: {type: string}}
     Address: {name: address, in: path, required: true, description: "host:port", schema: {type: string}}
     From: {name: from, in: query, schema: {type: integer, format: int64, minimum: 0, default: 0}}
     ProducerId:
@@ -293,6 +322,7 @@ components:
               ends_at: {$ref: "#/components/schemas/Time"}
               notice: {type: string}
               dropped_queries: {$ref: "#/components/schemas/Texts"}
+              kind: {enum: [table]}
               columns: {$ref: "#/components/schemas/Texts"}
               types: {$ref: "#/components/schemas/Texts"}
               rows: {type: array, items: {type: array}}
@@ -302,6 +332,8 @@ components:
         name: {type: string}
         columns: {type: array, items: {type: object, properties: {name: {type: string}, type: {type: string}}}}
         unknown_fields: {enum: [reject, ignore]}
+        priority: {enum: [low, normal, high]}
+        key: {$ref: "#/components/schemas/Texts"}
         retention_ms: {type: integer, format: int64}
     Subscription:
       type: object

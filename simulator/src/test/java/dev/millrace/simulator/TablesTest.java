@@ -85,7 +85,7 @@ class TablesTest {
     }
 
     @Test
-    void resultsStopIfEveryCopyOfATableIsGone() {
+    void resultsStopIfEveryCopyOfATableIsGoneUntilItIsGivenUp() {
         scene.await(load(0, "id,feeder\n1,17\n"));
         scene.world.runFor(90_000);
         for (Host host : scene.fleet.hosts()) {
@@ -99,6 +99,16 @@ class TablesTest {
         assertThat(results()).isEmpty();
         assertThat(scene.await(scene.node(0).status()).problems())
                 .anyMatch(problem -> problem.contains("cannot bring table t up to date"));
+
+        scene.sql(0, "DROP TABLE t CASCADE");
+        scene.await(scene.node(0).acceptLoss());
+        scene.lines.clear();
+        scene.subscribe(0, "q");
+        scene.world.runFor(5000);
+        assertThat(scene.lines)
+                .anyMatch(line -> line instanceof ResultLine.Window window
+                        && window.query().name().key().equals("q"));
+        assertThat(scene.await(scene.node(0).status()).problems()).isEmpty();
     }
 
     @Test

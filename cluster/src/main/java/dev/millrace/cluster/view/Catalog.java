@@ -167,6 +167,11 @@ public final class Catalog {
         droppedStreamKeys.add(key);
     }
 
+    /** At once, and not when the log is cut past them: the cut cannot pass a table whose every copy is gone. */
+    void forgetDroppedTables() {
+        tables.values().removeIf(TableInfo::isDropped);
+    }
+
     void put(TableInfo table) {
         tables.put(table.id(), table);
     }

@@ -22,6 +22,10 @@ public record TableInfo(int id, long createdByTick, List<Integer> joinedBy, long
                 droppedAt);
     }
 
+    public boolean isDropped() {
+        return droppedAt != Long.MAX_VALUE;
+    }
+
     public TableInfo endingAt(long time) {
         return new TableInfo(id, createdByTick, joinedBy, time);
     }
