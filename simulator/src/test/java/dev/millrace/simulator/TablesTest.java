@@ -132,6 +132,23 @@ class TablesTest {
     }
 
     @Test
+    void alarmsAndWindowsOnMeasuredTimeJoinToo() {
+        scene.sql(0, """
+        INSERT INTO t VALUES (1, 17), (2, 18);
+        CREATE STREAM m (id BIGINT, ts TIMESTAMP, WATERMARK FOR ts AS ts);
+        CREATE ALARM a ON m JOIN t USING (id) PER id RAISE WHEN feeder = 18;
+        CREATE QUERY w AS SELECT feeder, COUNT(*) FROM TUMBLE(m, ts, INTERVAL '1' SECOND) JOIN t USING (id)
+        GROUP BY window_end, feeder""");
+        for (String rows : List.of("1,1000\n2,1100\n3,1200\n1,1300", "1,5000", "1,5001")) {
+            scene.await(scene.node(0).ingest("m", RecordFormat.CSV, utf8("id,ts\n" + rows), null));
+        }
+
+        assertThat(resultsOf("w")).containsExactly(17L, 2L, 18L, 1L);
+        scene.lines.clear();
+        assertThat(resultsOf("a")).startsWith(2L).endsWith(18L);
+    }
+
+    @Test
     void aRequestWithABadRowOrStatementChangesNothing() {
         assertThatThrownBy(() -> scene.await(load(0, "id,feeder\n1,17\n,18\n")))
                 .hasMessageContaining("row 2 of the request has no value for the key column id");
@@ -143,12 +160,20 @@ class TablesTest {
     }
 
     private CompletableFuture<Ack> load(int node, String csv) {
-        return scene.node(node).ingest("t", RecordFormat.CSV, Bytes.of(csv.getBytes(StandardCharsets.UTF_8)), null);
+        return scene.node(node).ingest("t", RecordFormat.CSV, utf8(csv), null);
     }
 
-    /** Every row of every window. */
+    private static Bytes utf8(String text) {
+        return Bytes.of(text.getBytes(StandardCharsets.UTF_8));
+    }
+
     private List<Object> results() {
-        scene.subscribe(2, "j");
+        return resultsOf("j");
+    }
+
+    /** Every value of every window. */
+    private List<Object> resultsOf(String query) {
+        scene.subscribe(2, query);
         scene.world.runFor(1500);
         List<Object> values = new ArrayList<>();
         for (ResultLine line : scene.lines) {
