@@ -82,19 +82,28 @@ public final class TableHost implements Ticks.Listener, TableSource {
 
     private void followCatalog() {
         for (int id : List.copyOf(replicas.keySet())) {
-            if (view.catalog().table(id) == null) {
+            TableInfo table = view.catalog().table(id);
+            if (table == null || table.givenUp()) {
                 Objects.requireNonNull(replicas.remove(id)).discard();
             }
         }
         for (TableInfo table : view.catalog().tables()) {
-            replicas.computeIfAbsent(table.id(), id -> new TableReplica(context, table));
+            if (!table.givenUp()) {
+                replicas.computeIfAbsent(table.id(), id -> new TableReplica(context, table));
+            }
         }
     }
 
     /** Null until this node has the table's changes through the tick, or if it no longer has the instant. */
     public @Nullable Table asOf(int tableId, long tickIndex, long time) {
         TableReplica replica = replicas.get(tableId);
-        return replica == null ? null : replica.asOf(tickIndex, time);
+        if (replica != null) {
+            return replica.asOf(tickIndex, time);
+        }
+        TableInfo table = view.catalog().table(tableId);
+        return table != null && table.givenUp()
+                ? Table.empty(view.catalog().stream(tableId).schema())
+                : null;
     }
 
     @Override

@@ -167,9 +167,9 @@ public final class Catalog {
         droppedStreamKeys.add(key);
     }
 
-    /** At once, and not when the log is cut past them: the cut cannot pass a table whose every copy is gone. */
-    void forgetDroppedTables() {
-        tables.values().removeIf(TableInfo::isDropped);
+    /** Otherwise the cut could never pass a table whose every copy is gone. */
+    void giveUpDroppedTables() {
+        tables.replaceAll((id, table) -> table.givenUpIfDropped());
     }
 
     void put(TableInfo table) {

@@ -191,7 +191,7 @@ public final class ClusterView {
             producerLimit = changed.rate();
         } else if (change instanceof Change.LossAccepted accepted) {
             lossAcceptedThrough = accepted.throughTick();
-            catalog.forgetDroppedTables();
+            catalog.giveUpDroppedTables();
         } else if (!(change instanceof Change.TimeSkipped || change instanceof Change.RowsWritten)) {
             applyToLayout(change);
         }

@@ -8,10 +8,11 @@ import java.util.stream.Stream;
  *
  * @param joinedBy the streams that any query has ever joined to it, whose batches therefore wait for its changes
  * @param droppedAt a dropped table stays until the log is cut past this, since earlier batches may be folded again
+ * @param givenUp it was dropped, and then a loss was accepted. It reads as empty, since nobody may have its rows.
  */
-public record TableInfo(int id, long createdByTick, List<Integer> joinedBy, long droppedAt) {
+public record TableInfo(int id, long createdByTick, List<Integer> joinedBy, long droppedAt, boolean givenUp) {
     public static TableInfo created(int id, long tickIndex) {
-        return new TableInfo(id, tickIndex, List.of(), Long.MAX_VALUE);
+        return new TableInfo(id, tickIndex, List.of(), Long.MAX_VALUE, false);
     }
 
     public TableInfo alsoJoinedBy(int streamId) {
@@ -19,14 +20,15 @@ public record TableInfo(int id, long createdByTick, List<Integer> joinedBy, long
                 id,
                 createdByTick,
                 Stream.concat(joinedBy.stream(), Stream.of(streamId)).toList(),
-                droppedAt);
+                droppedAt,
+                givenUp);
     }
 
-    public boolean isDropped() {
-        return droppedAt != Long.MAX_VALUE;
+    TableInfo givenUpIfDropped() {
+        return new TableInfo(id, createdByTick, joinedBy, droppedAt, droppedAt != Long.MAX_VALUE);
     }
 
     public TableInfo endingAt(long time) {
-        return new TableInfo(id, createdByTick, joinedBy, time);
+        return new TableInfo(id, createdByTick, joinedBy, time, givenUp);
     }
 }
