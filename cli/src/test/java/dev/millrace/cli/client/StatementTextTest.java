@@ -45,7 +45,8 @@ class StatementTextTest {
                         OptionalLong.empty(),
                         Optional.empty(),
                         Optional.empty(),
-                        Optional.of(listing)),
+                        Optional.of(listing),
+                        false),
                 new PrintWriter(out));
         return out.toString();
     }
