@@ -8,10 +8,15 @@ import dev.millrace.bench.measure.Percentiles;
 import dev.millrace.bench.reference.LiveQuery;
 import dev.millrace.bench.workload.Workload;
 import dev.millrace.client.MillraceClient;
+import dev.millrace.client.Producer;
+import dev.millrace.records.Ack;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
+import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.Bytes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -29,7 +34,8 @@ public final class Shares {
     /** The first share leaves the queries standing this long for the others. */
     static final long LINGER_MS = 5000;
 
-    private static final int CLOCK_SAMPLES = 100;
+    private static final int CLOCK_SAMPLES = 60;
+    private static final Bytes ONE_RECORD = Bytes.of("{\"n\": 0}".getBytes(StandardCharsets.UTF_8));
     private static final String FILE = "share.json";
     private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -47,21 +53,20 @@ public final class Shares {
     private Shares() {}
 
     /**
-     * How far this machine's clock is ahead of the cluster's, judged by the freshest tick that it can see. That is too
-     * high by the few milliseconds that a tick takes to get here, which is alike for all shares and cancels in a delay.
+     * How far this machine's clock is ahead of the cluster's, judged by the quickest of some acks. That is too high by
+     * the few milliseconds that a tick takes to get here, which is alike for all shares and cancels in a delay.
      */
-    static long clockErrorMs(MillraceClient client) {
+    static long clockErrorMs(MillraceClient client, Share share) {
+        String stream = "clock_" + share.startsAt() + "_" + share.index();
+        client.sql("CREATE STREAM " + stream + " (n INT)");
         long leastMs = Long.MAX_VALUE;
-        for (int sample = 0; sample < CLOCK_SAMPLES; sample++) {
-            String status = client.statusJson();
-            long readAt = System.currentTimeMillis();
-            try {
-                leastMs = Math.min(
-                        leastMs, readAt - JSON.readTree(status).path("time").asLong());
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
+        try (Producer producer = client.producer(stream)) {
+            for (int sample = 0; sample < CLOCK_SAMPLES; sample++) {
+                Ack ack = producer.send(ONE_RECORD, RecordFormat.NDJSON).join();
+                leastMs = Math.min(leastMs, System.currentTimeMillis() - ack.acceptedAt());
             }
         }
+        client.sql("DROP STREAM " + stream);
         return leastMs;
     }
 

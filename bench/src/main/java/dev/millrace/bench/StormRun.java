@@ -119,7 +119,7 @@ public final class StormRun {
                 late;
                 churn) {
             List<StormQuery> queries = settings.scenario().queries(workload, settings.queries());
-            long clockErrorMs = share.isAlone() ? 0 : Shares.clockErrorMs(client);
+            long clockErrorMs = share.isAlone() ? 0 : Shares.clockErrorMs(client, share);
             LoadClock agreed = new LoadClock(share.startsAt() + clockErrorMs);
             registerMs = prepare(queries, agreed);
             clock = share.isAlone() ? LoadClock.startingSoon() : agreed;

@@ -7,6 +7,7 @@ import dev.millrace.cluster.access.Gate;
 import dev.millrace.cluster.access.Token;
 import dev.millrace.cluster.access.TokenGate;
 import dev.millrace.cluster.admission.Admission;
+import dev.millrace.cluster.admission.StallMeter;
 import dev.millrace.cluster.admission.StrainMeter;
 import dev.millrace.cluster.alarms.RaisedAlarms;
 import dev.millrace.cluster.consensus.Consensus;
@@ -27,6 +28,7 @@ import dev.millrace.cluster.log.Log;
 import dev.millrace.cluster.log.LogPage;
 import dev.millrace.cluster.log.TickHistory;
 import dev.millrace.cluster.reserve.Reserve;
+import dev.millrace.cluster.routing.Crew;
 import dev.millrace.cluster.routing.Dispatcher;
 import dev.millrace.cluster.routing.Entrance;
 import dev.millrace.cluster.routing.Ingest;
@@ -80,6 +82,7 @@ public final class Node implements Backend {
     private final Admission admission;
     private final Entrance entrance;
     private final StrainMeter strain;
+    private final StallMeter stalls;
     private final PartialRouter partials;
     private final Combiner combiner;
     private final RerunService reruns;
@@ -110,13 +113,15 @@ public final class Node implements Backend {
         Transfers transfers = new Transfers(environment, messenger);
         tables = new TableHost(environment, ticks, log, transfers, memory);
         ShardMail mail = new ShardMail(environment.loop(), messenger, ticks.view());
-        partials = new PartialRouter(messenger, environment.clock(), ticks, mail);
+        Crew crew = new Crew(environment.clock(), ticks.view());
+        partials = new PartialRouter(messenger, environment.clock(), ticks, mail, crew);
         folds = new FoldStage(environment, ticks, Remit.ordinary(environment, memory, tables), partials::send);
         HeavyFolds heavyFolds = new HeavyFolds(environment, ticks, mail, tables, memory);
         folds.shareJobsWith(heavyFolds::offer);
-        combiner = new Combiner(environment.loop(), messenger, ticks, folds, mail);
-        OwnLoad load = new OwnLoad(environment.clock(), folds, log::parseWaitMs);
-        Router.Context routing = new Router.Context(environment, messenger, ticks, mail, tables, load::soon, memory);
+        combiner = new Combiner(environment.loop(), messenger, ticks, folds, mail, crew::isFew);
+        OwnLoad load = new OwnLoad(environment.clock(), folds, crew, log::parseWaitMs);
+        Router.Context routing =
+                new Router.Context(environment, messenger, ticks, mail, tables, crew, load::soon, memory);
         dispatcher =
                 new Dispatcher(routing, Routers.named(options.router()).apply(routing), log.batches(), folds, load);
         admission = new Admission(environment.clock(), ticks.view(), this::measureWaitMs, folds::isFull);
@@ -127,6 +132,7 @@ public final class Node implements Backend {
         shards = new ShardHost(
                 environment, messenger, ticks, log, tables, transfers, delivery, memory, options.shardBudget());
         alarms = new RaisedAlarms(environment.loop(), messenger, ticks, delivery);
+        stalls = new StallMeter(environment.loop(), environment.clock(), ticks.view());
         strain = new StrainMeter(shards::forEachLag);
         sql = new SqlRequests(
                 environment, ticks, tables::memoryRefusal, new DefinitionTexts(messenger, ticks, sequencer));
@@ -138,6 +144,8 @@ public final class Node implements Backend {
         ticks.addListener(heavyFolds);
         ticks.addListener(admission);
         ticks.addListener(strain);
+        ticks.addListener(stalls);
+        ticks.addListener(crew);
         ticks.addListener(dispatcher);
         ticks.addListener(shards);
         consensus = sequencer.start(ticks, state -> new RaftConsensus(environment, messenger, options.join(), state));
@@ -264,7 +272,7 @@ public final class Node implements Backend {
     }
 
     private double measureWaitMs() {
-        double waitMs = dispatcher.waitMs();
+        double waitMs = dispatcher.entryWaitMs();
         backlogMs = Math.round(waitMs);
         return waitMs;
     }
@@ -295,7 +303,7 @@ public final class Node implements Backend {
                 messenger.framesSent(),
                 environment.clock().cpuMs(),
                 messenger.recentPeers(),
-                strain.strain(admission.heaviestProducerRate()),
+                strain.strain(admission.heaviestProducerRate(), stalls.typicalMs()),
                 steps,
                 shards.progress(),
                 Stream.of(log.problems(), tables.problems(), shards.problems(), delivery.problems())

@@ -55,6 +55,10 @@ public enum Lane {
                 : grainMs % LONG_PANES.epochMs == 0 ? LONG_PANES : SHORT_PANES;
     }
 
+    public boolean closesEveryTick() {
+        return epochMs == 1;
+    }
+
     public boolean isHeavy() {
         return this == heavyTwin();
     }

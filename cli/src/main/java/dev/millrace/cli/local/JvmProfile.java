@@ -19,6 +19,9 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
     /** Set by the launcher to the flags that it gives a node of its own. */
     private static final String SERVER_FLAGS_PROPERTY = "millrace.serverFlags";
 
+    /** Set by the launcher to a file that keeps the optimising compiler to the engine. */
+    private static final String DIRECTIVES_PROPERTY = "millrace.oneCoreDirectives";
+
     private static final long MIB = 1 << 20;
     private static final int FEW_NODES = 8;
     private static final long LEAST_LARGE_HEAP = 384 * MIB;
@@ -32,6 +35,20 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
                         ? small(heapBytes / 2, 4)
                         : large(heapBytes, nodes, cores))
                 .with(userFlags);
+    }
+
+    /** The user's flags, after those that the launcher gives a node on a machine with one core. */
+    static List<String> onOneCore(List<String> userFlags) {
+        List<String> flags = new ArrayList<>(List.of("-XX:ActiveProcessorCount=1"));
+        if (userFlags.stream().noneMatch(COLLECTOR.asMatchPredicate())) {
+            flags.addAll(List.of("-XX:+UseSerialGC", "-XX:SurvivorRatio=3"));
+        }
+        String directives = System.getProperty(DIRECTIVES_PROPERTY);
+        if (directives != null) {
+            flags.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:CompilerDirectivesFile=" + directives));
+        }
+        flags.addAll(userFlags);
+        return flags;
     }
 
     static JvmProfile forReserve(List<String> userFlags) {

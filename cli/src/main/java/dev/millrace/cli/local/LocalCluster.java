@@ -250,8 +250,8 @@ public final class LocalCluster {
 
     private List<String> chosenJvmFlags() {
         String flags = System.getenv().getOrDefault("MILLRACE_NODE_OPTS", "").strip();
-        String all = (coreEach ? "-XX:ActiveProcessorCount=1 " : "") + flags;
-        return all.isEmpty() ? List.of() : List.of(all.split("\\s+"));
+        List<String> chosen = flags.isEmpty() ? List.of() : List.of(flags.split("\\s+"));
+        return coreEach ? JvmProfile.onOneCore(chosen) : chosen;
     }
 
     private static CommandFailure failure(Path dir, IOException cause) {

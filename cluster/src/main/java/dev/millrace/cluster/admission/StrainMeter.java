@@ -44,9 +44,9 @@ public final class StrainMeter implements Ticks.Listener {
     @Override
     public void onViewReplaced() {}
 
-    public NodeReport.Strain strain(long heaviestProducerRate) {
+    public NodeReport.Strain strain(long heaviestProducerRate, long stallMs) {
         long[] peaksMs = new long[ClusterView.PARTITIONS];
         Arrays.setAll(peaksMs, partition -> Math.max(overdueMs[partition], overdueBeforeMs[partition]));
-        return new NodeReport.Strain(heaviestProducerRate, peaksMs);
+        return new NodeReport.Strain(heaviestProducerRate, stallMs, peaksMs);
     }
 }

@@ -16,6 +16,9 @@ public final class Throttle {
     /** Leaves the rest of the 300 ms for the ack and for delivery. */
     private static final long TARGET_MS = 170;
 
+    /** Shards that are this punctual have room to spare, so the limit is all that holds producers back. */
+    private static final long RELAXED_MS = 90;
+
     /** Lateness that stays above this for a whole step is more than a burst or a failover. */
     private static final long STANDING_MS = 300;
 
@@ -87,7 +90,7 @@ public final class Throttle {
         if (limit == NO_LIMIT || missesTarget || !keepsRefusing()) {
             return NO_LIMIT;
         }
-        long grown = Math.round(limit * (1 + growth));
+        long grown = Math.round(limit * (1 + (overdueMs.getMax() < RELAXED_MS ? 1 : growth)));
         growth = Math.min(1, 3 * growth);
         return grown > 2 * heaviest ? NO_LIMIT : grown;
     }

@@ -5,6 +5,7 @@ import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.Tick;
@@ -40,6 +41,7 @@ final class Subscriptions implements Ticks.Listener {
     private final Map<String, List<Track>> tracksByName = new HashMap<>();
     private final Pulse progress;
     private long trackCount;
+    private boolean straggler;
 
     /** The memory is for stored results on their way to subscribers. */
     Subscriptions(Environment environment, Messenger messenger, Ticks ticks, Feeds feeds, long memoryBytes) {
@@ -71,6 +73,7 @@ final class Subscriptions implements Ticks.Listener {
         if (open.isEmpty()) {
             return;
         }
+        shedIfStraggler();
         for (Change change : tick.changes()) {
             QueryInfo query = null;
             if (change instanceof Change.QueryCreated created) {
@@ -121,6 +124,18 @@ final class Subscriptions implements Ticks.Listener {
     /** How much a subscription may have waiting before it stops reading stored results. */
     long bytesEach() {
         return Math.min(MOST_BYTES_EACH, memoryBytes / Math.max(1, open.size()));
+    }
+
+    /** Each is sent away only once: one that comes back may know no other node. */
+    private void shedIfStraggler() {
+        Member self = ticks.self();
+        boolean wasStraggler = straggler;
+        straggler = self != null && view.isStraggler(self);
+        if (straggler && !wasStraggler) {
+            List.copyOf(open)
+                    .forEach(subscription -> subscription.fail(new MillraceException(
+                            ErrorCode.UNAVAILABLE, "this node is short of CPU; resume on another node")));
+        }
     }
 
     private StoredReader newReader() {

@@ -3,14 +3,17 @@ package dev.millrace.cluster.fold;
 import dev.millrace.cluster.runtime.Clock;
 
 /** How long a row takes one folder. It is measured from hand-over to result, so it grows when the node is short of CPU. */
-final class FoldPace {
+public final class FoldPace {
+    /** Until a job has been timed. */
+    public static final double FIRST_NANOS_PER_ROW = 100;
+
     private static final long CRAWLING_JOB_NANOS = 100_000_000;
 
     /** A node that crawls is given no jobs to measure, so it is trusted again after this long. */
     private static final long CRAWL_MS = 10_000;
 
     private final Clock clock;
-    private double usualNanosPerRow = 100;
+    private double usualNanosPerRow = FIRST_NANOS_PER_ROW;
     private double crawlingNanosPerRow;
     private long crawlsUntilMs = Long.MIN_VALUE;
 

@@ -103,7 +103,11 @@ public final class FoldStage {
 
     /** The cost of one job of these batches, in rows. */
     public static long workOf(List<BatchRef> batches) {
-        return ROWS_PER_JOB + BatchRef.rowsIn(batches);
+        return workOf(BatchRef.rowsIn(batches), 1);
+    }
+
+    public static long workOf(long rows, int jobs) {
+        return rows + (long) jobs * ROWS_PER_JOB;
     }
 
     /** Shows each live job to others too, who fold its batches for the lanes outside this stage's remit. */

@@ -4,6 +4,7 @@ import dev.millrace.cluster.coverage.LanePartial;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Duties;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.Lane;
@@ -25,6 +26,7 @@ public final class ShardMail {
     private final Messenger messenger;
     private final ClusterView view;
     private final Map<Lane, Recipients> recipientsByLane = new EnumMap<>(Lane.class);
+    private final List<LanePartial> held = new ArrayList<>();
     private long layoutVersion = -1;
 
     public ShardMail(Loop loop, Messenger messenger, ClusterView view) {
@@ -35,17 +37,35 @@ public final class ShardMail {
 
     /** An empty partial goes too: a shard never takes silence to mean that nothing matched. */
     public void send(LanePartial partial) {
-        if (layoutVersion != view.layoutVersion()) {
-            layoutVersion = view.layoutVersion();
-            recipientsByLane.clear();
-        }
-        Recipients recipients = recipientsByLane.computeIfAbsent(
-                partial.lane(), lane -> new Recipients(ownersOf(lane, true), ownersOf(lane, false)));
+        Recipients recipients = recipientsOf(partial.lane());
         send(partial, recipients.atOnce());
-        if (!recipients.later().isEmpty()) {
+        if (recipients.later().isEmpty()) {
+            return;
+        }
+        if (view.roles().duties().areSharedOut()) {
+            if (held.isEmpty()) {
+                loop.schedule(Duties.BACK_MAIL_MS, this::sendHeld);
+            }
+            held.add(partial);
+        } else {
             long waitMs = Math.min(LATER_TURNS_MS, partial.epochEnd() + LATER_TURNS_MS - view.time());
             loop.schedule(Math.max(0, waitMs), () -> send(partial, recipients.later()));
         }
+    }
+
+    /** Those for one replica share a packet. A whole second's stay back while its results are being delivered. */
+    private void sendHeld() {
+        List<LanePartial> due = held.stream().filter(this::isDue).toList();
+        held.removeIf(this::isDue);
+        due.forEach(partial -> send(partial, recipientsOf(partial.lane()).later()));
+        if (!held.isEmpty()) {
+            loop.schedule(Duties.BACK_MAIL_MS, this::sendHeld);
+        }
+    }
+
+    private boolean isDue(LanePartial partial) {
+        long sinceEndMs = view.time() - partial.epochEnd();
+        return partial.lane() != Lane.WHOLE_SECONDS || sinceEndMs < 0 || sinceEndMs >= Duties.BACK_MAIL_MS;
     }
 
     private void send(LanePartial partial, Map<Integer, List<String>> ownersByMask) {
@@ -54,6 +74,15 @@ public final class ShardMail {
                 messenger.sendAll(owners, partial.only(mask));
             }
         });
+    }
+
+    private Recipients recipientsOf(Lane lane) {
+        if (layoutVersion != view.layoutVersion()) {
+            layoutVersion = view.layoutVersion();
+            recipientsByLane.clear();
+        }
+        return recipientsByLane.computeIfAbsent(
+                lane, unused -> new Recipients(ownersOf(lane, true), ownersOf(lane, false)));
     }
 
     private Map<Integer, List<String>> ownersOf(Lane lane, boolean firstTurn) {

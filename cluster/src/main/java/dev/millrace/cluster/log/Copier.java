@@ -27,6 +27,7 @@ final class Copier {
     /** A large batch gets this much longer before its holders count as slow. */
     private static final int BYTES_PER_EXTRA_MS = 50_000;
 
+    private final ClusterView view;
     private final Loop loop;
     private final Clock clock;
     private final Messenger messenger;
@@ -35,6 +36,7 @@ final class Copier {
     private long fullUntilMs = Long.MIN_VALUE;
 
     Copier(Environment environment, Messenger messenger, ClusterView view) {
+        this.view = view;
         this.loop = environment.loop();
         this.clock = environment.clock();
         this.messenger = messenger;
@@ -101,7 +103,7 @@ final class Copier {
                 tried.add(next);
             }
             send(tried);
-            waitFor(Neighbours.SLOW_MS + copy.rows().length() / BYTES_PER_EXTRA_MS);
+            waitFor(Pace.holderPatienceMs(view) + copy.rows().length() / BYTES_PER_EXTRA_MS);
         }
 
         void onVerdict(String from, Copy.Verdict verdict) {

@@ -74,7 +74,7 @@ final class Neighbours {
     private boolean isPrompt(Member member) {
         Long sinceMs = owesSinceMs.get(member.id());
         long owedMs = sinceMs == null ? 0 : clock.steadyMs() - sinceMs;
-        return member.up() && (owedMs < SLOW_MS || owedMs > RETRY_SLOW_MS);
+        return member.up() && !view.isStraggler(member) && (owedMs < SLOW_MS || owedMs > RETRY_SLOW_MS);
     }
 
     /** The next active members on the ring: those that are up before those that are not, and from many racks. */

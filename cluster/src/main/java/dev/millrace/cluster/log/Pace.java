@@ -11,6 +11,11 @@ final class Pace {
         return view.roles().relays().isEmpty() ? 6 : 25;
     }
 
+    /** How long before another holder is tried too. Among many disks some are always slow, and others always free. */
+    static long holderPatienceMs(ClusterView view) {
+        return view.roles().relays().isEmpty() ? Neighbours.SLOW_MS : 35;
+    }
+
     static long choreGapMs(ClusterView view) {
         return Math.min(5_000, 1_000 + 4L * view.roles().active().size());
     }

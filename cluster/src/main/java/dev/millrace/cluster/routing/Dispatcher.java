@@ -25,7 +25,9 @@ public final class Dispatcher implements Ticks.Listener {
 
     private static final int FEWEST_ROWS_IN_JOB = 16_000;
     private static final int MOST_ROWS_IN_JOB = 48_000;
-    private static final long HEDGE_AFTER_MS = 20;
+    /** A node that is finishing a large partial acks nothing for almost this long. */
+    private static final long HEDGE_AFTER_MS = 80;
+
     private static final long GIVE_UP_ON_HOP_MS = 200;
 
     /** Unchecked, hedges add load just when there is too much, and the cluster never recovers. */
@@ -43,6 +45,10 @@ public final class Dispatcher implements Ticks.Listener {
             this.madeAtMs = madeAtMs;
             refs = batches.stream().map(LoadedBatch::ref).toList();
         }
+
+        long acceptedAt() {
+            return refs.get(0).acceptedAt();
+        }
     }
 
     private final Environment environment;
@@ -54,6 +60,8 @@ public final class Dispatcher implements Ticks.Listener {
     private final Router router;
     private final Neighbourhood neighbourhood;
     private final HopService hops;
+    private final HopGathering gathering;
+    private final Crew crew;
     private final Deque<Job> unrouted = new ArrayDeque<>();
 
     /** The batches that are waiting to be routed, or are with a neighbour that has yet to ack. */
@@ -61,6 +69,7 @@ public final class Dispatcher implements Ticks.Listener {
 
     private final FirstRuns firstRuns;
     private long unroutedWork;
+    private long lastJobStartsAtMs;
     private double hedgesSaved = MOST_HEDGES_SAVED;
     private long rowsRunHere;
     private long rowsRoutedOn;
@@ -74,14 +83,19 @@ public final class Dispatcher implements Ticks.Listener {
         messenger = node.messenger();
         ticks = node.ticks();
         firstRuns = new FirstRuns(messenger, environment.clock(), ticks.view());
-        neighbourhood =
-                new Neighbourhood(environment, messenger, ticks.view(), router.mostNeighbours(node.memoryBytes()));
-        hops = new HopService(messenger, source, stage, node.mail(), () -> router.advertised(load.soon()));
+        neighbourhood = new Neighbourhood(
+                environment, messenger, ticks.view(), router.mostNeighbours(node.memoryBytes()), router::favourites);
+        crew = node.crew();
+        lastJobStartsAtMs = environment.clock().steadyMs();
+        gathering = new HopGathering(environment, this::route);
+        hops = new HopService(
+                messenger, source, stage, node.mail(), gathering::onHop, () -> router.advertised(load.soon()));
     }
 
     @Override
     public void onTick(Tick tick) {
         stage.learn(tick);
+        gathering.onTick(tick);
         Member self = ticks.self();
         List<BatchRef> entered = self == null
                 ? List.of()
@@ -107,12 +121,20 @@ public final class Dispatcher implements Ticks.Listener {
 
     /** How long a new job would wait on this node. The neighbours that are working for it share what is unrouted. */
     public double waitMs() {
-        double waitMs = load.queueMs();
+        return load.queueMs() + unroutedMs();
+    }
+
+    /** How long records that entered here would wait. Beside a crew, this node's own backlog may be no part of that. */
+    public double entryWaitMs() {
+        return crew.exists() ? load.parseWaitMs() + Math.max(0, lastJobStartsAtMs - nowMs()) + unroutedMs() : waitMs();
+    }
+
+    private double unroutedMs() {
         if (unrouted.isEmpty()) {
-            return waitMs;
+            return 0;
         }
         double unroutedMs = unroutedWork * stage.msPerRow() / (1 + neighbourhood.busyCount());
-        return waitMs + Math.max(unroutedMs, (double) (nowMs() - unrouted.element().madeAtMs));
+        return Math.max(unroutedMs, (double) (nowMs() - unrouted.element().madeAtMs));
     }
 
     /** Whether the batch's first run has yet to start, or can still be expected to reach the shards. */
@@ -141,10 +163,16 @@ public final class Dispatcher implements Ticks.Listener {
     private void route() {
         while (!unrouted.isEmpty()) {
             Job job = unrouted.element();
-            Router.Choice choice = router.choose(describe(job), neighbourhood.usable());
+            Router.Job described = describe(job);
+            Router.Choice choice = router.choose(described, neighbourhood.usable());
             if (choice instanceof Router.Choice.Later) {
                 break;
             }
+            lastJobStartsAtMs = nowMs()
+                    + (long)
+                            (choice instanceof Router.Choice.SendTo to
+                                    ? to.neighbour().waitMs(described)
+                                    : described.own().backlogMs());
             unrouted.remove();
             unroutedWork -= FoldStage.workOf(job.refs);
             if (choice instanceof Router.Choice.SendTo send) {
@@ -159,10 +187,9 @@ public final class Dispatcher implements Ticks.Listener {
                 runHere(job, false);
             }
         }
-        stage.expectMoreFrom(
-                unrouted.isEmpty()
-                        ? Long.MAX_VALUE
-                        : unrouted.element().refs.get(0).acceptedAt());
+        long unroutedFrom =
+                unrouted.isEmpty() ? Long.MAX_VALUE : unrouted.element().acceptedAt();
+        stage.expectMoreFrom(Math.min(unroutedFrom, gathering.moreExpectedFrom()));
         stage.run();
     }
 
@@ -171,6 +198,7 @@ public final class Dispatcher implements Ticks.Listener {
         Runnable folded = firstRuns.begin(job.refs, environment.address());
         hops.fold(job.batches, spare, () -> {
             folded.run();
+            crew.onFolded(load.now());
             environment.loop().execute(this::route);
         });
     }
@@ -179,15 +207,17 @@ public final class Dispatcher implements Ticks.Listener {
         Router.Job described = describe(job);
         long expectedMs = (long) (to.delayMs(described) + to.oneWayMs());
         Loop.Timer hedge = environment.loop().schedule(expectedMs + HEDGE_AFTER_MS, () -> {
-            if (!spare && router.hedges() && nowMs() - to.heardAtMs() >= HEDGE_AFTER_MS) {
+            if (!spare && router.hedges() && messenger.silenceMs(to.address()) >= HEDGE_AFTER_MS) {
                 to.onSilence();
                 hedge(job);
             }
         });
         to.onSent(described.work());
+        to.onFoldSent(nowMs());
         Runnable folded = firstRuns.begin(job.refs, to.address());
         Runnable settle = () -> {
             hedge.cancel();
+            to.onFoldSettled(nowMs());
             to.onSettled(described.work(), (double) (nowMs() - described.nowMs() - expectedMs), nowMs());
             release(job.refs);
         };
@@ -201,6 +231,7 @@ public final class Dispatcher implements Ticks.Listener {
                     folded.run();
                     to.onLoad(ack.load(), nowMs());
                     router.onAck(to, ack.load());
+                    crew.onFolded(ack.load());
                     if (!ack.folded()) {
                         runHere(job, spare);
                     }
@@ -232,6 +263,7 @@ public final class Dispatcher implements Ticks.Listener {
         return new Router.Job(
                 Router.Step.FOLD,
                 FoldStage.workOf(job.refs),
+                job.acceptedAt(),
                 (double) (nowMs - job.madeAtMs),
                 load.now(),
                 load.isHot(),

@@ -64,6 +64,7 @@ public final class Entrance {
             return;
         }
         load.onOffered(request.work());
+        var unused = counting(reply, load::onEntered);
         if (choose(request) instanceof Router.Choice.SendTo send) {
             admission.charge(sender, request.work());
             forwarding.send(request, send.neighbour(), counting(reply, rows -> rowsRoutedOn += rows));
@@ -88,8 +89,14 @@ public final class Entrance {
             return Router.Choice.HERE;
         }
         neighbourhood.probeIfDue();
-        Router.Job job =
-                new Router.Job(Router.Step.INGEST, request.work(), 0, load.soon(), load.isHot(), clock.steadyMs());
+        Router.Job job = new Router.Job(
+                Router.Step.INGEST,
+                request.work(),
+                ticks.view().time(),
+                0,
+                load.soon(),
+                load.isHot(),
+                clock.steadyMs());
         return router.choose(job, neighbourhood.usable());
     }
 

@@ -27,7 +27,8 @@ public final class ExpectedDelayRouter implements Router {
 
     @Override
     public Choice choose(Job job, List<Neighbour> neighbours) {
-        if (job.ownDelayMs() + job.ageMs() <= (job.hot() ? QUICK_WHEN_HOT_MS : QUICK_MS)) {
+        boolean passesOn = job.step() == Step.INGEST && job.hot();
+        if (!passesOn && job.ownDelayMs() + job.ageMs() <= (job.hot() ? QUICK_WHEN_HOT_MS : QUICK_MS)) {
             return Choice.HERE;
         }
         Neighbour best = best(job, neighbours);
@@ -37,8 +38,11 @@ public final class ExpectedDelayRouter implements Router {
         if (job.step() == Step.FOLD && best.waitMs(job) > LONGEST_WAIT_ELSEWHERE_MS) {
             return job.own().backlogMs() > NEARLY_IDLE_MS ? Choice.LATER : Choice.HERE;
         }
-        int weight = job.step() == Step.INGEST && job.hot() ? INGEST_WEIGHT_WHEN_HOT : 1;
-        return best.delayMs(job) + WORTH_A_HOP_MS < weight * job.ownDelayMs() ? new Choice.SendTo(best) : Choice.HERE;
+        double weight = passesOn ? INGEST_WEIGHT_WHEN_HOT : 1;
+        boolean hasRoom = passesOn && best.waitMs(job) <= LONGEST_WAIT_ELSEWHERE_MS;
+        return hasRoom || best.delayMs(job) + WORTH_A_HOP_MS < weight * job.ownDelayMs()
+                ? new Choice.SendTo(best)
+                : Choice.HERE;
     }
 
     private @Nullable Neighbour best(Job job, List<Neighbour> neighbours) {

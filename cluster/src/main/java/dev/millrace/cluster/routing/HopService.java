@@ -10,6 +10,7 @@ import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /** Folds the jobs that other nodes route here. */
@@ -18,9 +19,17 @@ final class HopService {
     private final FoldStage stage;
     private final ShardMail mail;
     private final Supplier<Load> load;
+    private final LongConsumer onHop;
     private long rowsRun;
 
-    HopService(Messenger messenger, BatchSource source, FoldStage stage, ShardMail mail, Supplier<Load> load) {
+    HopService(
+            Messenger messenger,
+            BatchSource source,
+            FoldStage stage,
+            ShardMail mail,
+            LongConsumer onHop,
+            Supplier<Load> load) {
+        this.onHop = onHop;
         this.load = load;
         this.source = source;
         this.stage = stage;
@@ -59,6 +68,7 @@ final class HopService {
             }
             batches.add(new LoadedBatch(cargo.ref(), rows));
         }
+        onHop.accept(batches.get(0).ref().acceptedAt());
         fold(batches, hop.spare(), () -> {
             rowsRun += batches.stream()
                     .mapToLong(batch -> batch.ref().batch().rowCount())

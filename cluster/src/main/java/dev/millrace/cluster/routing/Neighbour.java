@@ -19,6 +19,8 @@ public final class Neighbour {
     private double roundTripMs = 1;
     private long unackedWork;
     private int unackedJobs;
+    private int unackedFolds;
+    private long owesSinceMs;
     private boolean unresponsive;
 
     Neighbour(Member member) {
@@ -38,7 +40,9 @@ public final class Neighbour {
     public double waitMs(Router.Job job) {
         double fadedMs = (job.nowMs() - heardAtMs) * (job.hot() ? 1 : 0.1);
         double backlogMs = load == null ? 0 : Math.max(0, load.backlogMs() - fadedMs);
-        return backlogMs + SENDERS_ASSUMED * unackedWork * msPerRow(job);
+        // One that has stalled has sent no ack to say so.
+        double owedMs = unackedFolds == 0 ? 0 : job.nowMs() - owesSinceMs;
+        return Math.max(backlogMs, owedMs) + SENDERS_ASSUMED * unackedWork * msPerRow(job);
     }
 
     /** Until the job would be done there. */
@@ -77,6 +81,18 @@ public final class Neighbour {
         unackedWork -= work;
         unackedJobs--;
         latenessMs.add(Math.max(0, lateMs - latenessMs.at(nowMs)) / 4, nowMs);
+    }
+
+    /** Unlike a request, which waits for its tick, a fold is acked as soon as it is done. */
+    void onFoldSent(long nowMs) {
+        if (unackedFolds++ == 0) {
+            owesSinceMs = nowMs;
+        }
+    }
+
+    void onFoldSettled(long nowMs) {
+        unackedFolds--;
+        owesSinceMs = nowMs;
     }
 
     void onLoad(Load news, long nowMs) {

@@ -4,12 +4,16 @@ import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Member;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The few nodes that this one may route to. Their number stays the same however large the cluster grows. */
 final class Neighbourhood {
@@ -25,13 +29,20 @@ final class Neighbourhood {
     private final Messenger messenger;
     private final ClusterView view;
     private final int mostNeighbours;
+    private final Supplier<List<Member>> favourites;
     private final long salt;
     private List<Neighbour> neighbours = List.of();
     private long layoutVersion = -1;
     private long probeAtMs = Long.MIN_VALUE;
     private int nextToProbe;
 
-    Neighbourhood(Environment environment, Messenger messenger, ClusterView view, int mostNeighbours) {
+    Neighbourhood(
+            Environment environment,
+            Messenger messenger,
+            ClusterView view,
+            int mostNeighbours,
+            Supplier<List<Member>> favourites) {
+        this.favourites = favourites;
         this.mostNeighbours = mostNeighbours;
         this.messenger = messenger;
         this.view = view;
@@ -95,10 +106,13 @@ final class Neighbourhood {
         layoutVersion = view.layoutVersion();
         Map<Integer, Neighbour> known = new HashMap<>();
         neighbours.forEach(neighbour -> known.put(neighbour.memberId(), neighbour));
-        neighbours = view.roles().active().stream()
-                .filter(member -> member.up() && !member.address().equals(messenger.address()))
+        Predicate<Member> suits = member -> member.up() && !member.address().equals(messenger.address());
+        Stream<Member> drawn = view.roles().active().stream()
+                .filter(suits)
                 .sorted(Comparator.comparingLong(member -> HashCommon.murmurHash3(member.id() + salt)))
-                .limit(mostNeighbours)
+                .limit(mostNeighbours);
+        neighbours = Stream.concat(favourites.get().stream().filter(suits), drawn)
+                .distinct()
                 .map(member -> Objects.requireNonNullElseGet(known.get(member.id()), () -> new Neighbour(member)))
                 .toList();
     }

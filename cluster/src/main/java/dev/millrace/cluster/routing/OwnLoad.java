@@ -13,13 +13,24 @@ public final class OwnLoad {
     private static final double OFFERED_MEMORY_MS = 100;
     private static final double HOT_SHARE_OF_CPU = 0.8;
 
+    /** Where a crew folds, an entry node's cost is in its sockets and its disk, and the fold's is only a stand-in. */
+    private static final double HOT_SHARE_BESIDE_CREW = 0.05;
+
+    /** Under even load, nodes would only trade requests and pay for the hops. */
+    private static final double HOT_TIMES_EVEN = 1.5;
+
+    private static final double HOT_TIMES_EVEN_BESIDE_CREW = 3;
+
     private final Clock clock;
     private final FoldStage stage;
+    private final Crew crew;
     private final DoubleSupplier parseWaitMs;
     private final FadingSum offeredWork = new FadingSum(OFFERED_MEMORY_MS);
+    private final FadingSum enteredRows = new FadingSum(OFFERED_MEMORY_MS);
     private final FadingSum workInIngest = new FadingSum(INGEST_MS);
 
-    public OwnLoad(Clock clock, FoldStage stage, DoubleSupplier parseWaitMs) {
+    public OwnLoad(Clock clock, FoldStage stage, Crew crew, DoubleSupplier parseWaitMs) {
+        this.crew = crew;
         this.clock = clock;
         this.stage = stage;
         this.parseWaitMs = parseWaitMs;
@@ -41,8 +52,21 @@ public final class OwnLoad {
         return new Load(now.backlogMs() + workInIngest.at(clock.steadyMs()) * now.msPerRow(), now.msPerRow());
     }
 
+    double parseWaitMs() {
+        return parseWaitMs.getAsDouble();
+    }
+
     boolean isHot() {
-        return offeredWork.perMsAt(clock.steadyMs()) * stage.msPerRow() > HOT_SHARE_OF_CPU;
+        double share = offeredWork.perMsAt(clock.steadyMs()) * stage.msPerRow();
+        double timesEven = enteredRows.perMsAt(clock.steadyMs()) / crew.evenRowsPerMs();
+        return crew.exists()
+                ? share > HOT_SHARE_BESIDE_CREW && timesEven > HOT_TIMES_EVEN_BESIDE_CREW
+                : share > HOT_SHARE_OF_CPU && timesEven > HOT_TIMES_EVEN;
+    }
+
+    /** This node's own clients have had these acknowledged, wherever they were taken into the log. */
+    void onEntered(long rows) {
+        enteredRows.add((double) rows, clock.steadyMs());
     }
 
     void onOffered(long work) {

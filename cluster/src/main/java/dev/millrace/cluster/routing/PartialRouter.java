@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Sends a finished partial to the shards: directly in a small cluster, and else through the best of a few combiners. */
+/** Sends a finished partial to the shards: directly if few nodes fold, and else through the best of a few combiners. */
 public final class PartialRouter {
     private static final int COMBINERS_TRIED = 3;
     private static final long ACK_WITHIN_MS = 70;
@@ -32,11 +32,13 @@ public final class PartialRouter {
     private final Clock clock;
     private final Ticks ticks;
     private final ShardMail mail;
+    private final Crew crew;
     private final Map<String, Heard> heard = new HashMap<>();
     private long batchesSentDirect;
     private long batchesRoutedOn;
 
-    public PartialRouter(Messenger messenger, Clock clock, Ticks ticks, ShardMail mail) {
+    public PartialRouter(Messenger messenger, Clock clock, Ticks ticks, ShardMail mail, Crew crew) {
+        this.crew = crew;
         this.messenger = messenger;
         this.clock = clock;
         this.ticks = ticks;
@@ -44,7 +46,8 @@ public final class PartialRouter {
     }
 
     public void send(LanePartial partial) {
-        String combiner = bestCombiner(partial);
+        // Partials of longer epochs are few and large, so a combiner would be the slowest step.
+        String combiner = partial.lane().closesEveryTick() || !crew.isFew() ? bestCombiner(partial) : null;
         if (combiner == null) {
             batchesSentDirect += partial.covered().length;
             mail.send(partial);
@@ -77,7 +80,9 @@ public final class PartialRouter {
      */
     private int combinersInUse(LanePartial partial, int all) {
         Tick tick = partial.lane() == Lane.ALERTS ? ticks.recent(partial.newestTickIndex()) : null;
-        return tick == null ? all : Math.min(all, 1 + tick.batches().size() / ALERT_BATCHES_PER_COMBINER);
+        return crew.isFew()
+                ? 1
+                : tick == null ? all : Math.min(all, 1 + tick.batches().size() / ALERT_BATCHES_PER_COMBINER);
     }
 
     private @Nullable String bestCombiner(LanePartial partial) {

@@ -6,6 +6,7 @@ import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.tables.TableHost;
 import dev.millrace.cluster.ticks.TickLink;
+import dev.millrace.cluster.view.Member;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -24,6 +25,11 @@ public interface Router {
         return memoryBytes < 96 << 20 ? 4 : 64;
     }
 
+    /** Nodes to keep as neighbours besides those. They may change only with the view's layout. */
+    default List<Member> favourites() {
+        return List.of();
+    }
+
     /** What this node tells others of its load. */
     default Load advertised(Load present) {
         return present;
@@ -39,6 +45,7 @@ public interface Router {
             TickLink ticks,
             ShardMail mail,
             TableHost tables,
+            Crew crew,
             Supplier<Load> load,
             long memoryBytes) {}
 
@@ -52,10 +59,11 @@ public interface Router {
      * A job, and this node's own state.
      *
      * @param work its cost in rows folded
+     * @param acceptedAt of its records, or the view's time for a request
      * @param ageMs how long it has waited to be routed
-     * @param hot about as much work is entering this node as it could do itself, or more
+     * @param hot far more work is entering this node than the others, and enough to matter
      */
-    record Job(Step step, long work, double ageMs, Load own, boolean hot, long nowMs) {
+    record Job(Step step, long work, long acceptedAt, double ageMs, Load own, boolean hot, long nowMs) {
         public double ownDelayMs() {
             return own.backlogMs() + work * own.msPerRow();
         }

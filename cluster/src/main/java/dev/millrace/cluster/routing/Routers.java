@@ -18,7 +18,7 @@ public final class Routers {
 
     private static final Pattern NAME = Pattern.compile("([a-z-]+)(?::(\\d{1,4}))?");
     private static final String NAMES =
-            "default, static, local, round-robin, credits, greedy[:MS], first-fit[:MS] and stale[:MS]";
+            "default, nearest, static, local, round-robin, credits, greedy[:MS], first-fit[:MS] and stale[:MS]";
 
     private Routers() {}
 
@@ -39,7 +39,8 @@ public final class Routers {
 
     private static Function<Router.Context, Router> withoutSetting(String name) {
         return switch (name) {
-            case DEFAULT -> context -> new ExpectedDelayRouter(0);
+            case DEFAULT -> CrewRouter::new;
+            case "nearest" -> context -> new ExpectedDelayRouter(0);
             case "local" -> context -> (job, neighbours) -> Router.Choice.HERE;
             case "round-robin" -> context -> new RoundRobinRouter();
             case "static" -> StaticPlacement::new;

@@ -22,6 +22,9 @@ sealed interface Decision {
     /** Begins to move a query to the heavy twin of its lane, or back from there. */
     record MoveQuery(long queryId) implements Decision {}
 
+    /** Begins to move a query to another partition of its lane. */
+    record SplitOff(long queryId, int partition) implements Decision {}
+
     /** Puts a reserve to work. */
     record CallUp(int memberId) implements Decision {}
 }

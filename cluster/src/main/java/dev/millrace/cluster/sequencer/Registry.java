@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** What only voters keep of the catalog: the text of each definition, and which lanes each stream feeds. */
@@ -78,12 +79,12 @@ final class Registry {
     }
 
     /** Registers an understudy for the query in its next shard, unless it has one or has been dropped meanwhile. */
-    void beginMove(Decision.MoveQuery move, Consumer<Change> make) {
-        QueryInfo query = view.catalog().query(move.queryId());
+    void beginMove(long queryId, Function<RegisteredQuery, ShardId> destination, Consumer<Change> make) {
+        QueryInfo query = view.catalog().query(queryId);
         if (query == null || query.isDropped() || view.catalog().understudy(query.name()) != null) {
             return;
         }
-        ShardId to = heavy.destinationOf(query.registration());
+        ShardId to = destination.apply(query.registration());
         if (to.lane().isHeavy() && view.heavyLane(to.lane()) == null) {
             make.accept(new Change.HeavyLaneChanged(new HeavyLane(to.lane(), view.time(), view.tickIndex(), 0)));
         }

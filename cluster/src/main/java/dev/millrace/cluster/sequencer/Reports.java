@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The newest report from each node, as the leader has them. */
@@ -72,5 +73,18 @@ public final class Reports {
                 .filter(Member::up)
                 .toList();
         return of(shard, up).stream().min(Comparator.comparingLong(NodeReport.ShardProgress::lagMs));
+    }
+
+    /** By partition, how far past an epoch's end its best replica has lately been. */
+    long[] overdueMs(ClusterView view) {
+        return IntStream.range(0, ClusterView.PARTITIONS)
+                .mapToLong(partition -> view.replicaMembers(partition).stream()
+                        .filter(Member::up)
+                        .map(this::of)
+                        .filter(Objects::nonNull)
+                        .mapToLong(report -> report.health().strain().overdueMs()[partition])
+                        .min()
+                        .orElse(0))
+                .toArray();
     }
 }

@@ -200,7 +200,7 @@ public final class Sequencer implements Root {
             supervisor.review(raft.voters(), decisions::add);
             triage.review(decisions::add);
             callUps.review(decisions::add);
-            staffing.review();
+            staffing.review(decisions::add);
             // The cut may rest on the very replica that would be removed, so the two are never decided together.
             if (decisions.stream().noneMatch(Decision.ShardsSaved.class::isInstance)) {
                 staffing.nextSteps().forEach(step -> decisions.add(new Decision.Make(step)));

@@ -8,6 +8,7 @@ import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Outcome;
+import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.Tick;
@@ -284,7 +285,9 @@ final class SequencerState {
                 make(keeper.cutAt(saved.time(), view));
             }
         } else if (decision instanceof Decision.MoveQuery move) {
-            registry.beginMove(move, this::make);
+            registry.beginMove(move.queryId(), registry.heavy()::destinationOf, this::make);
+        } else if (decision instanceof Decision.SplitOff split) {
+            registry.beginMove(split.queryId(), query -> new ShardId(query.lane(), split.partition()), this::make);
         } else if (decision instanceof Decision.TicksArchived archived) {
             keeper.archivedThrough(archived.index());
         } else {

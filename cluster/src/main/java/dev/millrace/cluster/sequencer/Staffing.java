@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,8 +43,11 @@ public final class Staffing {
     }
 
     /** Call a few times a second. */
-    void review() {
+    void review(Consumer<Decision> decide) {
         stragglers.review();
+        if (!stragglers.spared().equals(view.stragglers())) {
+            decide.accept(new Decision.Make(new Change.StragglersChanged(stragglers.spared())));
+        }
     }
 
     /** At most one step for each partition. */

@@ -2,6 +2,7 @@ package dev.millrace.cluster.sequencer;
 
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Duties;
 import dev.millrace.cluster.view.Member;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Finds the nodes that stay slow while others are not, so that shards can move off them. Replicas of a shard do the same
@@ -21,8 +24,15 @@ final class Stragglers {
 
     private static final long BACKLOGGED_MS = 100;
 
+    private static final long STALL_MS = 8;
+    private static final long STALLED_FOR_MS = 600;
+    private static final long SPARED_FOR_MS = 10_000;
+
     /** How much longer a node must have been slow than not. */
     private static final long PATIENCE_MS = 3000;
+
+    /** Here a slow replica is spared the front at once, so a move can wait out a node that is only compiling its code. */
+    private static final long PATIENCE_WITH_FRONTS_MS = 10_000;
 
     /** With no shards a node cannot be seen to trail, so it is tried again: each time after twice as long. */
     private static final long FIRST_SHUN_MS = 60_000;
@@ -37,6 +47,8 @@ final class Stragglers {
 
     private static final class Suspicion {
         long slowMs;
+        long stalledMs;
+        long sparedUntil;
         long shunnedUntil;
         long nextShunMs = FIRST_SHUN_MS;
     }
@@ -63,15 +75,50 @@ final class Stragglers {
         for (int partition = 0; partition < ClusterView.PARTITIONS; partition++) {
             addSlowReplicas(partition, slow);
         }
-        slow.forEach(id -> byMember.computeIfAbsent(id, unused -> new Suspicion()));
+        Set<Integer> stalled = stalled();
+        long patienceMs = view.roles().duties().areSharedOut() ? PATIENCE_WITH_FRONTS_MS : PATIENCE_MS;
+        Stream.concat(slow.stream(), stalled.stream())
+                .forEach(id -> byMember.computeIfAbsent(id, unused -> new Suspicion()));
         byMember.forEach((id, suspicion) -> {
             suspicion.slowMs =
-                    Math.max(0, Math.min(PATIENCE_MS, suspicion.slowMs + (slow.contains(id) ? stepMs : -stepMs)));
-            if (suspicion.slowMs == PATIENCE_MS && view.time() >= suspicion.shunnedUntil && hasRoomForAnother()) {
+                    Math.max(0, Math.min(patienceMs, suspicion.slowMs + (slow.contains(id) ? stepMs : -stepMs)));
+            suspicion.stalledMs = stalled.contains(id) ? suspicion.stalledMs + stepMs : 0;
+            if (suspicion.stalledMs >= STALLED_FOR_MS) {
+                suspicion.sparedUntil = view.time() + SPARED_FOR_MS;
+            }
+            if (suspicion.slowMs == patienceMs && view.time() >= suspicion.shunnedUntil && hasRoomForAnother()) {
                 suspicion.shunnedUntil = view.time() + suspicion.nextShunMs;
                 suspicion.nextShunMs = Math.min(LONGEST_SHUN_MS, 2 * suspicion.nextShunMs);
             }
         });
+    }
+
+    /** The ids of those that are to be spared other duties too. That costs nothing, so it comes sooner than a move. */
+    List<Integer> spared() {
+        return view.roles().active().stream()
+                .filter(member ->
+                        byMember.containsKey(member.id()) && view.time() < byMember.get(member.id()).sparedUntil)
+                .limit(view.roles().active().size() / NODES_PER_STRAGGLER)
+                .map(Member::id)
+                .toList();
+    }
+
+    /** Those whose timers run far later than most nodes'. */
+    private Set<Integer> stalled() {
+        List<Member> heard = view.roles().active().stream()
+                .filter(member -> member.up() && reports.of(member) != null)
+                .toList();
+        ToLongFunction<Member> stallMs = member -> healthOf(member).strain().stallMs();
+        long medianMs = heard.stream()
+                .mapToLong(stallMs)
+                .sorted()
+                .skip(heard.size() / 2)
+                .findFirst()
+                .orElse(0);
+        return heard.stream()
+                .filter(member -> stallMs.applyAsLong(member) > 3 * medianMs + STALL_MS)
+                .map(Member::id)
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     private void addSlowReplicas(int partition, Set<Integer> slow) {
@@ -80,7 +127,13 @@ final class Stragglers {
                 .limit(ClusterView.COPIES)
                 .filter(member -> member.up() && reports.of(member) != null)
                 .toList();
-        addWorseThanBest(replicas, member -> healthOf(member).strain().overdueMs()[partition], TRAILING_MS, slow);
+        boolean hasFronts = view.roles().duties().areSharedOut();
+        // Those behind a front get their partials later, and have the backlogs because they are the ones to fold.
+        long marginMs = TRAILING_MS + (hasFronts ? 2 * Duties.BACK_MAIL_MS : 0);
+        addWorseThanBest(replicas, member -> healthOf(member).strain().overdueMs()[partition], marginMs, slow);
+        if (hasFronts) {
+            return;
+        }
         addWorseThanBest(replicas, member -> healthOf(member).backlogMs(), BACKLOGGED_MS, slow);
     }
 

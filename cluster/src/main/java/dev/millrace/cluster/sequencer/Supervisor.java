@@ -7,10 +7,10 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.Lane;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -64,11 +64,7 @@ final class Supervisor {
 
     /** It goes by the median partition's best replica, so that neither one query nor one node can slow the input. */
     private Throttle.Reading readStrain() {
-        LongStream overdueMs = IntStream.range(0, ClusterView.PARTITIONS)
-                .mapToLong(partition -> healthOf(view.replicaMembers(partition))
-                        .mapToLong(health -> health.strain().overdueMs()[partition])
-                        .min()
-                        .orElse(0));
+        LongStream overdueMs = Arrays.stream(reports.overdueMs(view));
         List<Member> all = view.roles().active();
         return new Throttle.Reading(
                 reachedBy(ClusterView.PARTITIONS / 2 + 1, overdueMs),

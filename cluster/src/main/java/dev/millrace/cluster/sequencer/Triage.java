@@ -35,6 +35,7 @@ final class Triage {
     private final HeavyQueries heavyQueries;
     private final Reports reports;
     private final long shardBudget;
+    private final Splits splits;
 
     /** For each heavy query, the time that its shard must reach for it to go back. A new leader starts afresh. */
     private final Map<Long, Long> releaseTimes = new TreeMap<>();
@@ -47,9 +48,11 @@ final class Triage {
         this.heavyQueries = heavyQueries;
         this.reports = reports;
         this.shardBudget = shardBudget;
+        splits = new Splits(view, reports);
     }
 
     void review(Consumer<Decision> decide) {
+        splits.review(decide);
         releaseTimes.keySet().retainAll(heavyQueries.ids());
         for (ShardId shard : view.shards()) {
             reports.furthest(shard, view)
@@ -70,7 +73,7 @@ final class Triage {
         long total = 0;
         for (int rank = progress.costs().size() - 1; rank >= 0; rank--) {
             NodeReport.QueryCount cost = progress.costs().get(rank);
-            if (movable(cost.queryId(), progress) != null) {
+            if (movable(view, cost.queryId(), progress) != null) {
                 total += cost.count();
                 if (total > shardBudget) {
                     leaving.add(cost.queryId());
@@ -85,7 +88,7 @@ final class Triage {
         boolean listsAllLarge = progress.costs().size() < NodeReport.ShardProgress.MOST_COSTS;
         List<Long> leaving = new ArrayList<>();
         for (long queryId : heavyQueries.ids()) {
-            QueryInfo query = movable(queryId, progress);
+            QueryInfo query = movable(view, queryId, progress);
             if (query == null) {
                 continue;
             }
@@ -100,7 +103,7 @@ final class Triage {
     }
 
     /** Null unless it is live in this shard and not already moving. One that has stopped must not start again elsewhere. */
-    private @Nullable QueryInfo movable(long queryId, NodeReport.ShardProgress progress) {
+    static @Nullable QueryInfo movable(ClusterView view, long queryId, NodeReport.ShardProgress progress) {
         QueryInfo query = view.catalog().query(queryId);
         return query != null
                         && query.shard().equals(progress.shard())

@@ -27,7 +27,7 @@ final class WarmUps {
 
     void review(Consumer<Change> make) {
         List<Integer> warming = view.roles().active().stream()
-                .filter(member -> view.roles().ownersTakeTurns() && view.roles().isOwner(member) && isWarming(member))
+                .filter(member -> view.roles().isOwner(member) && isWarming(member))
                 .map(Member::id)
                 .toList();
         warmFromById.keySet().retainAll(warming);

@@ -9,6 +9,8 @@ import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.Duties;
+import dev.millrace.cluster.view.HeavyLane;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
@@ -171,11 +173,15 @@ final class ShardRun {
 
     /** Asks for the batches that are overdue, oldest first. Returns whether one of them seems lost for good. */
     boolean chase(RerunRequests reruns) {
+        if (mustYield()) {
+            return false;
+        }
         long overdueThrough = Math.min(
                 sealedThrough,
                 ticks.view().time()
                         - pace.overdueAfterMs()
-                        - ticks.view().roles().extraPatienceMs());
+                        - ticks.view().roles().extraPatienceMs()
+                        - (isBack() ? 2 * Duties.BACK_MAIL_MS : 0));
         boolean lost = false;
         long rows = 0;
         int count = 0;
@@ -293,6 +299,24 @@ final class ShardRun {
             epoch.drainAccepted(nextTickIndex, partial -> windows.merge(end, partial));
         }
         return covered && advanceIfLater(end);
+    }
+
+    /** A heavy shard that has fallen behind asks for work only when it will be done before the next whole second. */
+    private boolean mustYield() {
+        HeavyLane heavy = ticks.view().heavyLane(shard.lane());
+        long intoSecondMs = Math.floorMod(ticks.view().time(), 1000);
+        Tick newest = ticks.recent(ticks.view().tickIndex());
+        return heavy != null
+                && heavy.isBehind(shard.partition())
+                && ticks.view().roles().duties().areSharedOut()
+                && newest != null
+                && !newest.batches().isEmpty()
+                && (intoSecondMs < LULL_MS || intoSecondMs > 2 * LULL_MS);
+    }
+
+    private boolean isBack() {
+        Member self = ticks.self();
+        return self != null && ticks.view().roles().duties().isBack(self.address(), shard);
     }
 
     private boolean isOurTurnFor(long epochEnd) {

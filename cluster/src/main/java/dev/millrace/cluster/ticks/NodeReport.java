@@ -63,7 +63,7 @@ public record NodeReport(
                 0,
                 0,
                 0,
-                new Strain(0, new long[ClusterView.PARTITIONS]),
+                new Strain(0, 0, new long[ClusterView.PARTITIONS]),
                 List.of(),
                 List.of(),
                 List.of());
@@ -96,9 +96,10 @@ public record NodeReport(
      * What the leader needs to limit the input.
      *
      * @param heaviestProducerRate in rows of work a second
+     * @param stallMs how late its timers typically are
      * @param overdueMs by partition, the longest that this node's replicas have lately been past an epoch's end
      */
-    public record Strain(long heaviestProducerRate, long[] overdueMs) {}
+    public record Strain(long heaviestProducerRate, long stallMs, long[] overdueMs) {}
 
     public record QueryCount(long queryId, long count) {}
 }

@@ -67,4 +67,7 @@ public sealed interface Change {
 
     /** The tick with this time moved a watermark that follows the data. It comes before the tick's definitions. */
     record WatermarkMoved(int streamId, long time, long watermark) implements Change {}
+
+    /** The members that are short of CPU, and are to be spared what others could do. */
+    record StragglersChanged(List<Integer> memberIds) implements Change {}
 }

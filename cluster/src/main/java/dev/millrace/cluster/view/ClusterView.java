@@ -37,6 +37,7 @@ public final class ClusterView {
     private final Map<Integer, WatermarkTrail> trails = new TreeMap<>();
     private List<String> voters = List.of();
     private List<Integer> warming = List.of();
+    private List<Integer> stragglers = List.of();
     private Change.Cut cut = new Change.Cut(0, 1);
     private boolean overloaded;
     private long producerLimit;
@@ -103,6 +104,15 @@ public final class ClusterView {
     /** Null for an ordinary lane, or one that has never had a query. */
     public @Nullable HeavyLane heavyLane(Lane lane) {
         return heavyLanes.get(lane);
+    }
+
+    /** The ids of the members that are short of CPU, in rising order. */
+    public List<Integer> stragglers() {
+        return stragglers;
+    }
+
+    public boolean isStraggler(Member member) {
+        return stragglers.contains(member.id());
     }
 
     public Roles roles() {
@@ -212,6 +222,8 @@ public final class ClusterView {
             replicas.set(changed.partition(), changed.memberIds());
         } else if (change instanceof Change.WarmingChanged changed) {
             warming = changed.memberIds();
+        } else if (change instanceof Change.StragglersChanged changed) {
+            stragglers = changed.memberIds();
         } else {
             voters = ((Change.VotersChanged) change).addresses();
         }
@@ -225,6 +237,7 @@ public final class ClusterView {
         changes.add(new Change.LossAccepted(lossAcceptedThrough));
         changes.add(new Change.VotersChanged(voters));
         changes.add(new Change.WarmingChanged(warming));
+        changes.add(new Change.StragglersChanged(stragglers));
         tokens.all().forEach(token -> changes.add(new Change.TokenChanged(token)));
         members.forEach(member -> changes.add(new Change.MemberChanged(member)));
         for (int partition = 0; partition < PARTITIONS; partition++) {

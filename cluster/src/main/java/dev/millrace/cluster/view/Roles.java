@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The jobs that follow from the view alone, so every node finds the same nodes for them. They go by standing, not by
@@ -35,6 +36,7 @@ public final class Roles {
     private List<Member> combiners = List.of();
     private Set<Integer> owners = Set.of();
     private List<List<String>> turns = List.of();
+    private Duties duties = Duties.NONE;
 
     Roles(ClusterView view) {
         this.view = view;
@@ -58,6 +60,11 @@ public final class Roles {
         return combiners;
     }
 
+    public Duties duties() {
+        refresh();
+        return duties;
+    }
+
     public boolean isRelay(Member member) {
         return relays().stream().anyMatch(relay -> relay.id() == member.id());
     }
@@ -71,19 +78,17 @@ public final class Roles {
     /**
      * A node with many partitions would close them all at the same instant. So the replicas take turns: the one whose
      * turn is 0 closes a partition's whole seconds at once and serves subscribers, and the others follow a little later.
-     * Where nodes have few partitions there is no such burst, and every turn is 0.
+     * In a large cluster the first turn is the {@linkplain Duties front's}, in every ordinary lane.
      */
     public int turnOf(String address, ShardId shard) {
         refresh();
-        if (shard.lane() != Lane.WHOLE_SECONDS || !ownersTakeTurns()) {
+        if (duties.areSharedOut()) {
+            return duties.isBack(address, shard) ? 1 : 0;
+        }
+        if (shard.lane() != Lane.WHOLE_SECONDS) {
             return 0;
         }
         return Math.max(0, turns.get(shard.partition()).indexOf(address));
-    }
-
-    public boolean ownersTakeTurns() {
-        refresh();
-        return owners.size() <= MOST_OWNERS_TAKING_TURNS;
     }
 
     /** Each divides 200, so that the long panes close on a tick. Large clusters trade delay for fewer messages. */
@@ -157,10 +162,13 @@ public final class Roles {
         turns = shareOutTurns();
         List<Member> leastBusyFirst = active.stream()
                 .filter(member -> !view.voters().contains(member.address()))
-                .sorted(Comparator.comparing(member -> owners.contains(member.id())))
+                .sorted(Comparator.comparing(view::isStraggler).thenComparing(member -> owners.contains(member.id())))
                 .toList();
         int width = (int) Math.min(Math.sqrt(active.size()), leastBusyFirst.size() / 2.0);
         relays = active.size() > FLAT_TREE_NODES ? leastBusyFirst.subList(0, width) : List.of();
         combiners = active.size() > DIRECT_PARTIAL_NODES ? leastBusyFirst.subList(width, 2 * width) : List.of();
+        List<Member> messengers =
+                Stream.concat(relays.stream(), combiners.stream().limit(1)).toList();
+        duties = owners.size() > MOST_OWNERS_TAKING_TURNS ? Duties.shareOut(view, active, messengers) : Duties.NONE;
     }
 }

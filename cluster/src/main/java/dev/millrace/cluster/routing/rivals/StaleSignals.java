@@ -3,6 +3,7 @@ package dev.millrace.cluster.routing.rivals;
 import dev.millrace.cluster.routing.Load;
 import dev.millrace.cluster.routing.Neighbour;
 import dev.millrace.cluster.routing.Router;
+import dev.millrace.cluster.view.Member;
 import java.util.List;
 
 /** Another rule, handicapped: the load on every ack is a set time old. */
@@ -13,6 +14,11 @@ public final class StaleSignals implements Router {
     public StaleSignals(Router rule, Context context, long ageMs) {
         this.rule = rule;
         past = new PastLoad(context, ageMs);
+    }
+
+    @Override
+    public List<Member> favourites() {
+        return rule.favourites();
     }
 
     @Override

@@ -3,10 +3,12 @@ package dev.millrace.cluster.routing.rivals;
 import dev.millrace.cluster.fold.FoldStage;
 import dev.millrace.cluster.fold.LoadedBatch;
 import dev.millrace.cluster.fold.Remit;
+import dev.millrace.cluster.routing.HopGathering;
 import dev.millrace.cluster.routing.Neighbour;
 import dev.millrace.cluster.routing.Router;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Duties;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Tick;
 import java.util.ArrayDeque;
@@ -34,19 +36,25 @@ public final class StaticPlacement implements Router, Ticks.Listener {
     record PinnedAck() {}
 
     private final Context context;
+    private final HopGathering gathering;
     private final Map<Integer, FoldStage> stagesByMask = new TreeMap<>();
 
     /** When each job that an owner has yet to answer was sent, oldest first. */
     private final Deque<Long> unackedSinceMs = new ArrayDeque<>();
 
+    private Map<String, Integer> masksByOwner = Map.of();
+    private long layoutVersion = -1;
+
     public StaticPlacement(Context context) {
         this.context = context;
+        gathering = new HopGathering(context.environment(), this::runStages);
         context.ticks().addListener(this);
         context.messenger().answer(PinnedJob.class, PinnedAck.class, (from, job, reply) -> {
             FoldStage stage = stagesByMask.computeIfAbsent(job.partitionMask(), this::newStage);
             if (!stage.isFull()) {
+                gathering.onHop(job.batches().get(0).ref().acceptedAt());
                 stage.fold(job.batches(), () -> reply.accept(new PinnedAck()));
-                stage.run();
+                runStages();
             }
         });
     }
@@ -62,13 +70,20 @@ public final class StaticPlacement implements Router, Ticks.Listener {
         for (FoldStage stage : stagesByMask.values()) {
             stage.learn(tick);
         }
-        // By then the tick's own jobs have usually arrived, and can join the partials that are about to close.
-        context.environment().loop().schedule(5, () -> stagesByMask.values().forEach(FoldStage::run));
+        gathering.onTick(tick);
+        runStages();
     }
 
     @Override
     public void onViewReplaced() {
         stagesByMask.values().forEach(FoldStage::onViewReplaced);
+    }
+
+    private void runStages() {
+        for (FoldStage stage : stagesByMask.values()) {
+            stage.expectMoreFrom(gathering.moreExpectedFrom());
+            stage.run();
+        }
     }
 
     private FoldStage newStage(int partitionMask) {
@@ -83,7 +98,10 @@ public final class StaticPlacement implements Router, Ticks.Listener {
     }
 
     private void sendToOwners(List<LoadedBatch> batches, Runnable done) {
-        Map<String, Integer> masksByOwner = masksByOwner();
+        if (layoutVersion != context.ticks().view().layoutVersion()) {
+            layoutVersion = context.ticks().view().layoutVersion();
+            masksByOwner = chooseOwners();
+        }
         Set<String> waitingFor = new TreeSet<>(masksByOwner.keySet());
         Long sentAtMs = context.environment().clock().steadyMs();
         masksByOwner.forEach((owner, mask) -> {
@@ -99,14 +117,19 @@ public final class StaticPlacement implements Router, Ticks.Listener {
         });
     }
 
-    private Map<String, Integer> masksByOwner() {
+    private Map<String, Integer> chooseOwners() {
+        List<Member> leastBusyFirst = context.ticks().view().roles().duties().folders();
         Map<String, Integer> masks = new TreeMap<>();
         for (int partition = 0; partition < ClusterView.PARTITIONS; partition++) {
-            // Of the replicas, the one that owns least so far, so that the owners are as many as can be.
+            // Of the replicas, the one that owns least so far, so that the owners are as many as can be, and then the
+            // least busy.
             Member owner = Collections.min(
                     context.ticks().view().replicaMembers(partition),
                     Comparator.comparing((Member replica) -> !replica.up())
-                            .thenComparing(replica -> Integer.bitCount(masks.getOrDefault(replica.address(), 0))));
+                            .thenComparing(replica -> Integer.bitCount(masks.getOrDefault(replica.address(), 0)))
+                            .thenComparing(replica -> leastBusyFirst.contains(replica)
+                                    ? leastBusyFirst.indexOf(replica)
+                                    : Duties.MOST_FOLDERS));
             masks.merge(owner.address(), 1 << partition, Integer::sum);
         }
         return masks;
