@@ -48,6 +48,10 @@ A later review found that both replacements are looser than the originals:
 - **The limit checks** have the same limits and expected values, and now check more replies. But every call now repeats any retryable
   error for up to 120 s, where it once repeated only 429. A request at a limit that costs the cluster its leader for a while would pass.
 
+Both were then made strict again. The limit checks repeat only a 429. The cut-off check takes as proof of ticks an ack, as it first did,
+or a rise in the log's time between two status calls, which the checker now records. A node that has had no tick for 2 s also answers
+503 before admission can say 429.
+
 ## Runs on other machines
 
 None of these found a violation. `check.py` is the outside conformance checker. Each run had a virtual machine of 4 or 8 cores to itself.
@@ -68,9 +72,7 @@ clock an hour fast, and a machine destroyed and replaced.
 ## Left as it is
 
 - Once, on 6 cores shared with a build and other clusters, a node that rejoined with an empty disk answered nothing for about 45 s. The
-  other two served throughout. Nine more such rejoins showed three silences of 2 s or more, with the loop busy copying. The cause of the
-  long one is not known.
+  other two served throughout. Nine more such rejoins showed three silences of 2 s or more, with the loop busy copying. The cause of the long one is not known, and it has not been reproduced.
 - With two of five nodes able to send but not hear, results stood still for all 8 s. The likely cause is a batch that was synced on only
   those two. Waiting for a third sync would cure that, but one slow disk would then delay acks. It was not tried.
-- When every copy of a needed batch is gone, the cluster refuses ingest until it is restored. Skipping the gap would give results that
-  no serial run gives, so it would need an explicit command. There is none yet.
+

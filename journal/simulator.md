@@ -53,8 +53,7 @@ Seeds are not given, since every change to the cluster or the simulator changes 
 
 ## Known and not checked
 
-A name is created again only if its results do not expire. If an earlier life has expired and been forgotten, a cursor inside it
-resumes at the new life with no 410, since nothing records that the old one existed.
+A name is created again only if its results do not expire. `ExpiredLivesTest` covers cursors in an earlier life that has expired.
 
 ## Long runs
 
@@ -76,7 +75,7 @@ Those four ran seeds 1 to 10,000, with the same checks and faults. No run of 10,
 | No leader after one node of three was lost | The status said ready just after a cancelled drain, when Raft had already removed that voter | Ready needs Raft and the view to agree on the voters |
 | A heavy query's window was over 1 s late after a lone fault | Its lane opened just then, and the new replicas waited 2 s for a checkpoint from the silent one | A lane that has just opened starts from nothing at once |
 
-### Still failing at 58d7872
+### What failed at 58d7872
 
 | Seeds | Seen as | Cause |
 |---|---|---|

@@ -40,7 +40,8 @@ The earlier rate of failure was so low that 5,000 seeds cannot rule out another 
 
 ## What remains
 
-- The gate survives one damaged disk at a time.
+- The gate survives one damaged disk at a time. [more-than-one-loss.md](more-than-one-loss.md) says what happens past that, and why a lone
+  founder can no longer be joined.
 - Of three voters, if one restarts while another is down, the group waits until that one returns or is declared lost. A declaration
   gives up the protection: if the restarted disk is damaged too, commits can be lost.
 - Listening is a timeout. If every founder has lost its log, and none hears from the cluster for 0.5 s after it starts, they begin a
