@@ -84,7 +84,12 @@ final class RaftStorage implements RaftStore {
         }
     }
 
+    /** Enough for a vote, which waits for the sync. */
     boolean isComplete() {
+        return complete;
+    }
+
+    boolean isCompleteOnDisk() {
         return completeOnDisk;
     }
 

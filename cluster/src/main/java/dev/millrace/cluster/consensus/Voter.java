@@ -127,7 +127,7 @@ final class Voter {
     }
 
     boolean isVoting() {
-        return gate.isOpen() && storage.isComplete() && raft().isVotingMember(seat);
+        return gate.isOpen() && storage.isCompleteOnDisk() && raft().isVotingMember(seat);
     }
 
     List<String> voters() {

@@ -22,7 +22,8 @@ public final class MirroredLog implements AutoCloseable {
 
     /** Opens the log, and gives the visitor each record once, with its segment. */
     public MirroredLog(Disk disk, String folder, int version, ObjIntConsumer<Bytes> visitor) {
-        log = new RecordLog(disk, folder, version);
+        // Damage to the last record looks like a torn write, and its twin must be kept either way.
+        log = new RecordLog(disk, folder, version, true);
         for (int segment : log.segments()) {
             long serialBefore = lastSerial;
             boolean undamaged = log.scan(segment, (position, record) -> {

@@ -43,6 +43,11 @@ public final class RecordLog implements AutoCloseable {
      * @param version of the records' format; meeting a later one throws {@link NewerFormatException}
      */
     public RecordLog(Disk disk, String folder, int version) {
+        this(disk, folder, version, false);
+    }
+
+    /** With {@code keepsAllIntact}, a torn record does not take the intact ones after it along. */
+    RecordLog(Disk disk, String folder, int version, boolean keepsAllIntact) {
         this.disk = disk;
         this.folder = folder;
         this.version = version;
@@ -55,7 +60,7 @@ public final class RecordLog implements AutoCloseable {
         segments.add(activeSegment);
         activeFile = disk.open(pathOf(activeSegment));
         if (activeFile.size() > 0) {
-            activeBytes = startOfTornTail();
+            activeBytes = startOfTornTail(keepsAllIntact);
             activeFile.truncate(activeBytes);
             sync();
         }
@@ -177,7 +182,7 @@ public final class RecordLog implements AutoCloseable {
     }
 
     /** The first fault that no later record shows to have been synced. Earlier ones stay, for scans to report. */
-    private int startOfTornTail() {
+    private int startOfTornTail(boolean keepsAllIntact) {
         ArrayDeque<Integer> faults = new ArrayDeque<>();
         int next = 0;
         try (SegmentReader reader = Objects.requireNonNull(openReader(activeSegment, SCAN_READ_AHEAD_BYTES))) {
@@ -191,7 +196,7 @@ public final class RecordLog implements AutoCloseable {
                 next = entry.end();
             }
         }
-        return faults.isEmpty() ? next : faults.element();
+        return keepsAllIntact || faults.isEmpty() ? next : faults.element();
     }
 
     private @Nullable SegmentReader openReader(int segment, int readAheadBytes) {

@@ -71,6 +71,10 @@ class RaftConsensusTest {
         begin(FIVE);
         FIVE.forEach(address -> world.machine(address).disk().setLatencyMicros(1_000_000, 20));
         FIVE.forEach(group::start);
+        world.every(
+                50,
+                () -> assertThat(FIVE).allMatch(address -> group.node(address).problem() == null));
+
         group.awaitVoters(FIVE, 60_000);
     }
 

@@ -17,8 +17,8 @@ class MirroredLogTest {
 
     @Test
     void onlyDamageToBothCopiesOfARecordLosesIt() {
-        // The last record is left alone, since damage there cannot be told from a torn write.
-        int copies = 2 * (2 * RECORDS_PER_SEGMENT - 1);
+        // The very last copy is left alone, since the loss of the last record cannot be told from a torn write.
+        int copies = 2 * 2 * RECORDS_PER_SEGMENT - 1;
         for (int one = 0; one < copies; one++) {
             for (int other = one + 1; other < copies; other++) {
                 Disk disk = diskWithSixRecords();
