@@ -9,8 +9,8 @@ import java.util.Objects;
 import java.util.function.Supplier;
 
 /**
- * Voters that an operator has declared gone for good. Every node that hears the word repeats it until it expires. By
- * then the group has a leader and is replacing the voter, and a stale word cannot weaken the gate later.
+ * Voters that an operator has declared gone for good. Every node that hears the word repeats it until it expires, or
+ * until it hears from the voter again. Otherwise a stale word would weaken the gate when that voter next went down.
  */
 final class LostVoters {
     private static final long LIFETIME_MS = 60_000;
@@ -43,19 +43,20 @@ final class LostVoters {
 
     private void remember(VoterLost word) {
         if (expiresAtMs.putIfAbsent(word.address(), environment.clock().steadyMs() + word.remainingMs()) == null) {
-            repeat(word.address());
+            repeat(word.address(), environment.clock().steadyMs());
         }
     }
 
-    private void repeat(String address) {
+    private void repeat(String address, long sinceMs) {
         long remainingMs = Objects.requireNonNull(expiresAtMs.get(address))
                 - environment.clock().steadyMs()
                 - REPEAT_GAP_MS;
-        if (remainingMs <= 0) {
+        boolean hasReturned = messenger.silenceMs(address) < environment.clock().steadyMs() - sinceMs;
+        if (remainingMs <= 0 || hasReturned) {
             expiresAtMs.remove(address);
             return;
         }
         messenger.sendAll(contacts.get(), new VoterLost(address, remainingMs));
-        environment.loop().schedule(REPEAT_GAP_MS, () -> repeat(address));
+        environment.loop().schedule(REPEAT_GAP_MS, () -> repeat(address, sinceMs));
     }
 }

@@ -258,6 +258,24 @@ class RaftConsensusTest {
     }
 
     @Test
+    void aVoterThatReturnsIsNoLongerLost() {
+        startSettled(THREE);
+        world.machine("n2").kill();
+        group.node("n0").declareLost("n2");
+        world.runFor(2_000);
+        group.start("n2");
+        group.awaitVoters(THREE, 3_000);
+        world.runFor(2_000);
+
+        world.machine("n2").kill();
+        world.machine("n1").kill();
+        group.start("n1");
+        world.runFor(10_000);
+
+        assertThat(group.leader()).isEmpty();
+    }
+
+    @Test
     void aThirdVoterWithAStaleTailCountsAfterARestartHasPutItsPromotionInDoubt() {
         startSettled(Group.addresses(2));
         group.start("n2");
