@@ -85,3 +85,34 @@ Those four ran seeds 1 to 10,000, with the same checks and faults. No run of 10,
 
 Seed 9583 failed until 250aa6b and has passed since only because its course changed. A lone voter's clock jumped 2.2 s ahead while two
 nodes were joining, and time followed it. The simulator counts machines, not voters, when it decides how wrong a clock may be.
+
+### Four more runs of seeds 1 to 10,000
+
+Those causes were mended ([more-than-one-loss.md](more-than-one-loss.md)). 4685 and 9414 were not about readiness: a former parent sent a
+healthy node a whole view one tick ahead, and it dropped its open partials. With that ignored, both passed on the same course.
+Tables, alarms and reserves entered the simulator between these runs.
+
+| Commit | Failed |
+|---|---|
+| c2f40ee | 12 |
+| Just before 06d2d97 | 32, most of those examined from the new tables |
+| Just before b687786 | none |
+| a652864 | 2 |
+
+| Seen as | Cause | Fix |
+|---|---|---|
+| Results lost with one disk | A replica of a new heavy lane jumped without them, since it had no checkpoint, though it could have started from nothing | That counts as able to carry on alone |
+| Every checkpoint of a shard gone with one disk | One review cut the log on a replica's word, and removed that replica | The two are never decided together |
+| No leader, with one of three declared lost | After a restart, a third voter's promotion looked uncommitted, and was withheld from a log that had it | The leader first asks whether it has |
+| Heavy windows 400 ms late after a restart | Reports from the first moments marked the shard behind | It must stay late for 800 ms |
+| Heavy shards seconds late | Each rerun from before the cut waited 500 ms for a table that had forgotten it | They do not wait |
+| Committed ticks lost with one old disk (9982 at a652864) | A voter that was declared lost had returned, but the word lived for 60 s, and waived the gate when that voter next went down | Hearing from the voter ends the word |
+
+**Not mended:** in 4947 at a652864, both copies of a voter's charter rotted, it crashed 11 ms later, and another disk was emptied. The cluster
+stopped and said why, as it should after two lost disks, but the simulator expects it to mend. The last fix above came after that run,
+and 10,000 seeds have not been run on it.
+
+`jump-without-results` needed a disk lost within moments of two replicas' jumps. A fault now aims at that, and the bug is caught in 22 seeds.
+
+One check changed. A task that began during "no idle time" could run on for seconds after the faults ended, and was judged as healthy time.
+The calm now begins once such tasks have ended.
