@@ -3,7 +3,6 @@ package dev.millrace.cluster.fold;
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.coverage.LanePartial;
 import dev.millrace.cluster.runtime.Environment;
-import dev.millrace.cluster.runtime.FadingSum;
 import dev.millrace.cluster.ticks.TickLink;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Tick;
@@ -12,12 +11,10 @@ import dev.millrace.engine.Lane;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,60 +26,25 @@ public final class FoldStage {
     /** What a job costs besides its rows, counted in rows. */
     private static final int ROWS_PER_JOB = 2000;
 
-    /** Another folder joins when the load has lately kept the others this busy, or each has this much waiting. */
-    private static final double SHARE_PER_FOLDER = 0.7;
-
-    private static final long BACKLOG_PER_FOLDER_MS = 50;
-    private static final double LOAD_MEMORY_MS = 300;
-
-    /** A job that has waited this long for a table is given up, and the shards ask another node for its batches. */
-    private static final long MOST_TABLE_WAIT_MS = 500;
-
-    /** A spare job has lanes of its own, and its result goes to its caller. */
-    private record Job(
-            List<LoadedBatch> batches,
-            @Nullable Integer spareLanes,
-            long queuedAtMs,
-            Consumer<List<LanePartial>> then) {
-        BatchRef first() {
-            return batches.get(0).ref();
-        }
-
-        long newestTickIndex() {
-            return batches.get(batches.size() - 1).ref().tickIndex();
-        }
-
-        long work() {
-            return workOf(batches.stream().map(LoadedBatch::ref).toList());
-        }
-
-        long bytes() {
-            return batches.stream().mapToLong(batch -> batch.rows().length()).sum();
-        }
-    }
+    /** With jobs in hand, a folder need not stand idle until the loop has heard of the last. */
+    private static final int MOST_JOBS_IN_HAND = 8;
 
     private final Environment environment;
     private final TickLink ticks;
     private final Remit remit;
+    private final FoldQueue queue;
     private final FoldPace pace;
+    private final FolderDemand demand;
     private final ClusterView view;
     private final Consumer<LanePartial> output;
 
     private final List<Folder> folders = new ArrayList<>();
-    private final PriorityQueue<Job> live =
-            new PriorityQueue<>(Comparator.comparingLong(job -> job.first().key()));
-    private final Deque<Job> liveInHand = new ArrayDeque<>();
-    private final Deque<Job> spare = new ArrayDeque<>();
-
-    /** Jobs that wait for a table to reach their tick, aside so that other streams go on. */
-    private final Deque<Job> awaitingTables = new ArrayDeque<>();
+    private final Deque<FoldJob> liveInHand = new ArrayDeque<>();
 
     /** For each batch that is queued or in an open partial here, the lanes whose partials have yet to go out. */
     private final Long2IntOpenHashMap unsentLanes = new Long2IntOpenHashMap();
 
     private Consumer<List<LoadedBatch>> sharer = batches -> {};
-    private final FadingSum recentWork = new FadingSum(LOAD_MEMORY_MS);
-    private boolean spareIsNext;
     private long moreExpectedFrom = Long.MAX_VALUE;
     private long unfinishedWork;
     private long queuedBytes;
@@ -93,9 +55,11 @@ public final class FoldStage {
         this.output = output;
         view = ticks.view();
         this.remit = remit;
+        queue = new FoldQueue(environment.clock(), view, remit.tables());
         pace = new FoldPace(environment.clock());
+        demand = new FolderDemand(environment.clock());
         remit.tables().onProgress(() -> {
-            if (!awaitingTables.isEmpty()) {
+            if (queue.awaitsTables()) {
                 run();
             }
         });
@@ -124,11 +88,9 @@ public final class FoldStage {
             return;
         }
         sharer.accept(batches);
-        recentWork.add(
-                (double) workOf(batches.stream().map(LoadedBatch::ref).toList()),
-                environment.clock().steadyMs());
+        demand.onOffered(workOf(batches.stream().map(LoadedBatch::ref).toList()));
         batches.forEach(this::markUnsent);
-        enqueue(live, batches, null, partials -> {
+        enqueue(batches, null, partials -> {
             partials.forEach(this::send);
             done.run();
         });
@@ -136,7 +98,7 @@ public final class FoldStage {
 
     /** Folds batches, in order of tick, into spare partials. There are none if the log has been cut past them. */
     public void foldAlone(List<LoadedBatch> batches, int laneMask, Consumer<List<LanePartial>> then) {
-        enqueue(spare, batches, laneMask, then);
+        enqueue(batches, laneMask, then);
     }
 
     /** Gives the partials back unmerged if this node does not know the queries of their ticks. */
@@ -171,7 +133,7 @@ public final class FoldStage {
 
     /** How long a new job would wait. A node that has just turned slow knows it first by the age of its jobs. */
     public double backlogMs() {
-        return Math.max(queueMs(), ageMs(liveInHand.peek()));
+        return Math.max(queueMs(), queue.ageMs(liveInHand.peek()));
     }
 
     /** With all folders at work. */
@@ -181,13 +143,13 @@ public final class FoldStage {
 
     /** The backlog that routing has not relieved. One job that is stuck in a folder is no reason to refuse records. */
     public double queueMs() {
-        return Math.max(unfinishedWork * msPerRow() + ageMs(awaitingTables.peek()), ageMs(live.peek()));
+        return Math.max(unfinishedWork * msPerRow() + queue.tableWaitMs(), queue.liveWaitMs());
     }
 
     /** Builds the graphs. In a large cluster most nodes never fold, so it waits for a sign that this one will. */
     public void prepare() {
         while (folders.size() < folderCount()) {
-            folders.add(new Folder(remit, view));
+            folders.add(new Folder(remit, view, environment.clock()));
         }
     }
 
@@ -205,30 +167,15 @@ public final class FoldStage {
     public void onViewReplaced() {
         folders.clear();
         unsentLanes.clear();
-        awaitingTables.removeIf(job -> queueOf(job).add(job));
-        live.forEach(job -> job.batches().forEach(this::markUnsent));
+        queue.restart().forEach(job -> job.batches().forEach(this::markUnsent));
     }
 
     /** Starts the jobs that can start, and sends the partials that nothing more will be added to. */
     public void run() {
-        requeueAwaitingTables();
-        if (!live.isEmpty() || !spare.isEmpty()) {
+        queue.review();
+        if (!queue.isEmpty()) {
             prepare();
-        }
-        double share = recentWork.perMsAt(environment.clock().steadyMs()) * pace.msPerRow();
-        double backlogMs = unfinishedWork * pace.msPerRow();
-        int needed = 1 + (int) Math.max(share / SHARE_PER_FOLDER, backlogMs / BACKLOG_PER_FOLDER_MS);
-        for (int index = 0; index < folders.size(); index++) {
-            Job job = folders.get(index).taskCount() == 0 ? takeNext(index < needed) : null;
-            if (job != null) {
-                start(job, folders.get(index));
-            }
-        }
-        // With its next job in hand, a folder need not stand idle until the loop has heard of the last.
-        for (Folder folder : folders.subList(0, Math.min(needed, folders.size()))) {
-            if (folder.taskCount() == 1 && spare.isEmpty() && isNextReady(live)) {
-                start(live.remove(), folder);
-            }
+            startJobs();
         }
         long closedThrough = closedThrough();
         for (Folder folder : folders) {
@@ -241,81 +188,47 @@ public final class FoldStage {
         }
     }
 
-    private void enqueue(
-            Collection<Job> queue,
-            List<LoadedBatch> batches,
-            @Nullable Integer spareLanes,
-            Consumer<List<LanePartial>> then) {
-        Job job = new Job(batches, spareLanes, environment.clock().steadyMs(), then);
+    private void enqueue(List<LoadedBatch> batches, @Nullable Integer spareLanes, Consumer<List<LanePartial>> then) {
+
+        FoldJob job = new FoldJob(batches, spareLanes, environment.clock().steadyMs(), then);
         queue.add(job);
         unfinishedWork += job.work();
         queuedBytes += job.bytes();
         ticks.hurry();
     }
 
-    /** Live and spare jobs take turns, so that neither catching up nor the live load can starve the other. */
-    private @Nullable Job takeNext(boolean mayBeLive) {
-        boolean liveReady = isNextReady(live) && mayBeLive;
-        boolean spareReady = isNextReady(spare);
-        if (!liveReady && !spareReady) {
-            return null;
-        }
-        boolean takeSpare = spareReady && (spareIsNext || !liveReady);
-        spareIsNext = !takeSpare;
-        return takeSpare ? spare.remove() : live.remove();
-    }
-
-    private boolean isNextReady(Queue<Job> queue) {
-        while (!queue.isEmpty() && knowsQueriesOf(queue.element())) {
-            if (isDoneWaitingForTables(queue.element())) {
-                return true;
+    private void startJobs() {
+        List<Folder> needed = folders.subList(0, Math.min(folders.size(), demand.foldersFor(unfinishedWork)));
+        for (Folder folder : folders) {
+            FoldJob job = folder.taskCount() == 0 ? queue.takeNext(needed.contains(folder)) : null;
+            if (job != null) {
+                start(job, folder);
             }
-            awaitingTables.add(queue.remove());
         }
-        return false;
+        while (true) {
+            Folder leastBusy = Collections.min(needed, Comparator.comparingInt(Folder::taskCount));
+            FoldJob job = leastBusy.taskCount() < MOST_JOBS_IN_HAND ? queue.takeAhead() : null;
+            if (job == null) {
+                return;
+            }
+            start(job, leastBusy);
+        }
     }
 
-    private void requeueAwaitingTables() {
-        awaitingTables.removeIf(
-                job -> isDoneWaitingForTables(job) && queueOf(job).add(job));
-    }
-
-    private Queue<Job> queueOf(Job job) {
-        return job.spareLanes() == null ? live : spare;
-    }
-
-    /** Tables forget what lies before the cut, and a job from there would hold up the reruns behind it in vain. */
-    private boolean isDoneWaitingForTables(Job job) {
-        return isBeforeCut(job) || hasTablesOf(job) || ageMs(job) > MOST_TABLE_WAIT_MS;
-    }
-
-    private boolean isBeforeCut(Job job) {
-        return job.first().acceptedAt() < view.cut().time();
-    }
-
-    private boolean hasTablesOf(Job job) {
-        return job.batches().stream().allMatch(batch -> remit.tables().joinedTo(batch.ref()) != null);
-    }
-
-    /** A tick's own changes take effect after its batches, so the tick before it is enough. */
-    private boolean knowsQueriesOf(Job job) {
-        return job.newestTickIndex() <= view.tickIndex() + 1;
-    }
-
-    private void start(Job job, Folder folder) {
+    private void start(FoldJob job, Folder folder) {
         long startedNanos = environment.clock().steadyNanos();
         Consumer<List<LanePartial>> finish = partials -> {
             pace.measure(
                     job.work(),
                     folder.busyNanos(startedNanos, environment.clock().steadyNanos()));
+            demand.onDone(job.work(), folder.takeCpuNanos());
             liveInHand.remove(job);
             unfinishedWork -= job.work();
             queuedBytes -= job.bytes();
             job.then().accept(partials);
             run();
         };
-        if (isBeforeCut(job) || !hasTablesOf(job)) {
-            // Before the cut, the graph may have forgotten queries that these batches matched, and no shard needs them.
+        if (!queue.canFold(job)) {
             job.batches().forEach(batch -> unsentLanes.remove(batch.ref().key()));
             environment.loop().execute(() -> finish.accept(List.of()));
         } else if (job.spareLanes() != null) {
@@ -326,15 +239,8 @@ public final class FoldStage {
         }
     }
 
-    private double ageMs(@Nullable Job job) {
-        return job == null ? 0 : (double) (environment.clock().steadyMs() - job.queuedAtMs());
-    }
-
     private long closedThrough() {
-        long sealed = Math.min(view.time(), moreExpectedFrom);
-        long closed = live.isEmpty()
-                ? sealed
-                : Math.min(sealed, live.element().first().acceptedAt());
+        long closed = Math.min(Math.min(view.time(), moreExpectedFrom), queue.earliestAcceptedAt());
         boolean early = view.roles().sendsPartialsEarly() && Lane.LONG_PANES.epochStart(closed) == closed;
         return early ? Lane.WHOLE_SECONDS.epochEnd(closed) : closed;
     }

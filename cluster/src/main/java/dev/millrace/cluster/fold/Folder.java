@@ -1,6 +1,7 @@
 package dev.millrace.cluster.fold;
 
 import dev.millrace.cluster.coverage.LanePartial;
+import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.Change;
@@ -18,7 +19,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One copy of the mega graph, with the queue that alone may touch it, and the partials that it is adding to. */
@@ -59,9 +62,16 @@ final class Folder {
     private final Remit remit;
     private final MegaGraph graph = Engine.newGraph(ClusterView.PARTITIONS);
     private final List<OpenPartial> open = new ArrayList<>();
+    /** A lone folder is not timed, which spares a small node the classes that do it. */
+    private final LongSupplier cpuNanos;
+
+    /** Added to by the queue's tasks, and taken on the loop. */
+    private final AtomicLong spentCpuNanos = new AtomicLong();
+
     private long lastEndedNanos = Long.MIN_VALUE;
 
-    Folder(Remit remit, ClusterView view) {
+    Folder(Remit remit, ClusterView view, Clock clock) {
+        cpuNanos = remit.folders() > 1 ? clock::threadCpuNanos : () -> 0;
         this.remit = remit;
         queue = remit.newQueue().get();
         List<QueryInfo> queries =
@@ -85,6 +95,11 @@ final class Folder {
         long beganNanos = Math.max(handedOverNanos, lastEndedNanos);
         lastEndedNanos = endedNanos;
         return endedNanos - beganNanos;
+    }
+
+    /** The CPU time spent on folding since the last call. */
+    long takeCpuNanos() {
+        return spentCpuNanos.getAndSet(0);
     }
 
     void apply(List<Change> changes) {
@@ -187,6 +202,7 @@ final class Folder {
     private void run(List<Step> steps, List<OpenPartial> closing, boolean spare, Consumer<List<LanePartial>> then) {
         queue.submit(
                 () -> {
+                    long beganNanos = cpuNanos.getAsLong();
                     for (Step step : steps) {
                         graph.fold(
                                 step.rows(),
@@ -195,6 +211,7 @@ final class Folder {
                                         .map(partial -> partial.in(graph))
                                         .toList());
                     }
+                    spentCpuNanos.addAndGet(cpuNanos.getAsLong() - beganNanos);
                     return closing.stream()
                             .map(partial -> partial.finish(graph, spare))
                             .toList();

@@ -13,6 +13,11 @@ public interface Clock {
         return 0;
     }
 
+    /** The CPU time that the calling thread has used. Where that is not known, it is all the time that has passed. */
+    default long threadCpuNanos() {
+        return steadyNanos();
+    }
+
     default long steadyMs() {
         return Math.floorDiv(steadyNanos(), 1_000_000);
     }

@@ -1,6 +1,7 @@
 package dev.millrace.server.runtime;
 
 import dev.millrace.cluster.runtime.Clock;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 
 public final class SystemClock implements Clock {
@@ -21,5 +22,10 @@ public final class SystemClock implements Clock {
                 .totalCpuDuration()
                 .orElse(Duration.ZERO)
                 .toMillis();
+    }
+
+    @Override
+    public long threadCpuNanos() {
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
 }

@@ -1,0 +1,135 @@
+package dev.millrace.cluster.fold;
+
+import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.view.ClusterView;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The jobs that no folder has yet, oldest first. One is ready once this node has the queries and tables of its tick. */
+final class FoldQueue {
+    /** A job that has waited this long for a table is given up, and the shards ask another node for its batches. */
+    private static final long MOST_TABLE_WAIT_MS = 500;
+
+    private final Clock clock;
+    private final ClusterView view;
+    private final TableSource tables;
+    private final Queue<FoldJob> live =
+            new PriorityQueue<>(Comparator.comparingLong(job -> job.first().key()));
+    private final Queue<FoldJob> spare = new ArrayDeque<>();
+
+    /** Aside, so that other streams go on. */
+    private final Queue<FoldJob> awaitingTables = new ArrayDeque<>();
+
+    private boolean spareIsNext;
+
+    FoldQueue(Clock clock, ClusterView view, TableSource tables) {
+        this.clock = clock;
+        this.view = view;
+        this.tables = tables;
+    }
+
+    void add(FoldJob job) {
+        (job.spareLanes() == null ? live : spare).add(job);
+    }
+
+    boolean isEmpty() {
+        return live.isEmpty() && spare.isEmpty();
+    }
+
+    boolean awaitsTables() {
+        return !awaitingTables.isEmpty();
+    }
+
+    /** Puts back the jobs that need wait for their tables no longer. */
+    void review() {
+        requeue(this::isDoneWaiting);
+    }
+
+    /** Puts back every job that was aside, and gives all the live ones. */
+    Collection<FoldJob> restart() {
+        requeue(job -> true);
+        return List.copyOf(live);
+    }
+
+    /** Live and spare jobs take turns, so that neither catching up nor the live load can starve the other. */
+    @Nullable
+    FoldJob takeNext(boolean mayBeLive) {
+        boolean liveReady = isNextReady(live) && mayBeLive;
+        boolean spareReady = isNextReady(spare);
+        if (!liveReady && !spareReady) {
+            return null;
+        }
+        boolean takeSpare = spareReady && (spareIsNext || !liveReady);
+        spareIsNext = !takeSpare;
+        return takeSpare ? spare.remove() : live.remove();
+    }
+
+    /** A job for a folder that is still busy. There is none while a spare job waits for its turn. */
+    @Nullable
+    FoldJob takeAhead() {
+        return spare.isEmpty() && isNextReady(live) ? live.remove() : null;
+    }
+
+    /** No live job that is queued has records accepted before this. */
+    long earliestAcceptedAt() {
+        return live.isEmpty() ? Long.MAX_VALUE : live.element().first().acceptedAt();
+    }
+
+    double liveWaitMs() {
+        return ageMs(live.peek());
+    }
+
+    double tableWaitMs() {
+        return ageMs(awaitingTables.peek());
+    }
+
+    double ageMs(@Nullable FoldJob job) {
+        return job == null ? 0 : (double) (clock.steadyMs() - job.queuedAtMs());
+    }
+
+    /** Before the cut, the graph may have forgotten queries that the batches matched, and no shard needs them. */
+    boolean canFold(FoldJob job) {
+        return !isBeforeCut(job) && hasTablesOf(job);
+    }
+
+    private boolean isBeforeCut(FoldJob job) {
+        return job.first().acceptedAt() < view.cut().time();
+    }
+
+    private boolean hasTablesOf(FoldJob job) {
+        return job.batches().stream().allMatch(batch -> tables.joinedTo(batch.ref()) != null);
+    }
+
+    private void requeue(Predicate<FoldJob> chosen) {
+        for (int left = awaitingTables.size(); left > 0; left--) {
+            FoldJob job = awaitingTables.remove();
+            if (chosen.test(job)) {
+                add(job);
+            } else {
+                awaitingTables.add(job);
+            }
+        }
+    }
+
+    /** A tick's own changes take effect after its batches, so the queries of the tick before it are enough. */
+    private boolean isNextReady(Queue<FoldJob> queue) {
+        while (!queue.isEmpty() && queue.element().newestTickIndex() <= view.tickIndex() + 1) {
+            if (isDoneWaiting(queue.element())) {
+                return true;
+            }
+            awaitingTables.add(queue.remove());
+        }
+        return false;
+    }
+
+    /** Tables forget what lies before the cut, and a job from there would hold up the reruns behind it in vain. */
+    private boolean isDoneWaiting(FoldJob job) {
+        return isBeforeCut(job) || hasTablesOf(job) || ageMs(job) > MOST_TABLE_WAIT_MS;
+    }
+}

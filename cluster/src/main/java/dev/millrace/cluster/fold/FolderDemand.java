@@ -1,0 +1,40 @@
+package dev.millrace.cluster.fold;
+
+import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.runtime.FadingSum;
+
+/**
+ * How many folders the load needs. Each that works makes partials of its own, which cost every replica a merge. So it goes
+ * by CPU time: where jobs are slow because the cores are busy, more folders would only make them busier.
+ */
+final class FolderDemand {
+    private static final double SHARE_PER_FOLDER = 0.7;
+    private static final long BACKLOG_PER_FOLDER_MS = 100;
+    private static final double LOAD_MEMORY_MS = 300;
+
+    private final Clock clock;
+    private final FadingSum offeredWork = new FadingSum(LOAD_MEMORY_MS);
+    private final FadingSum doneWork = new FadingSum(LOAD_MEMORY_MS);
+    private final FadingSum spentCpuMs = new FadingSum(LOAD_MEMORY_MS);
+    private double cpuMsPerRow = FoldPace.FIRST_NANOS_PER_ROW / 1e6;
+
+    FolderDemand(Clock clock) {
+        this.clock = clock;
+    }
+
+    void onOffered(long work) {
+        offeredWork.add((double) work, clock.steadyMs());
+    }
+
+    void onDone(long work, long cpuNanos) {
+        long nowMs = clock.steadyMs();
+        doneWork.add((double) work, nowMs);
+        spentCpuMs.add(cpuNanos / 1e6, nowMs);
+        cpuMsPerRow = spentCpuMs.at(nowMs) / doneWork.at(nowMs);
+    }
+
+    int foldersFor(long unfinishedWork) {
+        double share = offeredWork.perMsAt(clock.steadyMs()) * cpuMsPerRow;
+        return 1 + (int) Math.max(share / SHARE_PER_FOLDER, unfinishedWork * cpuMsPerRow / BACKLOG_PER_FOLDER_MS);
+    }
+}
