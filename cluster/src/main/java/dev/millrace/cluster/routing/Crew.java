@@ -28,6 +28,9 @@ public final class Crew implements Ticks.Listener {
     private static final int FEWEST_MEMBERS = 2;
     private static final double LOAD_MEMORY_MS = 150;
 
+    /** A tick must hold this many times the usual load before it counts as more than chance. */
+    private static final double LEAP = 2;
+
     /** The crew moves on by one node this often, so that those who would join it in a storm have warm code. */
     private static final long ROTATION_MS = 2000;
 
@@ -42,6 +45,7 @@ public final class Crew implements Ticks.Listener {
      */
     private double msPerRow = FoldPace.FIRST_NANOS_PER_ROW / 1e6;
 
+    private long lastTickTime;
     private boolean enlisted;
 
     public Crew(Clock clock, ClusterView view) {
@@ -53,7 +57,12 @@ public final class Crew implements Ticks.Listener {
     public void onTick(Tick tick) {
         long tickRows = tick.batches().stream().mapToLong(TickBatch::rowCount).sum();
         rows.add((double) tickRows, clock.steadyMs());
-        work.add((double) FoldStage.workOf(tickRows, tick.batches().size()), clock.steadyMs());
+        double tickWork = (double) FoldStage.workOf(tickRows, tick.batches().size());
+        work.add(tickWork, clock.steadyMs());
+        // A leap in the load is believed at once, or all its senders would pile onto the old crew first.
+        double tickMs = (double) Math.max(view.roles().tickPeriodMs(), tick.time() - lastTickTime);
+        work.raiseTo(tickWork / tickMs * LOAD_MEMORY_MS / LEAP, clock.steadyMs());
+        lastTickTime = tick.time();
     }
 
     @Override
