@@ -31,7 +31,7 @@ public final class Throttle {
     private static final int STEPS_WITHOUT_TARGET = 30;
     private static final double DEEPEST_CUT = 0.6;
     private static final double SLIGHTEST_CUT = 0.94;
-    private static final double FIRST_GROWTH = 0.03;
+    private static final double LEAST_GROWTH = 0.03;
     private static final long LOWEST_LIMIT = 10_000;
 
     /**
@@ -44,7 +44,6 @@ public final class Throttle {
     public record Reading(long overdueMs, long heaviestRate, long requestsRefused) {}
 
     private final Deque<Reading> readings = new ArrayDeque<>();
-    private double growth = FIRST_GROWTH;
     private int cutsInARow;
     private int missesInARow;
     private int readingsWithoutTarget;
@@ -78,7 +77,6 @@ public final class Throttle {
         }
         if (standing || (missesTarget && cutsInARow < MOST_CUTS_FOR_TARGET)) {
             cutsInARow = standing ? 0 : cutsInARow + 1;
-            growth = FIRST_GROWTH;
             double cut = Math.sqrt((double) TARGET_MS / readings.getLast().overdueMs());
             double from = (double) (limit == NO_LIMIT ? heaviest : Math.min(limit, heaviest));
             return Math.max(LOWEST_LIMIT, Math.round(from * Math.max(DEEPEST_CUT, Math.min(SLIGHTEST_CUT, cut))));
@@ -90,8 +88,10 @@ public final class Throttle {
         if (limit == NO_LIMIT || missesTarget || !keepsRefusing()) {
             return NO_LIMIT;
         }
-        long grown = Math.round(limit * (1 + (overdueMs.getMax() < RELAXED_MS ? 1 : growth)));
-        growth = Math.min(1, 3 * growth);
+        // The nearer the target, the smaller the step. Overshooting it costs seconds of late results.
+        double slack = 1 - (double) overdueMs.getMax() / TARGET_MS;
+        double growth = overdueMs.getMax() < RELAXED_MS ? 1 : Math.max(LEAST_GROWTH, slack / 2);
+        long grown = Math.round(limit * (1 + growth));
         return grown > 2 * heaviest ? NO_LIMIT : grown;
     }
 

@@ -1,6 +1,7 @@
 package dev.millrace.cluster.routing;
 
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Duties;
 import dev.millrace.cluster.view.Member;
 import java.util.List;
 import java.util.Objects;
@@ -54,7 +55,11 @@ final class CrewRouter implements Router {
                 return Objects.requireNonNull(best);
             }
         }
-        return anywhere.choose(job, neighbours);
+        if (best == null || candidates.size() == Duties.MOST_FOLDERS) {
+            return anywhere.choose(job, neighbours);
+        }
+        // Only fronts are left. Folding there would make every window late, where waiting soon refuses the excess.
+        return bestMs < BACKED_UP_MS ? best : Choice.LATER;
     }
 
     @Override

@@ -301,7 +301,7 @@ final class ShardRun {
         return covered && advanceIfLater(end);
     }
 
-    /** A heavy shard that has fallen behind asks for work only when it will be done before the next whole second. */
+    /** A heavy shard that has fallen behind asks for work only between whole seconds, and not while input is held back. */
     private boolean mustYield() {
         HeavyLane heavy = ticks.view().heavyLane(shard.lane());
         long intoSecondMs = Math.floorMod(ticks.view().time(), 1000);
@@ -311,7 +311,9 @@ final class ShardRun {
                 && ticks.view().roles().duties().areSharedOut()
                 && newest != null
                 && !newest.batches().isEmpty()
-                && (intoSecondMs < LULL_MS || intoSecondMs > 2 * LULL_MS);
+                && (intoSecondMs < LULL_MS
+                        || intoSecondMs > 2 * LULL_MS
+                        || ticks.view().producerLimit() > 0);
     }
 
     private boolean isBack() {

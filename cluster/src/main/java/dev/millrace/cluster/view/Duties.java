@@ -12,7 +12,7 @@ import java.util.Optional;
  * the other, so a node that did both would add the two delays for everybody.
  *
  * @param fronts by partition, the address of the replica that closes windows at once and serves the subscribers
- * @param folders those to fold on, the least busy first
+ * @param folders those to fold on, the least busy first. No front is among them
  * @param freeFolders how many of the first folders have no other duty
  */
 public record Duties(List<String> fronts, List<Member> folders, int freeFolders) {
@@ -49,7 +49,7 @@ public record Duties(List<String> fronts, List<Member> folders, int freeFolders)
             fronts.add(front.map(Member::address).orElse(""));
         }
         List<Member> folders = active.stream()
-                .filter(member -> member.up() && !view.isStraggler(member))
+                .filter(member -> member.up() && !view.isStraggler(member) && !fronts.contains(member.address()))
                 .sorted(byWeight.thenComparing(view.roles()::isOwner))
                 .limit(MOST_FOLDERS)
                 .toList();

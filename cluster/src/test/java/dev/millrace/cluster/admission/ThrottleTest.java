@@ -38,6 +38,14 @@ class ThrottleTest {
         assertThat(limit).isZero();
     }
 
+    @Test
+    void aLimitSetByOnePauseIsSoonGoneIfTheShardsHaveRoomToSpare() {
+        run(2, 100_000, rate -> 900);
+        assertThat(limit).isBetween(1L, 40_000L);
+        run(4, 100_000, rate -> 40);
+        assertThat(limit).isZero();
+    }
+
     private void run(int seconds, long offered, LongUnaryOperator overdueAt) {
         for (int reading = 0; reading < 5 * seconds; reading++) {
             long rate = limit == Throttle.NO_LIMIT ? offered : Math.min(limit, offered);

@@ -126,6 +126,7 @@ public final class StaticPlacement implements Router, Ticks.Listener {
             Member owner = Collections.min(
                     context.ticks().view().replicaMembers(partition),
                     Comparator.comparing((Member replica) -> !replica.up())
+                            .thenComparing(context.ticks().view()::isStraggler)
                             .thenComparing(replica -> Integer.bitCount(masks.getOrDefault(replica.address(), 0)))
                             .thenComparing(replica -> leastBusyFirst.contains(replica)
                                     ? leastBusyFirst.indexOf(replica)
