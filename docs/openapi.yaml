@@ -47,6 +47,9 @@ paths:
         - $ref: "#/components/parameters/Stream"
         - $ref: "#/components/parameters/ProducerId"
         - $ref: "#/components/parameters/ProducerSeq"
+        - {name: source, in: query, description: Moves this source's position with the records, schema: {type: string}}
+        - {name: from, in: query, description: Where the source must be, schema: {type: string}}
+        - {name: to, in: query, description: Its new position, schema: {type: string}}
       requestBody:
         required: true
         content: {application/x-ndjson: {}, text/csv: {}, application/x-millrace-rows: {}}
@@ -96,6 +99,70 @@ paths:
         "200":
           description: A line for each row
           content: {application/x-ndjson: {}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/streams/{stream}/sources/{source}:
+    get:
+      operationId: position
+      summary: Say how far a source has been read into a stream
+      x-roles: [ingest]
+      parameters:
+        - $ref: "#/components/parameters/Stream"
+        - {name: source, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The position, which is empty at first
+          content: {application/json: {schema: {type: object, properties: {position: {type: string}}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/streams/{stream}/rejected:
+    post:
+      operationId: createRejected
+      summary: Create the stream for this one's rejected rows, unless it exists
+      x-roles: [ingest]
+      parameters:
+        - $ref: "#/components/parameters/Stream"
+      responses:
+        "200":
+          description: That stream
+          content: {application/json: {schema: {$ref: "#/components/schemas/Stream"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v2/write:
+    post:
+      operationId: writeLines
+      summary: Append points in line protocol, as to InfluxDB 2
+      x-roles: [ingest]
+      parameters:
+        - {name: precision, in: query, schema: {enum: [ns, n, us, u, ms, s, m, h], default: ns}}
+      requestBody: {required: true, content: {text/plain: {}}}
+      responses:
+        "204":
+          description: Every point is saved, in its stream or as a rejected row
+          headers: {Rejected-Rows: {description: How many were rejected if any, schema: {type: integer}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /write:
+    post:
+      operationId: writeLinesV1
+      summary: Append points in line protocol, as to InfluxDB 1
+      x-roles: [ingest]
+      parameters:
+        - {name: precision, in: query, schema: {enum: [ns, n, us, u, ms, s, m, h], default: ns}}
+      requestBody: {required: true, content: {text/plain: {}}}
+      responses:
+        "204":
+          description: Every point is saved, in its stream or as a rejected row
+          headers: {Rejected-Rows: {description: How many were rejected if any, schema: {type: integer}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /ping:
+    get:
+      operationId: ping
+      summary: Answer the check that InfluxDB's clients make
+      security: []
+      responses:
+        "204": {description: The node is alive}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/subscribe:
@@ -330,7 +397,8 @@ components:
       type: object
       properties:
         name: {type: string}
-        columns: {type: array, items: {type: object, properties: {name: {type: string}, type: {type: string}}}}
+        columns: {type: array, items: {type: object, properties: {name: {type: string}, type: {type: string}, quoted: {type: boolean}}}}
+        created_at: {$ref: "#/components/schemas/Time"}
         unknown_fields: {enum: [reject, ignore]}
         priority: {enum: [low, normal, high]}
         key: {$ref: "#/components/schemas/Texts"}

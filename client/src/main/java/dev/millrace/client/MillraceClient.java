@@ -6,21 +6,19 @@ import dev.millrace.client.transport.NumberedSender;
 import dev.millrace.client.transport.Request;
 import dev.millrace.client.transport.Route;
 import dev.millrace.client.transport.Transport;
-import dev.millrace.records.Column;
-import dev.millrace.records.ColumnType;
+import dev.millrace.records.Condition;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
-import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
 import dev.millrace.records.wire.Bytes;
 import io.netty.handler.codec.http.QueryStringEncoder;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -72,26 +70,25 @@ public final class MillraceClient implements AutoCloseable {
         return get("/v1/status");
     }
 
-    /** A stream's columns. Their names come unquoted, as the stream spells them. */
     public Schema schema(String stream) {
-        Map<String, Object> reply = Json.parseObject(read(Request.streamPath(stream)));
-        List<Column> columns = Json.objects(
-                reply,
-                "columns",
-                column -> new Column(
-                        Name.unquoted(Json.field(column, "name", String.class)),
-                        ColumnType.valueOf(
-                                Json.field(column, "type", String.class).toUpperCase(Locale.ROOT))));
-        boolean ignores = "ignore".equals(reply.get("unknown_fields"));
-        if (!(reply.get("key") instanceof List<?> key)) {
-            return new Schema(columns, ignores);
-        }
-        List<String> names =
-                columns.stream().map(column -> column.name().written()).toList();
-        return Schema.ofTable(
-                columns.subList(0, columns.size() - 1),
-                ignores,
-                key.stream().map(names::indexOf).toList());
+        return describe(stream).schema();
+    }
+
+    public StreamDescription describe(String stream) {
+        return StreamDescription.parse(read(Request.streamPath(stream)));
+    }
+
+    /** The stream for rows that could not be read into this one. It is created if need be. */
+    public StreamDescription rejectedOf(String stream) {
+        return StreamDescription.parse(
+                write(Request.post(Request.streamPath(stream) + "/rejected", "application/json", Bytes.EMPTY)));
+    }
+
+    /** How far a source has been read into a stream, as the last {@link Condition.Move} put it. At first it is empty. */
+    public CompletableFuture<String> position(String stream, String source) {
+        Request request = Request.get(Request.streamPath(stream) + "/sources/" + Request.pathPart(source));
+        return Transport.read(route, request, policy)
+                .thenApply(reply -> Json.field(Json.parseObject(reply), "position", String.class));
     }
 
     public Producer producer(String stream) {

@@ -8,6 +8,7 @@ import dev.millrace.client.transport.Request;
 import dev.millrace.client.transport.Route;
 import dev.millrace.client.transport.Transport;
 import dev.millrace.records.Ack;
+import dev.millrace.records.Condition;
 import dev.millrace.records.EncodedRows;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
@@ -15,6 +16,7 @@ import dev.millrace.records.MillraceException;
 import dev.millrace.records.Schema;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
+import io.netty.handler.codec.http.QueryStringEncoder;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -93,11 +95,24 @@ public final class Producer implements AutoCloseable {
     }
 
     /** Sends this body as one request. It must not change until the future completes. */
-    public synchronized CompletableFuture<Ack> send(Bytes body, RecordFormat format) {
+    public CompletableFuture<Ack> send(Bytes body, RecordFormat format) {
+        return send(path, body, format);
+    }
+
+    /** Sends these rows, and moves their source's position, both or neither. See {@link MillraceClient#position}. */
+    public CompletableFuture<Ack> send(EncodedRows rows, Condition.Move move) {
+        QueryStringEncoder url = new QueryStringEncoder(path);
+        url.addParam("source", move.source());
+        url.addParam("from", move.from());
+        url.addParam("to", move.to());
+        return send(url.toString(), rows.bytes(), RecordFormat.BINARY);
+    }
+
+    private synchronized CompletableFuture<Ack> send(String url, Bytes body, RecordFormat format) {
         awaitRoom();
         sendBatch();
         CompletableFuture<Ack> ack = new CompletableFuture<>();
-        submit(body, format, ack, false);
+        submit(url, body, format, ack, false);
         return ack;
     }
 
@@ -133,18 +148,18 @@ public final class Producer implements AutoCloseable {
         if (batcher != null && batcher.rowCount() > 0) {
             CompletableFuture<Ack> ack = batchAck;
             batchAck = new CompletableFuture<>();
-            submit(batcher.finish().bytes(), RecordFormat.BINARY, ack, true);
+            submit(path, batcher.finish().bytes(), RecordFormat.BINARY, ack, true);
         }
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The outcome goes to the ack.
-    private void submit(Bytes body, RecordFormat format, CompletableFuture<Ack> ack, boolean appended) {
+    private void submit(String url, Bytes body, RecordFormat format, CompletableFuture<Ack> ack, boolean appended) {
         long size = (long) body.length() + REQUEST_OVERHEAD_BYTES;
         bufferedBytes += size;
         CompletableFuture<Bytes> reply = body.length() > Limits.INGEST_BODY_BYTES
                 ? CompletableFuture.failedFuture(new MillraceException(
                         ErrorCode.LIMIT_EXCEEDED, "a request may hold at most " + Limits.INGEST_BODY_BYTES + " bytes"))
-                : sender.send(Request.post(path, format.mediaType(), body));
+                : sender.send(Request.post(url, format.mediaType(), body));
         reply.thenApply(Producer::parseAck).whenComplete((accepted, wrapped) -> {
             Throwable failure = wrapped == null ? null : wrapped.getCause();
             if (failure == null) {
@@ -191,6 +206,7 @@ public final class Producer implements AutoCloseable {
                 Json.field(fields, "duplicate", Boolean.class),
                 fields.containsKey("late")
                         ? Json.field(fields, "late", Long.class).intValue()
-                        : null);
+                        : null,
+                null);
     }
 }

@@ -216,7 +216,8 @@ class ProducerTest {
                     cluster.client.producer("s", STICKY.withBatchRows(2).withLinger(Duration.ofHours(1)));
             AtomicReference<CompletableFuture<Ack>> first = new AtomicReference<>();
             CompletableFuture<Void> appended = CompletableFuture.runAsync(() -> first.set(producer.append(1, "a")));
-            cluster.next().reply(200, "{'columns':[{'name':'id','type':'INT'},{'name':'site','type':'VARCHAR'}]}");
+            cluster.next()
+                    .reply(200, "{'name':'s','columns':[{'name':'id','type':'INT'},{'name':'site','type':'VARCHAR'}]}");
             appended.get();
             assertThatThrownBy(() -> producer.append(2, 2.5).get()).hasMessageStartingWith("column site");
             assertThat(producer.append(3, null)).isSameAs(first.get());

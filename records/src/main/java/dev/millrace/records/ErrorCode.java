@@ -27,7 +27,9 @@ public enum ErrorCode {
     DATA_LOST(503, false),
     /** The token is missing, unknown or revoked. */
     UNAUTHENTICATED(401, false),
-    UNKNOWN_TOKEN(404, false);
+    UNKNOWN_TOKEN(404, false),
+    /** See {@link Condition.Move}. */
+    POSITION_MOVED(409, false);
 
     private final int httpStatus;
     private final boolean retryable;

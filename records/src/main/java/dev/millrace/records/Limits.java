@@ -46,6 +46,16 @@ public final class Limits {
     public static final int PRODUCERS = 200_000;
     public static final int PRODUCERS_PER_USER = 100_000;
     public static final int REMEMBERED_SEQUENCES = 64;
+    /** Sources that have a position, in all streams together. */
+    public static final int SOURCES = 100_000;
+
+    /** Of line protocol: the newest bodies that a resend is known by. One counts once for each stream that it reaches. */
+    public static final int REMEMBERED_BODIES = 250_000;
+
+    public static final int LINE_MEASUREMENTS = 1000;
+    public static final int LINE_PAIRS = 1024;
+    public static final int LINE_EXPANDED_BYTES = 32 << 20;
+
     public static final long MIN_SLIDE_MS = 10;
     public static final long MAX_SIZE_MS = 31L * 24 * 3_600_000;
     public static final int SLIDES_IN_SIZE = 10_000;

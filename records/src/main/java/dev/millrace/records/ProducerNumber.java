@@ -1,13 +1,20 @@
 package dev.millrace.records;
 
-/** What makes a request safe to send again. */
-public record ProducerNumber(String producerId, long sequence) {
+import org.jspecify.annotations.Nullable;
+
+/** What makes a request safe to send again. Only records may have a condition. */
+public record ProducerNumber(
+        String producerId, long sequence, @Nullable Condition condition) {
     /** No user's name holds it, so no id of one user's can equal an id of another's. */
     private static final char AFTER_USER = '\n';
 
+    public ProducerNumber(String producerId, long sequence) {
+        this(producerId, sequence, null);
+    }
+
     /** The same number, among a user's own ids. */
     public ProducerNumber ofUser(String user) {
-        return new ProducerNumber(user + AFTER_USER + producerId, sequence);
+        return new ProducerNumber(user + AFTER_USER + producerId, sequence, condition);
     }
 
     /** The id as its client wrote it. */

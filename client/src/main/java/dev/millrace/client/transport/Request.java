@@ -35,7 +35,7 @@ public record Request(
         return "/v1/tables/" + pathPart(table);
     }
 
-    private static String pathPart(String name) {
+    public static String pathPart(String name) {
         return URLEncoder.encode(name, StandardCharsets.UTF_8).replace("+", "%20");
     }
 

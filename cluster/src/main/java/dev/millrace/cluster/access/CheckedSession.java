@@ -16,6 +16,7 @@ import dev.millrace.cluster.view.Submission;
 import dev.millrace.records.Ack;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
+import dev.millrace.records.Name;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
@@ -57,6 +58,11 @@ final class CheckedSession implements Session {
     public CompletableFuture<Ack> ingest(
             String stream, RecordFormat format, Bytes body, @Nullable ProducerNumber number) {
         return checked(() -> node.ingest(stream, format, body, own(number)), Role.INGEST);
+    }
+
+    @Override
+    public CompletableFuture<StreamInfo> rejectedOf(Name stream, long retentionMs) {
+        return checked(() -> Companions.rejectedOf(node, caller, stream, retentionMs), Role.INGEST);
     }
 
     @Override

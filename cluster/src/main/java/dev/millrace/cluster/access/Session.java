@@ -2,7 +2,9 @@ package dev.millrace.cluster.access;
 
 import dev.millrace.cluster.NodeApi;
 import dev.millrace.cluster.status.Vitals;
+import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.records.ErrorCode;
+import dev.millrace.records.Name;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -13,6 +15,9 @@ import java.util.concurrent.CompletableFuture;
  */
 public interface Session extends NodeApi {
     Caller caller();
+
+    /** The stream for the rows that could not be read into this one. It is created, with this retention, if need be. */
+    CompletableFuture<StreamInfo> rejectedOf(Name stream, long retentionMs);
 
     /** This node's own figures, which need no leader. */
     CompletableFuture<Vitals> vitals();

@@ -170,7 +170,9 @@ final class Packer {
         Ack first = leftOut.firstReply();
         if (first != null) {
             answer.acknowledge(
-                    new Ack(first.accepted(), first.acceptedAt(), first.firstOffset(), true), leftOut.watermark());
+                    new Ack(first.accepted(), first.acceptedAt(), first.firstOffset(), true)
+                            .withPosition(first.position()),
+                    leftOut.watermark());
         } else {
             answer.fail(Objects.requireNonNull(leftOut.refusal()).toException());
         }

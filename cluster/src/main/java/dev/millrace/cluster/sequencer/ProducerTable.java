@@ -51,7 +51,7 @@ final class ProducerTable {
         boolean shared;
     }
 
-    private static final Lookup NEW = new Lookup.New();
+    static final Lookup NEW = new Lookup.New();
 
     /** The least recently used comes first. */
     private final Map<String, Producer> producers = new LinkedHashMap<>(16, 0.75f, true);

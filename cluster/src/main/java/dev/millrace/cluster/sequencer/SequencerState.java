@@ -14,6 +14,7 @@ import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.engine.time.Gap;
+import dev.millrace.records.Condition;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.sql.Inquiry;
@@ -32,6 +33,7 @@ final class SequencerState {
             ClusterView.Snapshot view,
             Origins.Saved origins,
             List<ProducerTable.Saved> producers,
+            Conditions.Saved conditions,
             Registry.Saved registry,
             TickKeeper.Saved ticks,
             List<AuditEntry> audit) {}
@@ -39,6 +41,7 @@ final class SequencerState {
     private final ClusterView view = new ClusterView();
     private final Origins origins = new Origins();
     private final ProducerTable producers = new ProducerTable();
+    private final Conditions conditions = new Conditions();
     private final Registry registry = new Registry(view);
     private final TickKeeper keeper = new TickKeeper();
     private final AuditLog audit = new AuditLog();
@@ -116,6 +119,7 @@ final class SequencerState {
                 view.snapshot(),
                 origins.snapshot(),
                 producers.snapshot(),
+                conditions.snapshot(),
                 registry.snapshot(),
                 keeper.snapshot(),
                 audit.snapshot());
@@ -125,6 +129,7 @@ final class SequencerState {
         view.restore(saved.view());
         origins.restore(saved.origins());
         producers.restore(saved.producers());
+        conditions.restore(saved.conditions());
         registry.restore(saved.registry());
         keeper.restore(saved.ticks());
         audit.restore(saved.audit());
@@ -171,13 +176,20 @@ final class SequencerState {
         }
         // The same rows for another stream are other content.
         long digest = request.digest() + streamId;
-        ProducerTable.Lookup lookup = producers.lookUp(number, digest, time);
+        Condition condition = number.condition();
+        boolean numbered = condition == null || condition instanceof Condition.Move;
+        ProducerTable.Lookup lookup = numbered ? producers.lookUp(number, digest, time) : ProducerTable.NEW;
+        if (condition != null && lookup instanceof ProducerTable.Lookup.New) {
+            lookup = conditions.judge(condition, streamId, time, offset);
+        }
         if (lookup instanceof ProducerTable.Lookup.Repeat repeat) {
             return new Outcome.LeftOut(index, repeat.records(), repeat.watermark(), null);
         } else if (lookup instanceof ProducerTable.Lookup.Refusal refusal) {
             return new Outcome.LeftOut(index, null, 0, refusal.refused());
         }
-        producers.rememberRecords(number, digest, request.rowCount(), time, offset, watermark);
+        if (numbered) {
+            producers.rememberRecords(number, digest, request.rowCount(), time, offset, watermark);
+        }
         return null;
     }
 
@@ -324,6 +336,9 @@ final class SequencerState {
     }
 
     private void make(Change change) {
+        if (change instanceof Change.StreamDropped dropped) {
+            conditions.forget(dropped.streamId());
+        }
         view.apply(change);
         changes.add(change);
     }

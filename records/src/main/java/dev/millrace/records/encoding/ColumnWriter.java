@@ -90,6 +90,10 @@ final class ColumnWriter {
         nulls.set(rowCount, row);
     }
 
+    boolean has(int row) {
+        return rowCount > row;
+    }
+
     /** Forgets the value of the unfinished row, if it has one. */
     void discard(int row) {
         if (rowCount > row) {

@@ -30,4 +30,16 @@ public final class KeyChecker {
             }
         }
     }
+
+    /** The same for the writer's unfinished row. A stream that is no table passes. */
+    public static void check(Schema schema, RowsWriter row) {
+        for (int column : schema.key()) {
+            if (!row.has(column)) {
+                throw new MillraceException(
+                        ErrorCode.BAD_RECORD,
+                        "no value for the key column "
+                                + schema.columns().get(column).name().written());
+            }
+        }
+    }
 }

@@ -123,4 +123,9 @@ public final class RowsWriter {
         flushedRows += chunkRows;
         chunkRows = 0;
     }
+
+    /** Whether the unfinished row has a value in this column. */
+    public boolean has(int column) {
+        return columns[column].has(chunkRows);
+    }
 }

@@ -11,11 +11,11 @@ import dev.millrace.records.EncodedRows;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Schema;
+import dev.millrace.records.encoding.KeyChecker;
 import dev.millrace.records.encoding.RowsWriter;
 import dev.millrace.records.wire.Bytes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.List;
 
 /** Parses one body of JSON objects into encoded rows. */
 final class NdjsonParser {
@@ -25,55 +25,85 @@ final class NdjsonParser {
             .build();
 
     private final Schema schema;
-    private final JsonParser parser;
     private final ColumnType[] types;
     private final ColumnFinder finder;
     private final RowsWriter rows;
 
-    /** For each column, the number of the last row that named it, from 1. */
+    /** For each column, the number of the last record that named it, from 1. */
     private final int[] lastNamedIn;
+
+    private int records;
+    private JsonParser parser;
 
     /** The line on which the record being read began, or 0 between records. */
     private int line;
 
-    private NdjsonParser(Schema schema, JsonParser parser) {
+    @SuppressWarnings("NullAway.Init") // Each body brings its own parser.
+    NdjsonParser(Schema schema, RowsWriter rows) {
         this.schema = schema;
-        this.parser = parser;
-        List<ColumnType> typeList = schema.types();
-        types = typeList.toArray(new ColumnType[0]);
+        this.rows = rows;
+        types = schema.types().toArray(new ColumnType[0]);
         finder = new ColumnFinder(schema);
-        rows = new RowsWriter(typeList);
         lastNamedIn = new int[types.length];
     }
 
     static EncodedRows parse(Schema schema, Bytes body) {
+        RowsWriter rows = new RowsWriter(schema.types());
+        NdjsonParser reader = new NdjsonParser(schema, rows);
+        reader.read(body, () -> {
+            while (reader.readRecord()) {
+                TextBody.endRow(rows);
+            }
+        });
+        return TextBody.finish(rows);
+    }
+
+    /** Puts the values of a text that must be one record, and leaves the row for the caller to end or discard. */
+    void readOne(Bytes message) {
+        read(message, () -> {
+            if (!readRecord() || parser.nextToken() != null) {
+                throw new MillraceException(ErrorCode.BAD_RECORD, "expected exactly one JSON object");
+            }
+        });
+        KeyChecker.check(schema, rows);
+    }
+
+    private interface Reading {
+        void run() throws IOException;
+    }
+
+    private void read(Bytes body, Reading reading) {
         Bytes text = TextBody.checked(body);
-        try (JsonParser parser = JSON.createParser(text.array(), text.offset(), text.length())) {
-            return new NdjsonParser(schema, parser).readRecords();
+        line = 0;
+        try (JsonParser opened = JSON.createParser(text.array(), text.offset(), text.length())) {
+            parser = opened;
+            try {
+                reading.run();
+            } catch (JsonProcessingException e) {
+                throw notJson(e);
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private EncodedRows readRecords() throws IOException {
-        try {
-            for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
-                line = parser.currentTokenLocation().getLineNr();
-                if (token != JsonToken.START_OBJECT) {
-                    throw TextBody.fault(line, "expected one JSON object on each line, and found " + describe(token));
-                }
-                readFields();
-                TextBody.endRow(rows);
-                line = 0;
-            }
-        } catch (JsonProcessingException e) {
-            throw notJson(e);
+    /** False at the end of the text. */
+    private boolean readRecord() throws IOException {
+        JsonToken token = parser.nextToken();
+        if (token == null) {
+            return false;
         }
-        return TextBody.finish(rows);
+        line = parser.currentTokenLocation().getLineNr();
+        if (token != JsonToken.START_OBJECT) {
+            throw TextBody.fault(line, "expected one JSON object on each line, and found " + describe(token));
+        }
+        readFields();
+        line = 0;
+        return true;
     }
 
     private void readFields() throws IOException {
-        int row = rows.rowCount() + 1;
+        int row = ++records;
         int likelyColumn = 0;
         for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
             int column = finder.find(name, likelyColumn);

@@ -11,7 +11,10 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.Base64;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -20,8 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the route and the caller of each request on one connection. */
 final class Reception {
-    private static final String BEARER = "Bearer ";
-
     private final Site site;
     private final Channel channel;
 
@@ -78,11 +79,25 @@ final class Reception {
         return route.handler().apply(request);
     }
 
+    /** InfluxDB's clients say {@code Token}, or give the token as the password of any user. */
     private static @Nullable String secretIn(HttpHeaders headers) {
         String value = headers.get(HttpHeaderNames.AUTHORIZATION, "");
-        return value.regionMatches(true, 0, BEARER, 0, BEARER.length())
-                ? value.substring(BEARER.length()).strip()
-                : null;
+        int space = value.indexOf(' ') + 1;
+        String secret = value.substring(space).strip();
+        return switch (value.substring(0, space).toLowerCase(Locale.ROOT)) {
+            case "bearer ", "token " -> secret;
+            case "basic " -> passwordIn(secret);
+            default -> null;
+        };
+    }
+
+    private static String passwordIn(String base64) {
+        try {
+            String pair = new String(Base64.getDecoder().decode(base64), StandardCharsets.UTF_8);
+            return pair.substring(pair.indexOf(':') + 1);
+        } catch (IllegalArgumentException e) {
+            throw Requests.bad("the Authorization header is not valid base64");
+        }
     }
 
     private static Session resultOf(CompletableFuture<Session> done) {

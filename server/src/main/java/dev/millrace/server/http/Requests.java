@@ -91,6 +91,11 @@ final class Requests {
         return parameters.getOrDefault(name, List.of());
     }
 
+    /** The first value of a parameter, or the empty text. Other parameters are allowed. */
+    static String value(QueryStringDecoder url, String name) {
+        return parametersOf(url).getOrDefault(name, List.of("")).get(0);
+    }
+
     private static Map<String, List<String>> parametersOf(QueryStringDecoder url) {
         try {
             return url.parameters();

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class StreamEndpoints {
     private static final AsciiString BACKLOG_MS = AsciiString.cached("Backlog-Ms");
 
-    record ColumnReply(String name, String type) {}
+    record ColumnReply(String name, String type, @Nullable Boolean quoted) {}
 
     record StreamReply(
             String name,
@@ -24,6 +24,7 @@ final class StreamEndpoints {
             String unknownFields,
             long retentionMs,
             String priority,
+            long createdAt,
             @Nullable List<String> key) {}
 
     private StreamEndpoints() {}
@@ -31,7 +32,7 @@ final class StreamEndpoints {
     static Call ingest(Request request) {
         Session node = request.node();
         RecordFormat format = Requests.recordFormat(request.headers());
-        ProducerNumber number = Requests.producerNumber(request.headers());
+        ProducerNumber number = SourceEndpoints.withMove(Requests.producerNumber(request.headers()), request.url());
         return new Call(
                 Limits.INGEST_BODY_BYTES,
                 body -> node.ingest(request.name(), format, body, number)
@@ -68,10 +69,12 @@ final class StreamEndpoints {
         return reply.with(BACKLOG_MS, node.backlogMs());
     }
 
-    private static StreamReply description(StreamInfo stream) {
+    static StreamReply description(StreamInfo stream) {
         List<ColumnReply> columns = stream.schema().columns().stream()
-                .map(column ->
-                        new ColumnReply(column.name().written(), column.type().name()))
+                .map(column -> new ColumnReply(
+                        column.name().written(),
+                        column.type().name(),
+                        column.name().quoted() ? true : null))
                 .toList();
         String unknownFields = stream.schema().ignoresUnknownFields() ? "ignore" : "reject";
         List<String> key = stream.schema().key().stream()
@@ -83,6 +86,7 @@ final class StreamEndpoints {
                 unknownFields,
                 stream.retentionMs(),
                 stream.priority().wireName(),
+                stream.createdAt(),
                 key.isEmpty() ? null : key);
     }
 }

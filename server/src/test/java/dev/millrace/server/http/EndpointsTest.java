@@ -72,7 +72,7 @@ class EndpointsTest extends HttpFixture {
         assertThat(client.sendHead("GET /v1/streams/s").read().body())
                 .isEqualTo(
                         json(
-                                "{'name':'S','columns':[{'name':'k','type':'BIGINT'},{'name':'Note','type':'VARCHAR'}],'unknown_fields':'reject','retention_ms':1000,'priority':'normal'}"));
+                                "{'name':'S','columns':[{'name':'k','type':'BIGINT'},{'name':'Note','type':'VARCHAR'}],'unknown_fields':'reject','retention_ms':1000,'priority':'normal','created_at':0}"));
         assertThat(client.sendHead("GET /v1/status").read().body())
                 .contains(
                         json("'ready':true"),

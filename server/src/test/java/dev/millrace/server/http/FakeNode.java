@@ -28,6 +28,7 @@ import dev.millrace.records.Name;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.Schema;
 import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.text.RejectedRows;
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
 import java.util.Map;
@@ -194,5 +195,11 @@ final class FakeNode implements Session, Gate {
     @Override
     public CompletableFuture<List<AuditEntry>> audit(long from) {
         throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<StreamInfo> rejectedOf(Name stream, long retentionMs) {
+        return CompletableFuture.completedFuture(
+                new StreamInfo(1, RejectedRows.companionOf(stream), RejectedRows.SCHEMA, 0, retentionMs));
     }
 }

@@ -1,0 +1,38 @@
+package dev.millrace.client;
+
+import dev.millrace.client.transport.Json;
+import dev.millrace.records.Column;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.Name;
+import dev.millrace.records.Schema;
+import dev.millrace.records.wire.Bytes;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/**
+ * A stream as the cluster describes it. The schema has its columns and key, but not its watermark.
+ *
+ * @param createdAt tells it from an earlier stream of the same name
+ */
+public record StreamDescription(String name, Schema schema, long createdAt) {
+    static StreamDescription parse(Bytes json) {
+        Map<String, Object> reply = Json.parseObject(json);
+        List<Column> columns = Json.objects(reply, "columns", StreamDescription::columnOf);
+        List<String> names =
+                columns.stream().map(column -> column.name().written()).toList();
+        List<Integer> key = reply.get("key") instanceof List<?> keyNames
+                ? keyNames.stream().map(names::indexOf).toList()
+                : List.of();
+        return new StreamDescription(
+                Json.field(reply, "name", String.class),
+                new Schema(columns, "ignore".equals(reply.get("unknown_fields")), 0, key, null),
+                reply.get("created_at") instanceof Long time ? time : 0);
+    }
+
+    private static Column columnOf(Map<?, ?> column) {
+        return new Column(
+                new Name(Json.field(column, "name", String.class), Boolean.TRUE.equals(column.get("quoted"))),
+                ColumnType.valueOf(Json.field(column, "type", String.class).toUpperCase(Locale.ROOT)));
+    }
+}

@@ -1,0 +1,103 @@
+package dev.millrace.cluster.sequencer;
+
+import dev.millrace.cluster.sequencer.ProducerTable.Lookup;
+import dev.millrace.cluster.view.Outcome;
+import dev.millrace.records.Ack;
+import dev.millrace.records.Condition;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.Limits;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** What the sequencer keeps to judge a {@link Condition}: the newest bodies' fingerprints, and each source's position. */
+final class Conditions {
+    record Position(int streamId, String source, String text) {}
+
+    /** The halves of the fingerprints are oldest first. */
+    record Saved(long[] highs, long[] lows, List<Position> positions) {}
+
+    /** From the high half to the low one, oldest first. */
+    private final Long2LongLinkedOpenHashMap fingerprints = new Long2LongLinkedOpenHashMap();
+
+    private final Map<Integer, Map<String, String>> positionsByStream = new TreeMap<>();
+    private int positionCount;
+
+    /** If the answer is {@link Lookup.New}, the request's rows must be taken, since this has noted that they were. */
+    Lookup judge(Condition condition, int streamId, long time, long nextOffset) {
+        Ack noRows = new Ack(0, time - 1, nextOffset, true);
+        if (condition instanceof Condition.Unseen body) {
+            return noteIfUnseen(body.high() + streamId, body.low())
+                    ? ProducerTable.NEW
+                    : new Lookup.Repeat(noRows, 0, null);
+        } else if (condition instanceof Condition.Ask ask) {
+            return new Lookup.Repeat(noRows.withPosition(positionOf(streamId, ask.source())), 0, null);
+        }
+        return move(streamId, (Condition.Move) condition);
+    }
+
+    void forget(int streamId) {
+        Map<String, String> positions = positionsByStream.remove(streamId);
+        positionCount -= positions == null ? 0 : positions.size();
+    }
+
+    Saved snapshot() {
+        List<Position> all = new ArrayList<>(positionCount);
+        positionsByStream.forEach((streamId, positions) ->
+                positions.forEach((source, text) -> all.add(new Position(streamId, source, text))));
+        return new Saved(
+                fingerprints.keySet().toLongArray(), fingerprints.values().toLongArray(), all);
+    }
+
+    void restore(Saved saved) {
+        fingerprints.clear();
+        for (int index = 0; index < saved.highs().length; index++) {
+            fingerprints.put(saved.highs()[index], saved.lows()[index]);
+        }
+        positionsByStream.clear();
+        positionCount = 0;
+        saved.positions().forEach(position -> put(position.streamId(), position.source(), position.text()));
+    }
+
+    private boolean noteIfUnseen(long high, long low) {
+        boolean seen = fingerprints.containsKey(high) && fingerprints.get(high) == low;
+        fingerprints.putAndMoveToLast(high, low);
+        if (fingerprints.size() > Limits.REMEMBERED_BODIES) {
+            fingerprints.removeFirstLong();
+        }
+        return !seen;
+    }
+
+    private Lookup move(int streamId, Condition.Move move) {
+        String present = positionOf(streamId, move.source());
+        if (!present.equals(move.from())) {
+            return refusal(
+                    ErrorCode.POSITION_MOVED,
+                    "the source " + move.source() + " is at '" + present + "', not at '" + move.from() + "'");
+        }
+        if (present.isEmpty() && positionCount >= Limits.SOURCES) {
+            return refusal(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the source " + move.source() + " is past the limit of " + Limits.SOURCES + " sources");
+        }
+        put(streamId, move.source(), move.to());
+        return ProducerTable.NEW;
+    }
+
+    private String positionOf(int streamId, String source) {
+        return positionsByStream.getOrDefault(streamId, Map.of()).getOrDefault(source, "");
+    }
+
+    private void put(int streamId, String source, String text) {
+        Map<String, String> positions = positionsByStream.computeIfAbsent(streamId, id -> new TreeMap<>());
+        positionCount -= positions.size();
+        positions.compute(source, (name, old) -> text.isEmpty() ? null : text);
+        positionCount += positions.size();
+    }
+
+    private static Lookup refusal(ErrorCode code, String message) {
+        return new Lookup.Refusal(new Outcome.Refused(code, message));
+    }
+}

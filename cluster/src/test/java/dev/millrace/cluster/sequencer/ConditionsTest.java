@@ -1,0 +1,75 @@
+package dev.millrace.cluster.sequencer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.cluster.sequencer.ProducerTable.Lookup;
+import dev.millrace.records.Condition;
+import dev.millrace.records.Limits;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.records.wire.Codec;
+import org.junit.jupiter.api.Test;
+
+class ConditionsTest {
+    private Conditions conditions = new Conditions();
+
+    @Test
+    void aPositionMovesOnlyFromWhereItIsAndLastsAsLongAsItsStream() {
+        assertThat(isTaken(0, new Condition.Move("a", "", "10"))).isTrue();
+        restart();
+        assertThat(isTaken(0, new Condition.Move("a", "", "15"))).isFalse();
+        assertThat(isTaken(1, new Condition.Move("a", "", "15"))).isTrue();
+        assertThat(isTaken(0, new Condition.Move("a", "10", "20"))).isTrue();
+        assertThat(positionOf(0, "a")).isEqualTo("20");
+        assertThat(positionOf(0, "b")).isEmpty();
+
+        conditions.forget(0);
+        assertThat(positionOf(0, "a")).isEmpty();
+        assertThat(positionOf(1, "a")).isEqualTo("15");
+    }
+
+    @Test
+    void pastTheLimitOfSourcesOnlyNewOnesAreRefused() {
+        for (int source = 0; source < Limits.SOURCES; source++) {
+            assertThat(isTaken(source % 2, new Condition.Move("s" + source, "", "1")))
+                    .isTrue();
+        }
+        restart();
+        assertThat(isTaken(0, new Condition.Move("new", "", "1"))).isFalse();
+        assertThat(isTaken(0, new Condition.Move("s0", "1", "2"))).isTrue();
+        conditions.forget(1);
+        assertThat(isTaken(0, new Condition.Move("new", "", "1"))).isTrue();
+    }
+
+    @Test
+    void theNewestBodiesAreKnownInTheirOwnStream() {
+        for (long body = 0; body < Limits.REMEMBERED_BODIES; body++) {
+            assertThat(isTaken(0, body(body))).isTrue();
+        }
+        restart();
+        assertThat(isTaken(0, body(0))).isFalse();
+        assertThat(isTaken(1, body(0))).isTrue();
+        assertThat(isTaken(0, body(2))).isFalse();
+        assertThat(isTaken(0, body(1))).as("the oldest made way").isTrue();
+    }
+
+    private static Condition body(long number) {
+        return new Condition.Unseen(number << 20, number);
+    }
+
+    private void restart() {
+        Codec<Conditions.Saved> codec = Codec.of(Conditions.Saved.class);
+        Bytes saved = codec.encode(conditions.snapshot());
+        conditions = new Conditions();
+        conditions.restore(codec.decode(saved));
+    }
+
+    private boolean isTaken(int stream, Condition condition) {
+        return conditions.judge(condition, stream, 1, 0) instanceof Lookup.New;
+    }
+
+    private String positionOf(int stream, String source) {
+        return ((Lookup.Repeat) conditions.judge(new Condition.Ask(source), stream, 1, 0))
+                .records()
+                .position();
+    }
+}

@@ -1,0 +1,183 @@
+package dev.millrace.records.text;
+
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.EncodedRows;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.Name;
+import dev.millrace.records.Schema;
+import dev.millrace.records.encoding.KeyChecker;
+import dev.millrace.records.encoding.RowsWriter;
+import dev.millrace.records.text.LineScanner.Kind;
+import dev.millrace.records.text.LineScanner.Pair;
+import dev.millrace.records.text.LineScanner.Span;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/** Turns the points of one body of line protocol into rows of one stream. */
+final class PointWriter {
+    private static final Set<String> TRUE = Set.of("t", "T", "true", "True", "TRUE");
+    private static final Set<String> FALSE = Set.of("f", "F", "false", "False", "FALSE");
+
+    /** A key as the body spells it, and the column that it means. */
+    private record KnownKey(byte[] spelling, int column) {}
+
+    private final Schema schema;
+    private final LineScanner line;
+    private final ColumnType[] types;
+    private final ColumnFinder finder;
+    private final RowsWriter rows;
+    private final int timeColumn;
+
+    /** By place in the last point. Most points repeat the keys of the one before. */
+    private final List<KnownKey> knownKeys = new ArrayList<>();
+
+    private char[] digits = new char[32];
+
+    PointWriter(Schema schema, LineScanner line) {
+        this.schema = schema;
+        this.line = line;
+        types = schema.types().toArray(new ColumnType[0]);
+        finder = new ColumnFinder(schema);
+        rows = new RowsWriter(schema.types());
+        timeColumn = timeColumnOf(schema);
+    }
+
+    /** The watermark's column, or else a TIMESTAMP named {@code time}, or else the first TIMESTAMP, if any. */
+    private static int timeColumnOf(Schema schema) {
+        if (schema.watermark() != null) {
+            return schema.watermark().column();
+        }
+        List<ColumnType> types = schema.types();
+        int named = schema.indexOf(Name.unquoted("time"));
+        return named >= 0 && types.get(named) == ColumnType.TIMESTAMP ? named : types.indexOf(ColumnType.TIMESTAMP);
+    }
+
+    /** Adds the point that the scanner has just read, or throws {@link MillraceException} and adds none of it. */
+    void add(Precision precision, long nowMs) {
+        try {
+            for (int index = 0; index < line.pairCount(); index++) {
+                put(index, line.pair(index));
+            }
+            long time = line.stamp.isEmpty() ? nowMs : stampMs(precision);
+            if (timeColumn >= 0 && !rows.has(timeColumn)) {
+                rows.putLong(timeColumn, time);
+            }
+            KeyChecker.check(schema, rows);
+        } catch (MillraceException fault) {
+            rows.discardRow();
+            throw fault;
+        }
+        rows.endRow();
+    }
+
+    int encodedBytes() {
+        return rows.encodedBytes();
+    }
+
+    EncodedRows finish() {
+        return rows.finish();
+    }
+
+    private long stampMs(Precision precision) {
+        try {
+            return precision.toMillis(parseLong(line.stamp, 0));
+        } catch (MillraceException fault) {
+            throw new MillraceException(ErrorCode.BAD_RECORD, "the timestamp " + fault.getMessage());
+        }
+    }
+
+    private void put(int place, Pair pair) {
+        int column = columnOf(place, pair.key);
+        try {
+            if (column != ColumnFinder.NONE) {
+                putValue(column, pair);
+            } else if (!schema.ignoresUnknownFields()) {
+                throw new MillraceException(ErrorCode.BAD_RECORD, finder.noSuchColumn());
+            }
+        } catch (MillraceException fault) {
+            String kind = pair.kind == Kind.TAG ? "tag " : "field ";
+            throw new MillraceException(
+                    ErrorCode.BAD_RECORD, kind + TextBody.quote(line.name(pair.key)) + ": " + fault.getMessage());
+        }
+    }
+
+    private int columnOf(int place, Span key) {
+        if (place < knownKeys.size() && line.matches(key, knownKeys.get(place).spelling())) {
+            return knownKeys.get(place).column();
+        }
+        KnownKey found = new KnownKey(line.copy(key), finder.find(line.name(key), place));
+        if (place < knownKeys.size()) {
+            knownKeys.set(place, found);
+        } else {
+            knownKeys.add(found);
+        }
+        return found.column();
+    }
+
+    /** A tag can only be text, so it is read as its column's type. A field has a type of its own, which must fit. */
+    private void putValue(int column, Pair pair) {
+        Span value = pair.value;
+        ColumnType type = types[column];
+        if (pair.kind == Kind.STRING
+                ? type != ColumnType.VARCHAR && type != ColumnType.TIMESTAMP
+                : pair.kind == Kind.BARE && type == ColumnType.VARCHAR) {
+            String found = (pair.kind == Kind.STRING ? "the string " : "") + TextBody.quote(line.string(value));
+            throw new MillraceException(ErrorCode.BAD_RECORD, "expected " + type + ", and found " + found);
+        }
+        switch (type) {
+            case VARCHAR -> rows.putText(column, pair.kind == Kind.TAG ? line.name(value) : line.string(value));
+            case BOOLEAN -> rows.putLong(column, parseBoolean(pair) ? 1 : 0);
+            case DOUBLE -> rows.putDouble(column, parseDouble(pair));
+            case INT, BIGINT -> rows.putLong(column, parseLong(value, suffixLength(pair)));
+            case TIMESTAMP -> rows.putLong(column, parseTime(pair));
+        }
+    }
+
+    private boolean parseBoolean(Pair pair) {
+        String word = line.name(pair.value);
+        if (pair.kind == Kind.BARE && !TRUE.contains(word) && !FALSE.contains(word)) {
+            throw TextValues.refuse(word, "is not true or false");
+        }
+        return TextValues.parseBoolean(word);
+    }
+
+    private double parseDouble(Pair pair) {
+        if (suffixLength(pair) > 0) {
+            return (double) parseLong(pair.value, 1);
+        }
+        int length = copyDigits(pair.value, 0);
+        return TextValues.parseDouble(digits, 0, length);
+    }
+
+    private long parseTime(Pair pair) {
+        if (pair.kind == Kind.BARE) {
+            return parseLong(pair.value, suffixLength(pair));
+        }
+        char[] text = line.name(pair.value).toCharArray();
+        return Timestamps.parse(text, 0, text.length);
+    }
+
+    private long parseLong(Span value, int suffixLength) {
+        int length = copyDigits(value, suffixLength);
+        return TextValues.parseLong(digits, 0, length);
+    }
+
+    /** An integer field ends in {@code i}, or in {@code u} if it has no sign. */
+    private int suffixLength(Pair pair) {
+        byte last = line.bytes[pair.value.end - 1];
+        return pair.kind == Kind.BARE && (last == 'i' || last == 'u') ? 1 : 0;
+    }
+
+    private int copyDigits(Span value, int suffixLength) {
+        int length = value.end - value.start - suffixLength;
+        if (length > digits.length) {
+            digits = new char[length];
+        }
+        for (int index = 0; index < length; index++) {
+            digits[index] = (char) (line.bytes[value.start + index] & 0xFF);
+        }
+        return length;
+    }
+}

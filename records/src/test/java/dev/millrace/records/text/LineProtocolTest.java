@@ -1,0 +1,175 @@
+package dev.millrace.records.text;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.records.Column;
+import dev.millrace.records.ColumnBatch;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.ColumnVector;
+import dev.millrace.records.EncodedRows;
+import dev.millrace.records.Limits;
+import dev.millrace.records.Name;
+import dev.millrace.records.Schema;
+import dev.millrace.records.encoding.RowsReader;
+import dev.millrace.records.text.LineProtocol.Sorted;
+import dev.millrace.records.wire.Bytes;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class LineProtocolTest {
+    static final Schema SCHEMA = new Schema(
+            List.of(
+                    column("id", ColumnType.INT),
+                    column("kw", ColumnType.DOUBLE),
+                    column("note", ColumnType.VARCHAR),
+                    column("ok", ColumnType.BOOLEAN),
+                    column("ts", ColumnType.TIMESTAMP)),
+            false);
+
+    private static final Name M = Name.unquoted("m");
+    private static final Name TABLE = Name.unquoted("a table");
+    private static final long NOW = 99;
+
+    @Test
+    void valuesTakeTheirColumnsTypesAndLoseTheirEscapes() {
+        Sorted sorted = sort("""
+                # a comment
+
+                m,id=7,note=a\\ b\\,c\\=d\\e kw=1.5e1,ok=T 2500000\r
+                M ID=-5i,kw=3u,note="two
+                lines, \\"é\\" \\\\"  -1
+                m,ok=no id=17,ts="2027-01-31T00:00:00Z" 1
+                """);
+
+        assertThat(show(SCHEMA, sorted.rows().get(M)))
+                .containsExactly(
+                        "7|15.0|a b,c=d\\e|1|2", "-5|3.0|two\nlines, \"é\" \\|null|-1", "17|null|null|0|1801353600000");
+        assertThat(sorted.rejected()).isEmpty();
+        assertThat(sorted.stamped()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ns,7", "n,7", "us,7000", "u,7000", "ms,7000000", "s,7000000000", "m,420000000000", "h,25200000000000"})
+    void stampsAreInThePrecisionsUnit(String precision, long millis) {
+        Sorted sorted = sort("m id=1 7000000".getBytes(UTF_8), Precision.named(precision));
+        assertThat(show(SCHEMA, sorted.rows().get(M))).containsExactly("1|null|null|null|" + millis);
+    }
+
+    @Test
+    void aPointWithNoStampGetsThePresentAndMakesItsBodyUnfitToRecognise() {
+        Sorted sorted = sort("m id=1 0\nm id=2");
+        assertThat(show(SCHEMA, sorted.rows().get(M))).endsWith("2|null|null|null|" + NOW);
+        assertThat(sorted.stamped()).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            m                        | expected a field
+            m,id kw=1                | expected a tag
+            m kw=                    | 'kw' has no value
+            m kw=1,                  | expected a field
+            m kw=1 2 3               | the end of the line
+            m note="a"5              | the end of the line
+            m note="open             | the end of the line
+            m kw=1 soon              | the timestamp 'soon'
+            m note="x",kw=NaN        | field 'kw': 'NaN' is not a finite number
+            m kw="1"                 | expected DOUBLE, and found the string '1'
+            m note=1                 | expected VARCHAR
+            m id=1.5                 | not a whole number
+            m id=3000000000i         | does not fit the type INT
+            m ok=1                   | not true or false
+            m,id=1 id=2              | given twice
+            m,host=a kw=1            | tag 'host': the stream has no such column
+            """)
+    void aBadPointIsSetAsideAndItsNeighboursGoIn(String bad, String reason) {
+        Sorted sorted = sort("m id=1 0\n" + bad + "\nm id=2,note=\"z\" 0\n");
+
+        assertThat(show(SCHEMA, sorted.rows().get(M))).containsExactly("1|null|null|null|0", "2|null|z|null|0");
+        assertThat(show(RejectedRows.SCHEMA, sorted.rejected().get(M)))
+                .singleElement()
+                .satisfies(row -> assertThat(row).contains(reason).endsWith("|" + bad));
+    }
+
+    @Test
+    void eachPointGoesToItsOwnStreamOrIsKeptForIt() {
+        Sorted sorted = sort(
+                "a\\ table id=1\na\\ table kw=1\nnope x=1\nm note=\"é\"\n".getBytes(ISO_8859_1), Precision.SECONDS);
+
+        assertThat(sorted.rows().keySet()).containsExactly(TABLE);
+        assertThat(show(RejectedRows.SCHEMA, sorted.rejected().get(TABLE)))
+                .containsExactly("test|no value for the key column id|a\\ table kw=1");
+        assertThat(show(RejectedRows.SCHEMA, sorted.rejected().get(LineProtocol.UNKNOWN)))
+                .containsExactly("test|there is no stream named 'nope'|nope x=1");
+        assertThat(show(RejectedRows.SCHEMA, sorted.rejected().get(M)))
+                .containsExactly("test|the text is not UTF-8 (the content is in base64)|bSBub3RlPSLpIg==");
+    }
+
+    @Test
+    void aBodyThatWouldCostOutOfProportionIsRefused() {
+        assertThatThrownBy(() -> sort("m a=x\",b=\"\n".repeat(10_000))).hasMessageContaining("leave a quote open");
+        assertThatThrownBy(() -> sort("m\n".repeat(1_000_000))).hasMessageContaining("may take at most");
+        String names = IntStream.rangeClosed(0, Limits.LINE_MEASUREMENTS)
+                .mapToObj(index -> "m" + index)
+                .collect(Collectors.joining("\n"));
+        assertThatThrownBy(() -> sort(names)).hasMessageContaining("1000 measurements");
+    }
+
+    static Sorted sort(byte[] body, Precision precision) {
+        Map<String, LineProtocol.Target> targets = new HashMap<>();
+        for (String name : LineProtocol.measurementsIn(Bytes.of(body))) {
+            if (name.equalsIgnoreCase(M.written())) {
+                targets.put(name, new LineProtocol.Target(M, SCHEMA));
+            } else if (name.equals(TABLE.written())) {
+                targets.put(name, new LineProtocol.Target(TABLE, Schema.ofTable(SCHEMA.columns(), false, List.of(0))));
+            }
+        }
+        return LineProtocol.sort(Bytes.of(body), targets, precision, NOW, "test");
+    }
+
+    static List<String> show(Schema schema, EncodedRows rows) {
+        List<String> shown = new ArrayList<>();
+        ColumnBatch batch = new ColumnBatch(schema.types());
+        RowsReader reader = new RowsReader(schema.types());
+        boolean[] all = new boolean[schema.columns().size()];
+        Arrays.fill(all, true);
+        reader.reset(rows.bytes());
+        while (reader.next(batch, all)) {
+            IntStream.range(0, batch.rowCount())
+                    .mapToObj(row -> IntStream.range(0, all.length)
+                            .mapToObj(column -> show(batch.column(column), row))
+                            .collect(Collectors.joining("|")))
+                    .forEach(shown::add);
+        }
+        return shown;
+    }
+
+    private static String show(ColumnVector column, int row) {
+        if (column.isNull(row)) {
+            return "null";
+        }
+        return switch (column.type) {
+            case VARCHAR -> column.texts[row];
+            case DOUBLE -> Double.toString(column.doubles[row]);
+            default -> Long.toString(column.longs[row]);
+        };
+    }
+
+    private static Sorted sort(String body) {
+        return sort(body.getBytes(UTF_8), Precision.NANOSECONDS);
+    }
+
+    private static Column column(String name, ColumnType type) {
+        return new Column(Name.unquoted(name), type);
+    }
+}
