@@ -13,6 +13,7 @@ import dev.millrace.cli.client.Terminal;
 import dev.millrace.cli.client.TokenCommand;
 import dev.millrace.cli.local.ClusterCommand;
 import dev.millrace.cli.local.NodeCommand;
+import dev.millrace.cli.run.RunCommand;
 import dev.millrace.cli.security.SecureCommand;
 import dev.millrace.cli.storm.BenchCommand;
 import dev.millrace.cli.storm.DemoCommand;
@@ -52,6 +53,7 @@ public final class Millrace {
             NodeCommand.class,
             SqlCommand.class,
             IngestCommand.class,
+            RunCommand.class,
             TailCommand.class,
             TableCommand.class,
             AlarmsCommand.class,

@@ -5,12 +5,9 @@ import dev.millrace.cli.security.CredentialFlags;
 import dev.millrace.client.ClientOptions;
 import dev.millrace.client.MillraceClient;
 import dev.millrace.server.runtime.Address;
-import java.io.FileInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.PrintWriter;
 import java.net.URI;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +22,7 @@ import picocli.CommandLine.Spec;
 
 /** What all client commands share: where the cluster is, how long to keep trying, and where output goes. */
 abstract class ClientCommand implements Callable<Integer> {
-    static final String EXAMPLES = "%nExamples:%n";
+    static final String EXAMPLES = Terminal.EXAMPLES;
 
     @Spec
     private @Nullable CommandSpec spec;
@@ -80,11 +77,6 @@ abstract class ClientCommand implements Callable<Integer> {
 
     final CommandLine.ParameterException misuse(String message) {
         return new CommandLine.ParameterException(command(), message);
-    }
-
-    /** A file, or standard input for null or "-". */
-    static InputStream open(@Nullable Path file) throws IOException {
-        return file == null || file.toString().equals("-") ? System.in : new FileInputStream(file.toFile());
     }
 
     private CommandLine command() {

@@ -1,22 +1,24 @@
 package dev.millrace.cli.client;
 
+import dev.millrace.cli.input.InputFlags;
+import dev.millrace.cli.input.RecordFile;
 import dev.millrace.client.MillraceClient;
 import dev.millrace.client.Producer;
 import dev.millrace.client.ProducerOptions;
 import dev.millrace.records.Ack;
+import dev.millrace.records.EncodedRows;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
-import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.Schema;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Locale;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -27,24 +29,14 @@ import picocli.CommandLine.Parameters;
         footerHeading = ClientCommand.EXAMPLES,
         footer = {"  millrace ingest readings today.csv", "  tail -f gateway.ndjson | millrace ingest readings"})
 public final class IngestCommand extends ClientCommand {
-    private static final int REQUEST_BYTES = 4 << 20;
-
-    enum Format {
-        NDJSON,
-        CSV
-    }
-
     @Parameters(index = "0", paramLabel = "STREAM", description = "The stream's name.")
     private String stream = "";
 
     @Parameters(index = "1", arity = "0..1", paramLabel = "FILE", description = "Default: standard input.")
     private @Nullable Path file;
 
-    @Option(
-            names = "--format",
-            paramLabel = "FORMAT",
-            description = "ndjson or csv. Default: csv for a .csv file, else ndjson.")
-    private @Nullable Format format;
+    @Mixin
+    private InputFlags input = new InputFlags();
 
     @Option(
             names = "--producer-id",
@@ -58,13 +50,12 @@ public final class IngestCommand extends ClientCommand {
 
     @Override
     int run(MillraceClient client) throws IOException {
-        boolean live = file == null || !Files.isRegularFile(file);
-        try (InputStream in = open(file);
-                Producer producer = client.producer(stream, producerOptions(live))) {
-            RecordSplitter splitter =
-                    new RecordSplitter(in, client.schema(stream), recordFormat(), live, REQUEST_BYTES);
-            for (RecordSplitter.Piece piece = splitter.next(); piece != null; piece = splitter.next()) {
-                send(piece, producer);
+        Schema schema = client.schema(stream);
+        input.checkColumns(List.of(schema));
+        try (Producer producer = client.producer(stream, producerOptions(!RecordFile.isRegular(file)));
+                RecordFile<EncodedRows> records = new RecordFile<>(file, schema, input, rows -> rows)) {
+            for (RecordFile.Part<EncodedRows> part = records.next(); part != null; part = records.next()) {
+                send(part, producer);
             }
         }
         out().println("Accepted " + accepted + (accepted == 1 ? " record" : " records")
@@ -77,9 +68,9 @@ public final class IngestCommand extends ClientCommand {
     }
 
     /** One request at a time keeps the input's order, and leaves nothing in doubt after the one that fails. */
-    private void send(RecordSplitter.Piece piece, Producer producer) {
+    private void send(RecordFile.Part<EncodedRows> piece, Producer producer) {
         try {
-            Ack ack = producer.send(piece.body(), recordFormat()).join();
+            Ack ack = producer.send(piece.content()).join();
             accepted += ack.accepted();
             late += Objects.requireNonNullElse(ack.late(), 0);
             duplicates += ack.duplicate() ? ack.accepted() : 0;
@@ -93,7 +84,7 @@ public final class IngestCommand extends ClientCommand {
             String rest = error.code() == ErrorCode.OUTCOME_UNKNOWN
                     ? "some from line " + piece.firstLine() + " on may have been accepted"
                     : accepted == 0 ? "nothing was accepted" : "no others";
-            throw new MillraceException(error.code(), piece.locate(error.getMessage()) + " (" + before + rest + ")");
+            throw new MillraceException(error.code(), error.getMessage() + " (" + before + rest + ")");
         }
     }
 
@@ -110,12 +101,5 @@ public final class IngestCommand extends ClientCommand {
         } catch (IllegalArgumentException e) {
             throw misuse(String.valueOf(e.getMessage()));
         }
-    }
-
-    private RecordFormat recordFormat() {
-        boolean csv = format != null
-                ? format == Format.CSV
-                : file != null && file.toString().toLowerCase(Locale.ROOT).endsWith(".csv");
-        return csv ? RecordFormat.CSV : RecordFormat.NDJSON;
     }
 }

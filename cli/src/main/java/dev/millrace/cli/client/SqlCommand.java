@@ -1,14 +1,9 @@
 package dev.millrace.cli.client;
 
-import dev.millrace.cli.CommandFailure;
+import dev.millrace.cli.input.SqlText;
 import dev.millrace.client.MillraceClient;
 import dev.millrace.client.StatementResult;
-import dev.millrace.records.Limits;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -40,26 +35,10 @@ public final class SqlCommand extends ClientCommand {
         if (statements != null && file != null) {
             throw misuse("give statements or --file, not both");
         }
-        String text = statements == null || statements.equals("-") ? readInput() : statements;
+        String text = statements == null || statements.equals("-") ? SqlText.read(file) : statements;
         for (StatementResult result : client.sql(text)) {
             StatementText.print(result, out());
         }
         return CommandLine.ExitCode.OK;
-    }
-
-    private String readInput() throws IOException {
-        try (InputStream in = open(file)) {
-            byte[] bytes = in.readNBytes(Limits.SQL_REQUEST_BYTES + 1);
-            if (bytes.length > Limits.SQL_REQUEST_BYTES) {
-                throw new CommandFailure(
-                        "the statements are over the limit of " + (Limits.SQL_REQUEST_BYTES >> 20) + " MiB");
-            }
-            return StandardCharsets.UTF_8
-                    .newDecoder()
-                    .decode(ByteBuffer.wrap(bytes))
-                    .toString();
-        } catch (CharacterCodingException e) {
-            throw new CommandFailure("the statements are not valid UTF-8");
-        }
     }
 }

@@ -1,5 +1,6 @@
 package dev.millrace.cli.client;
 
+import com.fasterxml.jackson.core.io.NumberOutput;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -10,6 +11,8 @@ import java.util.regex.Pattern;
 
 /** Text for people to read. */
 public final class Terminal {
+    public static final String EXAMPLES = "%nExamples:%n";
+
     private static final DateTimeFormatter TIME = DateTimeFormatter.ofPattern(
                     "yyyy-MM-dd'T'HH:mm:ss.SSS'Z'", Locale.ROOT)
             .withZone(ZoneOffset.UTC);
@@ -24,18 +27,32 @@ public final class Terminal {
                         found -> String.format("\\\\u%04x", (int) found.group().charAt(0)));
     }
 
-    static String time(long epochMs) {
+    public static String time(long epochMs) {
         return TIME.format(Instant.ofEpochMilli(epochMs));
     }
 
+    /** A double in the fewest digits that restore it, and a time as in ISO 8601. */
+    public static String spell(Object value) {
+        if (value instanceof Double number) {
+            return NumberOutput.toString(number, true);
+        }
+        return value instanceof Instant time ? TIME.format(time) : value.toString();
+    }
+
+    /** Whether standard error is a terminal. Java cannot tell, so the launcher says. */
+    public static boolean showsErrors() {
+        return Boolean.getBoolean("millrace.errorsOnTerminal");
+    }
+
     /** Lines the cells up in columns, with numbers to the right. */
-    static void table(List<String> headings, List<List<Object>> rows, PrintWriter out) {
-        int[] widths = headings.stream().mapToInt(String::length).toArray();
+    public static void table(List<String> headings, List<List<Object>> rows, PrintWriter out) {
+        int[] widths =
+                headings.stream().map(Terminal::plain).mapToInt(String::length).toArray();
         boolean[] numeric = new boolean[widths.length];
         for (List<Object> row : rows) {
             for (int column = 0; column < widths.length; column++) {
                 widths[column] = Math.max(widths[column], cell(row.get(column)).length());
-                numeric[column] |= row.get(column) instanceof Long;
+                numeric[column] |= row.get(column) instanceof Number;
             }
         }
         printRow(headings, widths, numeric, out);
@@ -55,6 +72,6 @@ public final class Terminal {
     private static String cell(Object value) {
         return value instanceof Long number
                 ? number.toString().replaceAll("(?<=\\d)(?=(\\d{3})+$)", ",")
-                : plain(value.toString());
+                : plain(spell(value));
     }
 }

@@ -3,17 +3,13 @@ package dev.millrace.cli.client;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.millrace.client.Raised;
 import dev.millrace.client.Window;
-import dev.millrace.records.text.JsonValues;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A window as {@code tail} prints it. */
-final class WindowText {
+public final class WindowText {
     private WindowText() {}
 
     /** One line for each row. Values are spelt as in JSON, so that the text "null" is not taken for NULL. */
@@ -32,7 +28,7 @@ final class WindowText {
         for (Map<String, @Nullable Object> row : rows) {
             StringBuilder line = new StringBuilder(head);
             row.forEach((column, value) ->
-                    line.append("  ").append(column).append('=').append(json(out -> out.writeObject(value))));
+                    line.append("  ").append(column).append('=').append(JsonText.of(out -> out.writeObject(value))));
             text.append(Terminal.plain(line.toString())).append('\n');
         }
         return text.toString();
@@ -40,14 +36,8 @@ final class WindowText {
 
     /** The line that the HTTP API gives. */
     static String asJson(Window window) {
-        return json(out -> {
-            out.writeStartObject();
-            out.writeStringField("query", window.query());
-            out.writeNumberField("window_start", window.start());
-            out.writeNumberField("window_end", window.end());
-            if (window.partial()) {
-                out.writeBooleanField("partial", true);
-            }
+        return JsonText.of(out -> {
+            startWindow(window.query(), window.start(), window.end(), window.partial(), out);
             if (window.gap()) {
                 out.writeBooleanField("gap", true);
             }
@@ -55,8 +45,19 @@ final class WindowText {
         });
     }
 
+    public static void startWindow(String query, long start, long end, boolean partial, JsonGenerator out)
+            throws IOException {
+        out.writeStartObject();
+        out.writeStringField("query", query);
+        out.writeNumberField("window_start", start);
+        out.writeNumberField("window_end", end);
+        if (partial) {
+            out.writeBooleanField("partial", true);
+        }
+    }
+
     static String asJson(Raised raised) {
-        return json(out -> {
+        return JsonText.of(out -> {
             out.writeStartObject();
             out.writeStringField("query", raised.query());
             out.writeNumberField("as_of", raised.asOf());
@@ -77,19 +78,5 @@ final class WindowText {
         out.writeEndArray();
         out.writeEndObject();
         out.writeRaw('\n');
-    }
-
-    private interface Writing {
-        void writeTo(JsonGenerator out) throws IOException;
-    }
-
-    private static String json(Writing writing) {
-        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        try (JsonGenerator out = JsonValues.newGenerator(bytes)) {
-            writing.writeTo(out);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return bytes.toString(StandardCharsets.UTF_8);
     }
 }

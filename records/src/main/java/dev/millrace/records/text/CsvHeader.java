@@ -3,6 +3,7 @@ package dev.millrace.records.text;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import dev.millrace.records.ColumnType;
 import dev.millrace.records.Schema;
 import dev.millrace.records.wire.Bytes;
 import java.nio.charset.StandardCharsets;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +28,8 @@ record CsvHeader(int line, int end, char separator, boolean padded, List<String>
     static final int MOST_LINES_SEARCHED = 20;
 
     /** Null if the body is blank. */
-    static @Nullable CsvHeader find(Schema schema, Bytes body) {
-        ColumnFinder finder = new ColumnFinder(schema);
+    static @Nullable CsvHeader find(Schema schema, Dialect dialect, Bytes body) {
+        ColumnFinder finder = new ColumnFinder(schema, dialect);
         List<String> above = new ArrayList<>();
         CsvHeader best = search(schema, body, finder, above);
         if (best == null && !above.isEmpty()) {
@@ -36,7 +38,10 @@ record CsvHeader(int line, int end, char separator, boolean padded, List<String>
                     "expected a header that names the stream's columns, and found " + TextBody.quote(above.get(0))
                             + ". " + finder.listColumns());
         }
-        return best == null ? null : best.checked(schema, finder);
+        if (best != null && dialect.isOfFile()) {
+            FieldColumns.complete(schema, dialect, best, finder);
+        }
+        return best == null ? null : best.checked(schema, dialect, finder);
     }
 
     /**
@@ -121,6 +126,17 @@ record CsvHeader(int line, int end, char separator, boolean padded, List<String>
         return reader(separator, padded);
     }
 
+    /** Whether two fields make up this column. Two of one name are a mistake. */
+    boolean isDateAndTime(Schema schema, int column) {
+        List<String> fields = IntStream.range(0, columns.length)
+                .filter(field -> columns[field] == column)
+                .mapToObj(names::get)
+                .toList();
+        return schema.columns().get(column).type() == ColumnType.TIMESTAMP
+                && fields.size() == 2
+                && !fields.get(0).equalsIgnoreCase(fields.get(1));
+    }
+
     private int named() {
         int count = 0;
         for (int column : columns) {
@@ -146,7 +162,7 @@ record CsvHeader(int line, int end, char separator, boolean padded, List<String>
         return width;
     }
 
-    private CsvHeader checked(Schema schema, ColumnFinder finder) {
+    private CsvHeader checked(Schema schema, Dialect dialect, ColumnFinder finder) {
         BitSet seen = new BitSet();
         for (int index = 0; index < columns.length; index++) {
             String name = names.get(index);
@@ -154,7 +170,7 @@ record CsvHeader(int line, int end, char separator, boolean padded, List<String>
                 if (!name.isEmpty() && !schema.ignoresUnknownFields()) {
                     throw TextBody.fault(line, name, finder.noSuchColumn());
                 }
-            } else if (seen.get(columns[index])) {
+            } else if (seen.get(columns[index]) && !(dialect.isOfFile() && isDateAndTime(schema, columns[index]))) {
                 throw TextBody.fault(line, name, "the header has this column twice");
             } else {
                 seen.set(columns[index]);

@@ -18,10 +18,10 @@ public record CsvLayout(int headerBytes, char separator, boolean padded, char li
     public static final CsvLayout HEADLESS = new CsvLayout(0, ',', false, '\n');
 
     /** Reads a file's first whole lines. Null if the header may be yet to come. */
-    public static @Nullable CsvLayout of(Schema schema, Bytes firstLines) {
+    public static @Nullable CsvLayout of(Schema schema, Dialect dialect, Bytes firstLines) {
         Bytes text = TextBody.withoutMark(firstLines);
         List<String> passed = new ArrayList<>();
-        CsvHeader header = CsvHeader.search(schema, text, new ColumnFinder(schema), passed);
+        CsvHeader header = CsvHeader.search(schema, text, new ColumnFinder(schema, dialect), passed);
         if (header == null) {
             return passed.size() < CsvHeader.MOST_LINES_SEARCHED ? null : HEADLESS;
         }

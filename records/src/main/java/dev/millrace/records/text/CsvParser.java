@@ -13,9 +13,11 @@ import dev.millrace.records.wire.Bytes;
 import java.io.ByteArrayInputStream;
 import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Parses one CSV body into encoded rows. It takes each field straight from FastCSV's buffer, with no string between. */
 final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
@@ -30,25 +32,35 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
     private final int[] columns;
     private final ColumnType[] types;
     private final RowsWriter rows;
-    private final DecimalCommas decimalCommas = new DecimalCommas();
+    private final Dialect dialect;
+    private final DecimalCommas decimalCommas;
+
+    /** For each column that is made of a date and a time of day: the record's first of them, or "" until that has come. */
+    private final @Nullable String[] halves;
+
     private boolean blank;
 
-    private CsvParser(Schema schema, CsvHeader header) {
+    private CsvParser(Schema schema, Dialect dialect, CsvHeader header) {
+        this.dialect = dialect;
+        decimalCommas = new DecimalCommas(dialect);
         this.schema = schema;
         this.header = header;
         columns = header.columns();
         List<ColumnType> typeList = schema.types();
         types = typeList.toArray(new ColumnType[0]);
         rows = new RowsWriter(typeList);
+        halves = new String[dialect.isOfFile() ? types.length : 0];
+        Arrays.setAll(halves, column -> header.isDateAndTime(schema, column) ? "" : null);
     }
 
-    static EncodedRows parse(Schema schema, Bytes body) {
+    static EncodedRows parse(Schema schema, Bytes body, Dialect dialect) {
         Bytes text = TextBody.checked(body);
-        CsvHeader header = CsvHeader.find(schema, text);
+        CsvHeader header = CsvHeader.find(schema, dialect, text);
         if (header == null) {
             return new EncodedRows(Bytes.EMPTY, 0);
         }
-        return new CsvParser(schema, header).readRecords(text.slice(header.end(), text.length() - header.end()));
+        return new CsvParser(schema, dialect, header)
+                .readRecords(text.slice(header.end(), text.length() - header.end()));
     }
 
     private EncodedRows readRecords(Bytes text) {
@@ -99,6 +111,9 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
             }
             return;
         }
+        if (isNullMark(text, start, end - start) && !(quoted && types[column] == ColumnType.VARCHAR)) {
+            return;
+        }
         try {
             if (types[column] != ColumnType.VARCHAR) {
                 putValue(index, text, start, end - start);
@@ -108,13 +123,32 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
                 rows.putText(column, new String(text, start, end - start));
             }
         } catch (MillraceException e) {
-            throw TextBody.fault(line(), header.names().get(index), e.getMessage());
+            String value = new String(text, start, end - start);
+            boolean mayBeMark = value.chars().noneMatch(Character::isDigit) || value.startsWith("#");
+            String advice =
+                    mayBeMark ? dialect.advise("If it stands for no value, give --null " + TextBody.quote(value)) : "";
+            throw TextBody.fault(line(), nameOf(index), e.getMessage() + advice);
         }
+    }
+
+    private String nameOf(int index) {
+        return header.names().get(index).isEmpty()
+                ? "#" + (index + 1)
+                : header.names().get(index);
+    }
+
+    private boolean isNullMark(char[] text, int offset, int length) {
+        return !dialect.nullMarks().isEmpty() && dialect.nullMarks().contains(new String(text, offset, length));
     }
 
     private void checkMayIgnore(int index) {
         if (index >= columns.length || !schema.ignoresUnknownFields()) {
-            throw TextBody.fault(line(), "field " + (index + 1) + " has a value, but no name in the header");
+            throw TextBody.fault(
+                    line(),
+                    "field " + (index + 1) + " has a value, but no name in the header"
+                            + (index < columns.length
+                                    ? dialect.advise("Give --column COLUMN=#" + (index + 1) + " or --skip-unknown")
+                                    : ""));
         }
     }
 
@@ -132,9 +166,33 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
         } else if (type == ColumnType.BOOLEAN) {
             rows.putLong(column, TextValues.parseBoolean(new String(text, offset, length)) ? 1 : 0);
         } else if (type == ColumnType.TIMESTAMP) {
-            rows.putLong(column, Timestamps.parse(text, offset, length));
+            putTime(column, text, offset, length);
         } else {
-            rows.putLong(column, TextValues.parseLong(text, offset, length));
+            rows.putLong(column, decimalCommas.parseWhole(text, offset, length));
+        }
+    }
+
+    private void putTime(int column, char[] text, int offset, int length) {
+        String first = column < halves.length ? halves[column] : null;
+        if (first == null) {
+            rows.putLong(column, dialect.parseTime(column, text, offset, length));
+        } else if (first.isEmpty()) {
+            halves[column] = new String(text, offset, length);
+        } else {
+            String second = new String(text, offset, length);
+            char[] whole = (first.contains(":") ? second + " " + first : first + " " + second).toCharArray();
+            rows.putLong(column, dialect.parseTime(column, whole, 0, whole.length));
+            halves[column] = "";
+        }
+    }
+
+    private void checkTimesAreWhole() {
+        for (String half : halves) {
+            if (half != null && !half.isEmpty()) {
+                throw TextBody.fault(
+                        line(),
+                        TextBody.quote(half) + " needs both a date and a time of day, and the other is missing");
+            }
         }
     }
 
@@ -146,6 +204,7 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
         } else if (getFieldCount() < columns.length && lacksNamedFields()) {
             throw TextBody.fault(line(), "it has " + getFieldCount() + " fields, and the header has " + columns.length);
         } else {
+            checkTimesAreWhole();
             TextBody.endRow(rows);
         }
         return !blank;

@@ -5,19 +5,43 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads numbers such as 1,5 from a CSV body. Alone, 1,500 could also be fifteen hundred, and so could 1.500 in a body that
- * uses decimal commas. So they are allowed only if some number proves the convention, and none has a point.
+ * uses decimal commas. So they are allowed only if some number proves the convention, and none has a point, or
+ * else if the dialect states the mark.
  */
 final class DecimalCommas {
     private static final Pattern ONE_COMMA = Pattern.compile("[+-]?[0-9]*,[0-9]+([eE][+-]?[0-9]+)?");
     private static final Pattern COULD_BE_THOUSANDS = Pattern.compile("[+-]?[1-9][0-9]{0,2},[0-9]{3}");
 
+    private static final Pattern GROUPED_WITH_POINT =
+            Pattern.compile("[+-]?[1-9][0-9]{0,2}([,'\\h][0-9]{3})+(\\.[0-9]*)?");
+    private static final Pattern GROUPED_WITH_COMMA =
+            Pattern.compile("[+-]?[1-9][0-9]{0,2}([.'\\h][0-9]{3})+(,[0-9]*)?");
+    private static final String ADVICE = "Give --decimal point or --decimal comma";
+
     private record Sighting(long line, String field, String text) {}
 
+    private final Dialect dialect;
     private @Nullable Sighting first;
     private boolean proven;
     private boolean sawPoint;
 
+    DecimalCommas(Dialect dialect) {
+        this.dialect = dialect;
+    }
+
+    long parseWhole(char[] text, int offset, int length) {
+        if (dialect.decimalMark() == null) {
+            return TextValues.parseLong(text, offset, length);
+        }
+        char[] plain = asStated(new String(text, offset, length));
+        return TextValues.parseLong(plain, 0, plain.length);
+    }
+
     double parse(char[] text, int offset, int length, long line, String field) {
+        if (dialect.decimalMark() != null) {
+            char[] plain = asStated(new String(text, offset, length));
+            return TextValues.parseDouble(plain, 0, plain.length);
+        }
         for (int i = offset; i < offset + length; i++) {
             sawPoint |= text[i] == '.';
             if (text[i] == ',') {
@@ -27,9 +51,24 @@ final class DecimalCommas {
         return TextValues.parseDouble(text, offset, length);
     }
 
+    /** With a point, and nothing between its thousands. */
+    private char[] asStated(String number) {
+        boolean comma = dialect.decimalMark() == Dialect.DecimalMark.COMMA;
+        String bare = (comma ? GROUPED_WITH_COMMA : GROUPED_WITH_POINT)
+                        .matcher(number)
+                        .matches()
+                ? number.replaceAll(comma ? "[.'\\h]" : "[,'\\h]", "")
+                : number;
+        if (comma && bare.contains(".")) {
+            throw TextValues.refuse(number, "has a point, and the decimal mark is a comma");
+        }
+        return (comma ? bare.replace(',', '.') : bare).toCharArray();
+    }
+
     private double parseWithComma(Sighting number) {
         if (!ONE_COMMA.matcher(number.text).matches()) {
-            throw TextValues.refuse(number.text, "is not a number, or has thousands separators");
+            throw TextValues.refuse(
+                    number.text, "is not a number, or has thousands separators" + dialect.advise(ADVICE));
         }
         if (first == null) {
             first = number;
@@ -45,7 +84,7 @@ final class DecimalCommas {
             String cause = sawPoint
                     ? " has a comma, but other numbers have a point"
                     : " could have a decimal comma or a thousands separator";
-            throw TextBody.fault(first.line, first.field, TextBody.quote(first.text) + cause);
+            throw TextBody.fault(first.line, first.field, TextBody.quote(first.text) + cause + dialect.advise(ADVICE));
         }
     }
 }

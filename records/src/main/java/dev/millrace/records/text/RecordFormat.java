@@ -42,9 +42,13 @@ public enum RecordFormat {
      * @throws MillraceException naming the place of the first fault
      */
     public EncodedRows parse(Schema schema, Bytes body) {
+        return parse(schema, body, Dialect.PLAIN);
+    }
+
+    public EncodedRows parse(Schema schema, Bytes body, Dialect dialect) {
         EncodedRows rows = switch (this) {
             case NDJSON -> NdjsonParser.parse(schema, body);
-            case CSV -> CsvParser.parse(schema, body);
+            case CSV -> CsvParser.parse(schema, body, dialect);
             case BINARY -> RowsChecker.check(schema, body);
         };
         if (schema.isTable()) {

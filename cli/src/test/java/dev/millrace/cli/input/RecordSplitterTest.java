@@ -1,4 +1,4 @@
-package dev.millrace.cli.client;
+package dev.millrace.cli.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,6 +8,7 @@ import dev.millrace.records.ColumnType;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
+import dev.millrace.records.text.Dialect;
 import dev.millrace.records.text.RecordFormat;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -68,8 +69,8 @@ class RecordSplitterTest {
     @Test
     void sendsWhatAPausedPipeHasGiven() throws IOException {
         try (PipedOutputStream writer = new PipedOutputStream()) {
-            RecordSplitter splitter =
-                    new RecordSplitter(new PipedInputStream(writer), SCHEMA, RecordFormat.NDJSON, true, 1000);
+            RecordSplitter splitter = new RecordSplitter(
+                    new PipedInputStream(writer), SCHEMA, RecordFormat.NDJSON, Dialect.PLAIN, true, 1000);
             writer.write("{}\n{\"k\"".getBytes(StandardCharsets.UTF_8));
             assertThat(text(splitter.next())).isEqualTo("{}\n");
             writer.write(":1}\n".getBytes(StandardCharsets.UTF_8));
@@ -97,7 +98,12 @@ class RecordSplitterTest {
     private static List<RecordSplitter.Piece> split(String input, RecordFormat format, int pieceBytes)
             throws IOException {
         RecordSplitter splitter = new RecordSplitter(
-                new ByteArrayInputStream(input.getBytes(StandardCharsets.UTF_8)), SCHEMA, format, false, pieceBytes);
+                new ByteArrayInputStream(input.getBytes(StandardCharsets.UTF_8)),
+                SCHEMA,
+                format,
+                Dialect.PLAIN,
+                false,
+                pieceBytes);
         List<RecordSplitter.Piece> pieces = new ArrayList<>();
         for (RecordSplitter.Piece piece = splitter.next(); piece != null; piece = splitter.next()) {
             pieces.add(piece);

@@ -1,22 +1,23 @@
-package dev.millrace.cli.client;
+package dev.millrace.cli.input;
 
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Schema;
 import dev.millrace.records.text.CsvLayout;
+import dev.millrace.records.text.Dialect;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Cuts NDJSON or CSV of any length into request bodies, at the ends of records. Each CSV body gets the header. It reads
- * no values: that is the node's job.
+ * Cuts NDJSON or CSV of any length into bodies, at the ends of records. Each CSV body gets the header. It reads no values.
  */
 final class RecordSplitter {
     private static final long LINGER_NANOS = 50_000_000;
@@ -35,6 +36,7 @@ final class RecordSplitter {
 
     private final InputStream in;
     private final Schema schema;
+    private final Dialect dialect;
     private final boolean csv;
     private final boolean live;
     private final int pieceBytes;
@@ -54,14 +56,21 @@ final class RecordSplitter {
     private long nextLine = 1;
 
     /** A live input, such as a pipe, may pause. Then what has come so far is not kept waiting. */
-    RecordSplitter(InputStream in, Schema schema, RecordFormat format, boolean live, int pieceBytes) {
+    RecordSplitter(InputStream in, Schema schema, RecordFormat format, Dialect dialect, boolean live, int pieceBytes) {
         this.in = in;
+        this.dialect = dialect;
         this.schema = schema;
         this.csv = format == RecordFormat.CSV;
         this.live = live;
         this.pieceBytes = pieceBytes;
         buffer = new byte[pieceBytes];
         awaitsHeader = csv;
+    }
+
+    /** The line that a message begins with, or 0. */
+    static long lineOf(String message) {
+        Matcher found = LINE_NUMBER.matcher(message);
+        return found.find() ? Long.parseLong(found.group(1)) : 0;
     }
 
     /** Null at the end of the input. */
@@ -121,7 +130,7 @@ final class RecordSplitter {
         while (whole > 0 && buffer[whole - 1] != '\n' && buffer[whole - 1] != '\r') {
             whole--;
         }
-        CsvLayout found = CsvLayout.of(schema, Bytes.of(buffer).slice(0, whole));
+        CsvLayout found = CsvLayout.of(schema, dialect, Bytes.of(buffer).slice(0, whole));
         if (found != null) {
             layout = found;
             header = Arrays.copyOf(buffer, found.headerBytes());

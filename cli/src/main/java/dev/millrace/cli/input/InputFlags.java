@@ -1,0 +1,108 @@
+package dev.millrace.cli.input;
+
+import dev.millrace.cli.CommandFailure;
+import dev.millrace.records.Schema;
+import dev.millrace.records.text.DateOrder;
+import dev.millrace.records.text.Dialect;
+import dev.millrace.records.text.Dialect.DecimalMark;
+import dev.millrace.records.text.EpochUnit;
+import dev.millrace.records.text.FileTimes;
+import dev.millrace.records.text.FileTimes.RepeatedHour;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that settle what a file leaves in doubt. */
+public final class InputFlags {
+    enum Format {
+        NDJSON,
+        CSV
+    }
+
+    @Option(
+            names = "--format",
+            paramLabel = "FORMAT",
+            description = "The input's: csv or ndjson. Default: by its name, or else its first character.")
+    @Nullable
+    Format format;
+
+    @Option(
+            names = "--null",
+            paramLabel = "MARK",
+            description = "What stands for no value in CSV, such as '?' or -999. It may be repeated.")
+    private List<String> nullMarks = new ArrayList<>();
+
+    @Option(
+            names = "--zone",
+            paramLabel = "ZONE",
+            description = "For times with no offset: UTC, +01:00 or a place such as Europe/Paris.")
+    private @Nullable ZoneId zone;
+
+    @Option(names = "--dates", paramLabel = "ORDER", description = "For dates such as 01/02/2027: dmy, mdy or ymd.")
+    private @Nullable DateOrder dateOrder;
+
+    @Option(
+            names = "--epoch",
+            paramLabel = "UNIT",
+            description = "For times that are numbers: s, ms, us or ns since 1970, or a spreadsheet's days.")
+    private @Nullable EpochUnit epochUnit;
+
+    @Option(
+            names = "--repeated-hour",
+            paramLabel = "WHICH",
+            description =
+                    "For the hour that comes twice when the clocks go back: first, second, or infer from the rows' order.")
+    private @Nullable RepeatedHour repeatedHour;
+
+    @Option(
+            names = "--decimal",
+            paramLabel = "MARK",
+            description = "point or comma. The other may then separate thousands.")
+    private @Nullable DecimalMark decimalMark;
+
+    @Option(
+            names = "--column",
+            paramLabel = "COLUMN=FIELD",
+            description =
+                    "Where a column is in the file: a field's name, or a place such as '#1'. Name a time's column twice to join a date and a time of day.")
+    private List<String> sources = new ArrayList<>();
+
+    @Option(names = "--skip-unknown", description = "Leave out the fields that are not columns.")
+    boolean skipsUnknown;
+
+    /** For one file. A {@code --column} that is for another of the command's files is left out. */
+    Dialect dialectFor(Schema schema) {
+        List<Dialect.Source> own =
+                sources().filter(source -> has(schema, source)).toList();
+        return new Dialect(
+                Set.copyOf(nullMarks), decimalMark, own, new FileTimes(zone, dateOrder, epochUnit, repeatedHour));
+    }
+
+    /** Refuses a {@code --column} that none of the command's streams has. */
+    public void checkColumns(List<Schema> schemas) {
+        for (Dialect.Source source : sources().toList()) {
+            if (schemas.stream().noneMatch(schema -> has(schema, source))) {
+                throw new CommandFailure("--column names " + source.column() + ", and there is no such column");
+            }
+        }
+    }
+
+    private Stream<Dialect.Source> sources() {
+        return sources.stream().map(text -> {
+            String[] parts = text.split("=", 2);
+            if (parts.length < 2) {
+                throw new CommandFailure("--column takes COLUMN=FIELD, and not '" + text + "'");
+            }
+            return new Dialect.Source(parts[0], parts[1]);
+        });
+    }
+
+    private static boolean has(Schema schema, Dialect.Source source) {
+        return schema.columns().stream()
+                .anyMatch(column -> column.name().written().equalsIgnoreCase(source.column()));
+    }
+}

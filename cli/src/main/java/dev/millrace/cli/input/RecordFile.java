@@ -1,0 +1,177 @@
+package dev.millrace.cli.input;
+
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.EncodedRows;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.Schema;
+import dev.millrace.records.text.DateOrder;
+import dev.millrace.records.text.Dialect;
+import dev.millrace.records.text.FileTimes;
+import dev.millrace.records.text.RecordFormat;
+import java.io.BufferedInputStream;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file or standard input, as parts of some megabytes in their order. A few parts are read ahead on other threads.
+ *
+ * @param <T> what is made of each part's rows, on the thread that parsed them
+ */
+public final class RecordFile<T> implements AutoCloseable {
+    private static final int PART_BYTES = 4 << 20;
+    private static final int MOST_READ_AHEAD = 6;
+    private static final int BUFFER_BYTES = 1 << 16;
+
+    /** The checksum is of the part's text. */
+    public record Part<T>(T content, int rowCount, long firstLine, int checksum) {}
+
+    private final InputStream in;
+    private final @Nullable FileChannel regularFile;
+    private final Schema schema;
+    private final RecordFormat format;
+    private final RecordSplitter splitter;
+    private final Function<EncodedRows, T> prepare;
+    private final Deque<CompletableFuture<Part<T>>> ahead = new ArrayDeque<>();
+    private Dialect dialect;
+    private boolean begun;
+    private boolean ended;
+
+    /** Opens a file, or standard input for null or "-". */
+    public RecordFile(@Nullable Path path, Schema stream, InputFlags flags, Function<EncodedRows, T> prepare)
+            throws IOException {
+        this.prepare = prepare;
+        String name = path == null ? "-" : path.toString().toLowerCase(Locale.ROOT);
+        InputStream raw = open(path);
+        regularFile = isRegular(path) ? ((FileInputStream) raw).getChannel() : null;
+        in = new BufferedInputStream(name.endsWith(".gz") ? new GZIPInputStream(raw, BUFFER_BYTES) : raw);
+        schema = flags.skipsUnknown
+                ? new Schema(stream.columns(), true, stream.version(), stream.key(), stream.watermark())
+                : stream;
+        dialect = flags.dialectFor(schema);
+        format = isCsv(flags, name) ? RecordFormat.CSV : RecordFormat.NDJSON;
+        splitter = new RecordSplitter(in, schema, format, dialect, regularFile == null, PART_BYTES);
+    }
+
+    static InputStream open(@Nullable Path path) throws IOException {
+        return path == null || path.toString().equals("-") ? System.in : new FileInputStream(path.toFile());
+    }
+
+    /** Whether it is cut into the same parts each time, as a pipe is not. */
+    public static boolean isRegular(@Nullable Path path) {
+        return path != null && !path.toString().equals("-") && Files.isRegularFile(path);
+    }
+
+    /**
+     * Null at the end.
+     *
+     * @throws MillraceException naming the file's line, if the part has a bad record
+     */
+    public @Nullable Part<T> next() throws IOException {
+        int wanted = regularFile == null || times().needsFileOrder()
+                ? 1
+                : Math.min(MOST_READ_AHEAD, Runtime.getRuntime().availableProcessors());
+        while (!ended && ahead.size() < wanted) {
+            readAhead();
+        }
+        try {
+            return ahead.isEmpty() ? null : ahead.remove().join();
+        } catch (CompletionException failure) {
+            throw failure.getCause() instanceof MillraceException error ? error : failure;
+        }
+    }
+
+    /** From 0 to 1, or NaN for a pipe. */
+    public double shareRead() throws IOException {
+        return regularFile == null ? Double.NaN : (double) regularFile.position() / Math.max(1, regularFile.size());
+    }
+
+    @Override
+    public void close() throws IOException {
+        in.close();
+    }
+
+    private boolean isCsv(InputFlags flags, String name) throws IOException {
+        if (flags.format != null) {
+            return flags.format == InputFlags.Format.CSV;
+        } else if (name.matches(".*\\.([ct]sv|(nd)?json|jsonl)(\\.gz)?")) {
+            return name.matches(".*sv(\\.gz)?");
+        }
+        in.mark(BUFFER_BYTES);
+        int first = in.read();
+        // Past white space, and the bytes of a byte order mark.
+        for (int count = 1; count < BUFFER_BYTES && (Character.isWhitespace(first) || first > 0x7F); count++) {
+            first = in.read();
+        }
+        in.reset();
+        return first != '{' && first != '[';
+    }
+
+    private void readAhead() throws IOException {
+        try {
+            RecordSplitter.Piece piece = splitter.next();
+            ended = piece == null;
+            if (piece != null) {
+                if (!begun) {
+                    begun = true;
+                    settleDateOrder(piece);
+                }
+                ahead.add(CompletableFuture.supplyAsync(() -> parse(piece)));
+            }
+        } catch (MillraceException error) {
+            ended = true;
+            ahead.add(CompletableFuture.failedFuture(error));
+        }
+    }
+
+    /** A day past the 12th shows the order of all the file's dates, if it comes in the first part. */
+    private void settleDateOrder(RecordSplitter.Piece piece) {
+        if (!times().hasOrder()
+                && schema.types().contains(ColumnType.TIMESTAMP)
+                && DateOrder.mayMatterIn(piece.body())) {
+            long dayFirst = linesRead(piece, DateOrder.DMY);
+            long monthFirst = linesRead(piece, DateOrder.MDY);
+            if (dayFirst != monthFirst) {
+                dialect = dialect.withTimes(times().withOrder(dayFirst > monthFirst ? DateOrder.DMY : DateOrder.MDY));
+            }
+        }
+    }
+
+    private long linesRead(RecordSplitter.Piece piece, DateOrder order) {
+        try {
+            format.parse(schema, piece.body(), dialect.withTimes(times().toTry(order)));
+            return Long.MAX_VALUE;
+        } catch (MillraceException error) {
+            return RecordSplitter.lineOf(error.getMessage());
+        }
+    }
+
+    private Part<T> parse(RecordSplitter.Piece piece) {
+        try {
+            EncodedRows rows = format.parse(schema, piece.body(), dialect);
+            return new Part<>(
+                    prepare.apply(rows),
+                    rows.rowCount(),
+                    piece.firstLine(),
+                    piece.body().checksum());
+        } catch (MillraceException error) {
+            throw new MillraceException(error.code(), piece.locate(error.getMessage()));
+        }
+    }
+
+    private FileTimes times() {
+        return Objects.requireNonNull(dialect.fileTimes());
+    }
+}

@@ -1,0 +1,147 @@
+package dev.millrace.cli.run;
+
+import dev.millrace.records.Column;
+import dev.millrace.records.ColumnBatch;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.ColumnVector;
+import dev.millrace.records.EncodedRows;
+import dev.millrace.records.Name;
+import dev.millrace.records.Schema;
+import dev.millrace.records.Watermark;
+import dev.millrace.records.encoding.RowsReader;
+import dev.millrace.records.encoding.RowsWriter;
+import dev.millrace.records.wire.Bytes;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * When a stream's rows are taken to arrive: at the file's own {@code accepted_at}, as a log that was read back has it, or else
+ * at the time in one of the stream's columns. A row with neither arrives with its neighbour in the file.
+ */
+final class Arrivals {
+    static final long NO_TIME = -1;
+    static final int NO_COLUMN = -1;
+
+    /**
+     * Some rows in order of arrival, as blocks with each row's arrival in the column after the stream's own.
+     *
+     * @param first NO_TIME if none has a time
+     * @param byLog whether any has an {@code accepted_at} of its own
+     */
+    record Sorted(List<Bytes> blocks, long first, long last, boolean byLog) {}
+
+    final Script.Source source;
+    final int timeColumn;
+    private final Schema fileSchema;
+
+    /** @param chosen the column's name, if the user gave one */
+    Arrivals(Script.Source source, @Nullable String chosen) {
+        this.source = source;
+        Schema schema = source.schema();
+        timeColumn = schema.isTable() ? NO_COLUMN : timeColumnOf(schema, chosen);
+        fileSchema = schema.plus(new Column(Name.unquoted("accepted_at"), ColumnType.TIMESTAMP))
+                .plus(new Column(Name.unquoted("_offset"), ColumnType.BIGINT));
+    }
+
+    @Nullable
+    String timeColumnName() {
+        return timeColumn == NO_COLUMN
+                ? null
+                : source.schema().columns().get(timeColumn).name().written();
+    }
+
+    Schema fileSchema() {
+        return fileSchema;
+    }
+
+    /** The stream's columns, and then the arrival. */
+    List<ColumnType> blockTypes() {
+        return fileSchema.types().subList(0, arrivalColumn() + 1);
+    }
+
+    int arrivalColumn() {
+        return source.schema().columns().size();
+    }
+
+    /** Rows of the same time keep their order. Any thread may call this. */
+    Sorted sort(EncodedRows rows) {
+        List<ColumnBatch> batches = decode(rows);
+        long[] times = new long[rows.rowCount()];
+        boolean byLog = false;
+        for (int row = 0; row < times.length; row++) {
+            ColumnBatch batch = batches.get(row / ColumnBatch.MAX_ROWS);
+            long logged = timeIn(batch, arrivalColumn(), row % ColumnBatch.MAX_ROWS);
+            byLog |= logged != NO_TIME;
+            times[row] = logged != NO_TIME ? logged : timeIn(batch, timeColumn, row % ColumnBatch.MAX_ROWS);
+        }
+        long previous =
+                Arrays.stream(times).filter(time -> time != NO_TIME).findFirst().orElse(NO_TIME);
+        for (int row = 0; row < times.length; row++) {
+            previous = times[row] == NO_TIME ? previous : times[row];
+            times[row] = previous;
+            ColumnVector arrivals = batches.get(row / ColumnBatch.MAX_ROWS).column(arrivalColumn());
+            arrivals.longs[row % ColumnBatch.MAX_ROWS] = previous;
+        }
+        batches.forEach(batch -> batch.column(arrivalColumn()).mayHaveNulls = false);
+        int[] order = IntStream.range(0, times.length).toArray();
+        IntArrays.mergeSort(order, (one, other) -> Long.compare(times[one], times[other]));
+        return order.length == 0
+                ? new Sorted(List.of(), NO_TIME, NO_TIME, false)
+                : new Sorted(encode(batches, order), times[order[0]], times[order[order.length - 1]], byLog);
+    }
+
+    private static int timeColumnOf(Schema schema, @Nullable String chosen) {
+        int[] times = IntStream.range(0, schema.columns().size())
+                .filter(column -> schema.columns().get(column).type() == ColumnType.TIMESTAMP)
+                .toArray();
+        for (int column : times) {
+            if (schema.columns().get(column).name().written().equalsIgnoreCase(chosen)) {
+                return column;
+            }
+        }
+        Watermark watermark = schema.watermark();
+        return watermark != null ? watermark.column() : times.length == 1 ? times[0] : NO_COLUMN;
+    }
+
+    /** The log's clock cannot stand before 1970. */
+    private static long timeIn(ColumnBatch batch, int column, int row) {
+        return column == NO_COLUMN || batch.column(column).isNull(row)
+                ? NO_TIME
+                : Math.max(NO_TIME, batch.column(column).longs[row]);
+    }
+
+    /** Every batch but the last is full, since the parsers fill every chunk but the last. */
+    private List<ColumnBatch> decode(EncodedRows rows) {
+        RowsReader reader = new RowsReader(blockTypes());
+        reader.reset(rows.bytes());
+        boolean[] all = new boolean[arrivalColumn() + 1];
+        Arrays.fill(all, true);
+        List<ColumnBatch> batches = new ArrayList<>();
+        for (ColumnBatch batch = new ColumnBatch(blockTypes());
+                reader.next(batch, all);
+                batch = new ColumnBatch(blockTypes())) {
+            batches.add(batch);
+        }
+        return batches;
+    }
+
+    private List<Bytes> encode(List<ColumnBatch> batches, int[] order) {
+        List<Bytes> blocks = new ArrayList<>();
+        RowsWriter writer = new RowsWriter(blockTypes());
+        for (int place = 0; place < order.length; place++) {
+            Rows.copy(
+                    batches.get(order[place] / ColumnBatch.MAX_ROWS),
+                    order[place] % ColumnBatch.MAX_ROWS,
+                    arrivalColumn() + 1,
+                    writer);
+            if (writer.rowCount() == SortedRun.BLOCK_ROWS || place == order.length - 1) {
+                blocks.add(writer.finish().bytes());
+            }
+        }
+        return blocks;
+    }
+}

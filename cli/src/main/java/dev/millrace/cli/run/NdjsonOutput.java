@@ -1,0 +1,37 @@
+package dev.millrace.cli.run;
+
+import com.fasterxml.jackson.core.SerializableString;
+import dev.millrace.cli.client.JsonText;
+import dev.millrace.cli.client.WindowText;
+import dev.millrace.records.text.JsonValues;
+import dev.millrace.records.wire.ByteReader;
+import java.io.PrintWriter;
+
+/** One line for each window, as a subscription gives them. */
+final class NdjsonOutput implements Output {
+    private final PrintWriter out;
+
+    NdjsonOutput(PrintWriter out) {
+        this.out = out;
+    }
+
+    @Override
+    public void write(ResultWindow window) {
+        SerializableString[] names =
+                JsonValues.fieldNames(window.shape().query().columnNames());
+        out.print(JsonText.of(json -> {
+            WindowText.startWindow(window.shape().name(), window.start(), window.end(), window.partial(), json);
+            json.writeArrayFieldStart("rows");
+            ByteReader values = new ByteReader(window.rows());
+            for (int row = 0; row < window.rowCount(); row++) {
+                JsonValues.writeResultRow(names, values, json);
+            }
+            json.writeEndArray();
+            json.writeEndObject();
+            json.writeRaw('\n');
+        }));
+    }
+
+    @Override
+    public void finish() {}
+}

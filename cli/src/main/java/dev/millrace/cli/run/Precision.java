@@ -1,0 +1,62 @@
+package dev.millrace.cli.run;
+
+import dev.millrace.engine.time.WindowGrid;
+import dev.millrace.sql.Statement;
+import dev.millrace.sql.plan.AlarmRule;
+import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.QueryPlan;
+import java.util.ArrayList;
+import java.util.List;
+
+/** How finely a replay must keep its rows' arrivals apart. Ticks of many rows are much cheaper than one for each instant. */
+final class Precision {
+    /** A multiple of every window's grain that is not worth keeping apart from longer ones. */
+    private static final long COARSEST_MS = 86_400_000;
+
+    private Precision() {}
+
+    /** The rows within one multiple of this can be accepted together, at the last one's time, with no result changed. */
+    static long grainMs(List<ResultShape> shapes) {
+        return shapes.stream().mapToLong(shape -> grainOf(shape.query())).reduce(COARSEST_MS, WindowGrid::commonGrain);
+    }
+
+    /** Whether its results mean nothing unless the rows have times. */
+    static boolean needsTimes(QueryPlan plan) {
+        if (!(plan instanceof QueryPlan.Alarm alarm) || plan.source() instanceof QueryPlan.Windowed) {
+            return plan.source() instanceof QueryPlan.Windowed;
+        }
+        return !(alarm.rule() instanceof AlarmRule.OnCondition rule)
+                || rule.raise().holdMs() + rule.clear().holdMs() > 0;
+    }
+
+    private static long grainOf(Statement.CreateQuery query) {
+        QueryPlan plan = query.plan();
+        if (readsArrival(query)) {
+            return 1;
+        } else if (plan.source() instanceof QueryPlan.Windowed) {
+            return WindowGrid.of(plan).grainMs();
+        } else if (plan instanceof QueryPlan.Alarm alarm) {
+            AlarmRule.Measured measured = alarm.rule().measured();
+            return measured != null && measured.watermark().followsData() ? COARSEST_MS : 1;
+        }
+        return COARSEST_MS;
+    }
+
+    private static boolean readsArrival(Statement.CreateQuery query) {
+        List<Expr> overRecords = new ArrayList<>(List.of(query.plan().filter()));
+        if (query.plan().source() instanceof QueryPlan.Windowed windowed) {
+            overRecords.addAll(windowed.keys());
+            windowed.aggregates().forEach(aggregate -> overRecords.add(aggregate.argument()));
+        } else {
+            overRecords.addAll(query.plan().outputs());
+        }
+        return overRecords.stream()
+                .anyMatch(expr -> reads(expr, query.schema().columns().size()));
+    }
+
+    private static boolean reads(Expr expr, int column) {
+        return expr instanceof Expr.Call call
+                ? call.operands().stream().anyMatch(argument -> reads(argument, column))
+                : expr instanceof Expr.Input input && input.index() == column;
+    }
+}

@@ -1,0 +1,195 @@
+package dev.millrace.cli.run;
+
+import dev.millrace.engine.Engine;
+import dev.millrace.engine.Lane;
+import dev.millrace.engine.MegaGraph;
+import dev.millrace.engine.QueryStop;
+import dev.millrace.engine.RegisteredQuery;
+import dev.millrace.engine.ResultBlock;
+import dev.millrace.engine.WindowNote;
+import dev.millrace.engine.table.Table;
+import dev.millrace.engine.table.TableChange;
+import dev.millrace.engine.table.Tables;
+import dev.millrace.records.Limits;
+import dev.millrace.records.Name;
+import dev.millrace.records.Watermark;
+import dev.millrace.records.wire.Codec;
+import dev.millrace.sql.Statement;
+import dev.millrace.sql.plan.AlarmRule;
+import dev.millrace.sql.plan.QueryPlan;
+import dev.millrace.sql.plan.Timing;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** The engine on one thread, with the files' times for the log's clock. */
+final class Replay {
+    /** Past the end of any window that has a row, whatever its stream's delay. */
+    private static final long BEYOND_WINDOWS_MS = 4 * Limits.MAX_SIZE_MS;
+
+    private final Script script;
+    private final List<Statement.CreateQuery> queries;
+    private final List<StreamClock> streams;
+    private final Consumer<ResultWindow> results;
+    private final MegaGraph graph = Engine.newGraph(1);
+    private final Map<Lane, LaneRun> lanes = new EnumMap<>(Lane.class);
+    private final List<RegisteredQuery> registered = new ArrayList<>();
+    private final List<ResultShape> shapes;
+    private final Map<String, Table> tables = new HashMap<>();
+
+    /** The silence alarms that expect each table's keys. */
+    private final Map<String, List<Long>> rosters = new HashMap<>();
+
+    private final long endsAt;
+
+    /**
+     * @param streams for each of the script's sources
+     * @param endsAt the instant after the last that the files speak for
+     */
+    Replay(
+            Script script,
+            List<ResultShape> shapes,
+            List<StreamClock> streams,
+            long startsAt,
+            long endsAt,
+            Consumer<ResultWindow> results) {
+        this.script = script;
+        this.shapes = shapes;
+        this.streams = streams;
+        this.endsAt = endsAt;
+        this.results = results;
+        queries = shapes.stream().map(ResultShape::query).toList();
+        queries.forEach(query -> register(query, startsAt));
+        for (Script.Source source : script.sources()) {
+            if (source.schema().isTable()) {
+                use(source.name(), Table.empty(source.schema()));
+            }
+        }
+        for (Statement.WriteRows write : script.writes()) {
+            change(write.name(), new TableChange(0, write.rows(), new int[0], write.kept()));
+        }
+    }
+
+    /** Ticks come in order of time. */
+    void take(Timeline.Tick tick, long acceptedAt) {
+        if (tick.source().schema().isTable()) {
+            change(
+                    tick.source().name(),
+                    TableChange.of(Math.max(0, tick.last()), tick.rows().bytes()));
+            return;
+        }
+        List<MegaGraph.Fold> folds = new ArrayList<>(lanes.size());
+        lanes.values().forEach(lane -> folds.add(lane.foldFor(acceptedAt)));
+        StreamClock stream = streams.get(tick.source().id());
+        graph.fold(stream.accept(tick, acceptedAt), new Tables(tables), folds);
+        if (stream.tick(acceptedAt)) {
+            announce(stream, acceptedAt + 1);
+        }
+    }
+
+    /** Queries give their open windows. Alarms stop where the files do, or else every key would fall silent there. */
+    void finish(Consumer<String> notes, Consumer<String> stops) {
+        moveWatermarks(endsAt, endsAt);
+        // A shard forgets what became of a query when it ends, so that is read first, too.
+        lanes.values().forEach(lane -> lane.reach(endsAt));
+        Map<Long, QueryStop> stopped = new TreeMap<>();
+        Map<Long, Long> faults = new TreeMap<>();
+        gatherTroubles(stopped, faults);
+        for (RegisteredQuery query : registered) {
+            if (query.isAlarm()) {
+                laneOf(query.lane()).shard.end(query.id(), endsAt + lagOf(query.wholePlan()));
+            }
+        }
+        long far = endsAt + BEYOND_WINDOWS_MS;
+        moveWatermarks(far, far);
+        lanes.values().forEach(lane -> lane.reach(far + BEYOND_WINDOWS_MS));
+        gatherTroubles(stopped, faults);
+        faults.forEach((id, count) -> notes.accept(nameOf(id) + ": NULLs from division by zero or overflow: " + count));
+        stopped.forEach((id, stop) -> stops.accept(nameOf(id) + " stopped early: " + stop.message()));
+    }
+
+    private void gatherTroubles(Map<Long, QueryStop> stopped, Map<Long, Long> faults) {
+        for (LaneRun lane : lanes.values()) {
+            lane.shard.stops().forEach(stop -> stopped.put(stop.queryId(), stop));
+            faults.putAll(lane.shard.arithmeticFaults());
+        }
+    }
+
+    private void register(Statement.CreateQuery create, long startsAt) {
+        QueryPlan plan = create.plan();
+        Watermark rule = Timing.of(plan).watermark();
+        RegisteredQuery query = new RegisteredQuery(
+                registered.size(),
+                script.source(create.stream()).id(),
+                create.schema().version(),
+                Lane.of(plan),
+                0,
+                startsAt,
+                Codec.of(QueryPlan.class).encode(plan).toArray(),
+                false,
+                rule != null && rule.followsData() ? 0 : startsAt);
+        registered.add(query);
+        graph.add(query);
+        laneOf(query.lane()).shard.add(query);
+        AlarmRule.Roster roster = AlarmRule.Roster.of(plan);
+        if (roster != null) {
+            rosters.computeIfAbsent(roster.table(), table -> new ArrayList<>()).add(query.id());
+        }
+    }
+
+    private LaneRun laneOf(Lane lane) {
+        return lanes.computeIfAbsent(lane, unused -> new LaneRun(lane, graph, this::give));
+    }
+
+    private void change(Name table, TableChange change) {
+        use(table, Objects.requireNonNull(tables.get(table.key())).with(change));
+    }
+
+    private void use(Name name, Table table) {
+        tables.put(name.key(), table);
+        if (rosters.containsKey(name.key())) {
+            laneOf(Lane.ALERTS).shard.useTable(table, rosters.get(name.key()));
+        }
+    }
+
+    private void moveWatermarks(long time, long watermark) {
+        for (StreamClock stream : streams) {
+            if (stream.moveTo(watermark)) {
+                announce(stream, time);
+            }
+        }
+    }
+
+    private void announce(StreamClock stream, long time) {
+        lanes.values().forEach(lane -> lane.shard.moveWatermark(stream.source.id(), time, stream.watermark()));
+    }
+
+    /** How far an alarm's own time runs behind the log's clock. */
+    private static long lagOf(QueryPlan plan) {
+        AlarmRule.Measured measured = ((QueryPlan.Alarm) plan).rule().measured();
+        Watermark rule =
+                measured != null ? measured.watermark() : Timing.of(plan).watermark();
+        return rule == null || rule.followsData() ? 0 : rule.delayMs();
+    }
+
+    private void give(ResultBlock block) {
+        for (int window = 0; window < block.windowCount(); window++) {
+            int id = (int) block.queryIds()[window];
+            ResultShape shape = shapes.get(id);
+            WindowNote bounds = block.describe(window, shape.sizeMs());
+            boolean partial =
+                    shape.hasWindows() && (bounds.start() < registered.get(id).completeFrom() || bounds.end() > endsAt);
+            results.accept(new ResultWindow(
+                    shape, bounds.start(), bounds.end(), partial, block.rowCounts()[window], block.rowsOf(window)));
+        }
+    }
+
+    private String nameOf(long queryId) {
+        return queries.get((int) queryId).name().written();
+    }
+}

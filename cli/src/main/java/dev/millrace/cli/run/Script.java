@@ -1,0 +1,91 @@
+package dev.millrace.cli.run;
+
+import dev.millrace.cli.CommandFailure;
+import dev.millrace.records.Name;
+import dev.millrace.records.Schema;
+import dev.millrace.sql.SqlCompiler;
+import dev.millrace.sql.Statement;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What a file of statements defines, as it stands after the last of them. */
+final class Script {
+    /** A stream or a table. */
+    record Source(int id, Name name, Schema schema) {}
+
+    private final Map<String, Source> sources = new LinkedHashMap<>();
+    private final Map<String, Statement.CreateQuery> queries = new LinkedHashMap<>();
+    private final List<Statement.WriteRows> writes = new ArrayList<>();
+
+    Script(String text) {
+        SqlCompiler.compile(text, name -> null).forEach(this::apply);
+    }
+
+    List<Source> sources() {
+        return List.copyOf(sources.values());
+    }
+
+    Source source(Name name) {
+        return Objects.requireNonNull(sources.get(name.key()));
+    }
+
+    @Nullable
+    Source findSource(String name) {
+        return Name.find(sources, name);
+    }
+
+    List<Statement.WriteRows> writes() {
+        return writes;
+    }
+
+    /** With no names, all of them. */
+    List<Statement.CreateQuery> queries(List<String> names) {
+        if (queries.isEmpty()) {
+            throw new CommandFailure("the statements create no query or alarm");
+        }
+        return names.isEmpty()
+                ? List.copyOf(queries.values())
+                : names.stream().map(this::query).distinct().toList();
+    }
+
+    private Statement.CreateQuery query(String name) {
+        Statement.CreateQuery query = Name.find(queries, name);
+        if (query == null) {
+            throw new CommandFailure("the statements create no query named " + name);
+        }
+        return query;
+    }
+
+    private void apply(Statement statement) {
+        if (statement instanceof Statement.CreateStream create) {
+            Source source = new Source(sources.size(), create.name(), create.schema());
+            Source before = sources.putIfAbsent(create.name().key(), source);
+            checkFree(before == null || before.schema.equals(create.schema()), create.name(), statement);
+        } else if (statement instanceof Statement.AlterStream alter) {
+            Source before = source(alter.name());
+            sources.put(alter.name().key(), new Source(before.id, before.name, alter.after()));
+        } else if (statement instanceof Statement.CreateQuery create) {
+            Statement.CreateQuery before = queries.put(create.name().key(), create);
+            checkFree(
+                    before == null || create.replaces() || before.text().equals(create.text()),
+                    create.name(),
+                    statement);
+        } else if (statement instanceof Statement.DropQuery drop) {
+            queries.remove(drop.name().key());
+        } else if (statement instanceof Statement.WriteRows write) {
+            writes.add(write);
+        } else {
+            throw new CommandFailure("line " + statement.line() + ": this statement needs a cluster");
+        }
+    }
+
+    private static void checkFree(boolean free, Name name, Statement statement) {
+        if (!free) {
+            throw new CommandFailure("line " + statement.line() + ": " + name.written() + " is already defined");
+        }
+    }
+}

@@ -1,0 +1,110 @@
+package dev.millrace.cli.run;
+
+import dev.millrace.records.ColumnBatch;
+import dev.millrace.records.Invariants;
+import dev.millrace.records.encoding.RowsReader;
+import dev.millrace.records.encoding.RowsWriter;
+import dev.millrace.records.wire.Bytes;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.util.Arrays;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stretch of the scratch file whose rows are in order of arrival, and a place in it. It holds one block in memory while it
+ * is being read, and none before or after.
+ *
+ * <pre>(length of a block, 4 bytes | the block)*</pre>
+ */
+final class SortedRun {
+    static final int BLOCK_ROWS = 1024;
+
+    /** A table's change is in force for the records of the same instant. Other ties go by the order of the files' rows. */
+    static final Comparator<SortedRun> BY_NEXT_ROW = (one, other) -> {
+        if (one.nextTime != other.nextTime) {
+            return Long.compare(one.nextTime, other.nextTime);
+        }
+        return one.isOfTable() != other.isOfTable()
+                ? (one.isOfTable() ? -1 : 1)
+                : Long.compare(one.position, other.position);
+    };
+
+    final Arrivals arrivals;
+    private final FileChannel scratch;
+    private long position;
+    private long end;
+    private long lastTime;
+    private long nextTime;
+    private @Nullable ColumnBatch block;
+    private int row;
+
+    SortedRun(Arrivals arrivals, FileChannel scratch, long firstTime) throws IOException {
+        this.arrivals = arrivals;
+        this.scratch = scratch;
+        position = scratch.position();
+        nextTime = firstTime;
+    }
+
+    boolean mayGoOnWith(Arrivals.Sorted rows) {
+        return rows.first() >= lastTime;
+    }
+
+    /** Only the newest run can grow. */
+    void append(Arrivals.Sorted rows) throws IOException {
+        for (Bytes encoded : rows.blocks()) {
+            ByteBuffer[] parts = {ByteBuffer.allocate(Integer.BYTES).putInt(0, encoded.length()), encoded.asBuffer()};
+            while (parts[1].hasRemaining()) {
+                scratch.write(parts);
+            }
+        }
+        end = scratch.position();
+        lastTime = rows.last();
+    }
+
+    boolean isSpent() {
+        return block == null && position == end;
+    }
+
+    long nextTime() {
+        return nextTime;
+    }
+
+    /** Moves at least one row, and at most a block, of those that arrive by this time. Returns when the last of them does. */
+    long moveRows(long through, RowsWriter into) throws IOException {
+        ColumnBatch rows = block != null ? block : readBlock(new ColumnBatch(arrivals.blockTypes(), BLOCK_ROWS));
+        long[] times = rows.column(arrivals.arrivalColumn()).longs;
+        do {
+            Rows.copy(rows, row++, arrivals.arrivalColumn(), into);
+        } while (row < rows.rowCount() && times[row] <= through);
+        long last = times[row - 1];
+        block = row < rows.rowCount() ? rows : position < end ? readBlock(rows) : null;
+        nextTime = block == null ? Long.MAX_VALUE : times[row];
+        return last;
+    }
+
+    private boolean isOfTable() {
+        return arrivals.source.schema().isTable();
+    }
+
+    private ColumnBatch readBlock(ColumnBatch into) throws IOException {
+        RowsReader reader = new RowsReader(arrivals.blockTypes());
+        reader.reset(Bytes.of(read(read(Integer.BYTES).getInt(0)).array()));
+        boolean[] all = new boolean[into.columnCount()];
+        Arrays.fill(all, true);
+        reader.next(into, all);
+        row = 0;
+        return into;
+    }
+
+    private ByteBuffer read(int length) throws IOException {
+        ByteBuffer bytes = ByteBuffer.allocate(length);
+        while (bytes.hasRemaining()) {
+            int count = scratch.read(bytes, position);
+            Invariants.check(count > 0, "the scratch file keeps what was written to it");
+            position += count;
+        }
+        return bytes;
+    }
+}

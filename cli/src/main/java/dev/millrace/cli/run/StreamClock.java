@@ -1,0 +1,69 @@
+package dev.millrace.cli.run;
+
+import dev.millrace.engine.LoggedRows;
+import dev.millrace.engine.time.DataClock;
+import dev.millrace.engine.time.StampSummary;
+import dev.millrace.engine.time.Stamps;
+import dev.millrace.records.Watermark;
+import org.jspecify.annotations.Nullable;
+
+/** One stream's offsets and watermark, which in a cluster are the sequencer's to keep. */
+final class StreamClock {
+    private static final int[] NONE_SKIPPED = {};
+
+    final Script.Source source;
+    private final @Nullable Watermark rule;
+
+    /** Null unless the watermark follows stamps that can be out of order, since the rows arrive by another time. */
+    private final @Nullable DataClock disordered;
+
+    private long offset;
+    private long lateRows;
+    private long watermark;
+
+    /** @param inStampOrder whether the rows arrive at the times in the watermark's column */
+    StreamClock(Script.Source source, boolean inStampOrder) {
+        this.source = source;
+        rule = source.schema().watermark();
+        disordered = rule != null && rule.followsData() && !inStampOrder ? new DataClock(rule) : null;
+    }
+
+    LoggedRows accept(Timeline.Tick tick, long acceptedAt) {
+        long inForce = rule == null || rule.followsData() ? watermark : rule.behind(tick.first());
+        LoggedRows rows = new LoggedRows(
+                source.id(), source.schema(), acceptedAt, offset, tick.rows().bytes(), NONE_SKIPPED, inForce);
+        offset += tick.rows().rowCount();
+        Stamps stamps = Stamps.of(source.schema(), tick.rows());
+        if (stamps != null) {
+            lateRows += stamps.countLate(acceptedAt, inForce);
+            StampSummary summary = disordered == null ? null : stamps.summarize(acceptedAt);
+            if (disordered != null && summary != null) {
+                disordered.observe(summary);
+            }
+        }
+        return rows;
+    }
+
+    /** Returns whether a watermark that follows the data has moved with the tick. */
+    boolean tick(long acceptedAt) {
+        if (disordered != null) {
+            disordered.tick(acceptedAt);
+            return moveTo(disordered.watermark());
+        }
+        return rule != null && moveTo(rule.behind(acceptedAt));
+    }
+
+    boolean moveTo(long time) {
+        boolean moves = rule != null && rule.followsData() && time > watermark;
+        watermark = moves ? time : watermark;
+        return moves;
+    }
+
+    long watermark() {
+        return watermark;
+    }
+
+    long lateRows() {
+        return lateRows;
+    }
+}

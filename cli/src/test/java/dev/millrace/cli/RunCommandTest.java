@@ -1,0 +1,178 @@
+package dev.millrace.cli;
+
+import static dev.millrace.cli.CommandsTest.assertFails;
+import static dev.millrace.cli.CommandsTest.run;
+import static dev.millrace.cli.CommandsTest.succeed;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.cli.CommandsTest.Outcome;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RunCommandTest {
+    private static final String READINGS = "CREATE STREAM r (ts TIMESTAMP, k INT, v DOUBLE%s);\n";
+    private static final List<String> WATERMARKS = List.of(
+            "",
+            ", WATERMARK FOR ts AS ts - INTERVAL '2' SECOND",
+            ", WATERMARK FOR ts AS accepted_at - INTERVAL '2' SECOND");
+
+    @TempDir
+    Path dir;
+
+    @Test
+    void windowsAreTheSameOnEveryClockAndInAnyOrderOfRows() throws IOException {
+        Random random = new Random(1);
+        List<String> rows = new ArrayList<>();
+        Map<Long, long[]> byMinute = new TreeMap<>();
+        // Over one part, so that the rows of several runs are merged.
+        for (int row = 0; row < 300_000; row++) {
+            long time = 1_700_000_000_000L + random.nextInt(3_600_000);
+            int value = random.nextInt(100);
+            rows.add(time + ",1," + value);
+            long[] totals = byMinute.computeIfAbsent(time / 60_000, minute -> new long[2]);
+            totals[0]++;
+            totals[1] += value;
+        }
+        String data = write("data.csv", "ts,k,v\n" + String.join("\n", rows));
+        List<String> expected = byMinute.values().stream()
+                .map(totals -> totals[0] + "," + totals[1] + ".0")
+                .toList();
+        for (String watermark : WATERMARKS) {
+            String sql = READINGS.formatted(watermark)
+                    + "CREATE QUERY q AS SELECT COUNT(*) AS n, SUM(v) AS total FROM TUMBLE(r, "
+                    + (watermark.isEmpty() ? "accepted_at" : "ts") + ", INTERVAL '1' MINUTE) GROUP BY window_end";
+            assertThat(csv(sql, data).stream().map(line -> line.split(",", 4)[3]))
+                    .as(watermark)
+                    .isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void anotherQueryThatNeedsEveryInstantChangesNoResult() throws IOException {
+        Random random = new Random(2);
+        StringBuilder rows = new StringBuilder("ts,k,v\n");
+        for (long row = 0, time = 0; row < 3000; row++, time += random.nextInt(900)) {
+            rows.append(time + "," + random.nextInt(4) + "," + random.nextInt(10) + "\n");
+        }
+        String data = write("data.csv", rows.toString());
+        for (String watermark : WATERMARKS) {
+            String window = "HOP(r, " + (watermark.isEmpty() ? "accepted_at" : "ts")
+                    + ", INTERVAL '4' SECOND, INTERVAL '10' SECOND)";
+            for (String query : List.of(
+                    "CREATE QUERY q AS SELECT k, LAST_VALUE(v) AS v FROM " + window + " GROUP BY window_end, k",
+                    "CREATE ALARM q ON " + window + " PER k RAISE WHEN AVG(v) > 5 FOR 4 SECONDS",
+                    "CREATE ALARM q ON r PER k RAISE WHEN v < 3 FOR 2 SECONDS CLEAR WHEN v > 6",
+                    "CREATE ALARM q ON r PER k RAISE WHEN SILENT FOR 5 SECONDS")) {
+                String sql = READINGS.formatted(watermark) + query;
+                List<String> alone = csv(sql, data, "--epoch=ms");
+                List<String> beside =
+                        csv(sql + "; CREATE QUERY z AS SELECT k FROM r WHERE accepted_at < ts", data, "--epoch=ms");
+                assertThat(alone).as(sql).hasSizeGreaterThan(10);
+                assertThat(beside.stream().map(line -> line.substring("q,".length())))
+                        .as(sql)
+                        .containsExactlyInAnyOrderElementsOf(alone);
+            }
+        }
+    }
+
+    @Test
+    void alarmsStopWhereTheFileDoesUnlessTheClockRunsOn() throws IOException {
+        String data = write("data.csv", "ts,k,v\n0,1,200\n0,2,230\n5,1,201\n20,1,230\n21,1,199\n");
+        for (String watermark : WATERMARKS) {
+            String sag = READINGS.formatted(watermark) + "CREATE ALARM sag ON r PER k RAISE WHEN v < 207 FOR 3 SECONDS";
+            assertThat(csv(sag, data, "--epoch=s"))
+                    .containsExactly(
+                            "1,raised,1970-01-01T00:00:03.000Z,1970-01-01T00:00:00.000Z,200.0",
+                            "1,cleared,1970-01-01T00:00:20.000Z,1970-01-01T00:00:20.000Z,230.0");
+            assertThat(csv(sag, data, "--epoch=s", "--until=1970-01-01T00:00:24.001Z"))
+                    .hasSize(3);
+            String dead =
+                    READINGS.formatted(watermark) + "CREATE ALARM dead ON r PER k RAISE WHEN SILENT FOR 18 SECONDS";
+            assertThat(csv(dead, data, "--epoch=s"))
+                    .containsExactly("2,raised,1970-01-01T00:00:18.000Z,1970-01-01T00:00:00.000Z");
+        }
+    }
+
+    @Test
+    void recordsSeeTheTableOfTheirTime() throws IOException {
+        String sql = READINGS.formatted("") + """
+                CREATE TABLE meters (k INT PRIMARY KEY, feeder VARCHAR);
+                INSERT INTO meters VALUES (3, 'spare');
+                CREATE QUERY q AS SELECT r.k, m.feeder FROM r JOIN meters m ON r.k = m.k;
+                CREATE ALARM dead ON r PER k RAISE WHEN SILENT FOR 15 SECONDS EXPECTING meters""";
+        String data = write("data.csv", "ts,k,v\n10,1,0\n20,1,0\n20,2,0\n30,2,0\n");
+        String table = write("meters.csv", "K;Feeder\n1;north\n2;north\n");
+        String switching =
+                "meters=" + write("switching.ndjson", "{\"k\": 1, \"feeder\": \"south\", \"accepted_at\": 20000}");
+        assertThat(csv(sql, data, table, switching, "--epoch=s", "-q", "q"))
+                .containsExactly("1,north", "1,south", "2,north", "2,north");
+        assertThat(csv(sql, data, table, "--epoch=s", "-q", "dead"))
+                .singleElement()
+                .asString()
+                .startsWith("3,raised,1970-01-01T00:00:25.000Z");
+    }
+
+    @Test
+    void aLogThatWasReadBackKeepsItsLateRows() throws IOException {
+        String data = write("log.ndjson", """
+                {"ts": 10000, "k": 1, "_offset": 0, "accepted_at": 10000}
+                {"ts": 30000, "k": 2, "_offset": 1, "accepted_at": 30000}
+                {"ts": 11000, "k": 3, "_offset": 2, "accepted_at": 31000}
+                """);
+        for (String watermark : WATERMARKS.subList(1, 3)) {
+            String sql = write("q.sql", READINGS.formatted(watermark) + "CREATE QUERY q AS SELECT k FROM r_late");
+            Outcome outcome = run("run", sql, data, "--epoch=ms", "--json");
+            assertThat(outcome.out())
+                    .isEqualTo("{\"query\":\"q\",\"window_start\":31000,\"window_end\":31001,\"rows\":[{\"k\":3}]}\n");
+            assertThat(outcome.err()).contains("on measured time: 1", "r_late");
+        }
+    }
+
+    @Test
+    void textStaysTextInASpreadsheetAndOnATerminal() throws IOException {
+        String sql = "CREATE STREAM s (note VARCHAR, n INT); CREATE QUERY q AS SELECT note AS \"=x\", n FROM s";
+        String data = write("data.csv", "note,n\n=1+1,-1\n@A1,\n\"a;=B\",3\n\"\",4\n,5\n\033[2J,6\n");
+        assertThat(succeed("run", write("q.sql", sql), data, "--as=csv"))
+                .startsWith("'=x,n\n'=1+1,-1\n'@A1,\n\"a;=B\",3\n\"\",4\n,5\n");
+        assertThat(succeed("run", write("q.sql", sql), data))
+                .contains("== q", "\\u001b[2J")
+                .doesNotContain("\033");
+    }
+
+    @Test
+    void whatCannotBeRunIsRefusedInOneLine() throws IOException {
+        String sql = write("q.sql", READINGS.formatted("") + "CREATE ALARM dead ON r RAISE WHEN SILENT FOR 1 SECOND");
+        String timeless = write("timeless.csv", "k,v\n1,2\n");
+        assertFails(run("run", sql, timeless), 1, "--column ts=FIELD");
+        assertFails(
+                run("run", sql, write("bad.csv", "k,v\n1,2\n1,?\n")),
+                1,
+                "bad.csv, line 3, field 'v': '?' is not a finite number. If it stands for no value, give --null '?'");
+        assertFails(run("run", sql, "nope=" + timeless), 1, "no stream or table named nope");
+        assertFails(run("run", sql, timeless, "-q", "nope"), 1, "no query named nope");
+        assertFails(run("run", sql, timeless, "-o", timeless), 1, "would overwrite");
+        assertFails(run("run", sql, timeless, "--time=k"), 1, "no stream has such a TIMESTAMP");
+    }
+
+    /** The result's lines, without the header. */
+    private List<String> csv(String sql, String... arguments) throws IOException {
+        Stream<String> command = Stream.of("run", write("q.sql", sql), "--as=csv");
+        return succeed(Stream.concat(command, Stream.of(arguments)).toArray(String[]::new))
+                .lines()
+                .skip(1)
+                .toList();
+    }
+
+    private String write(String name, String text) throws IOException {
+        return Files.writeString(dir.resolve(name), text).toString();
+    }
+}

@@ -1,0 +1,123 @@
+package dev.millrace.records.text;
+
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.Month;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoField;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** A date and perhaps a time of day, as they were written. Digits past the millisecond are dropped. */
+record CalendarTime(LocalDateTime local, @Nullable ZoneOffset offset) {
+    private static final String CLOCK = "(?:(?:T|,? +)(?<hour>\\d\\d?)[:.]?(?<minute>\\d\\d)"
+            + "(?:[:.]?(?<second>\\d\\d)(?:[.,](?<fraction>\\d{1,3})\\d*)?)?"
+            + "(?:\\h?(?<half>[AP])M)? ?(?<utc>Z|UTC|GMT)?(?<offset>[+-]\\d\\d(?::?\\d\\d)?)?)?";
+    private static final String WEEKDAY = "(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*,? )?";
+    private static final String MONTH_NAME = "(?<month>[a-z]{3,9})\\.?";
+    private static final String YEAR = "(?<year>\\d{4}|\\d\\d)";
+
+    /** The spellings that can be read in one way only. */
+    private static final List<Pattern> CERTAIN = List.of(
+            dated("(?<year>\\d{4})[-/.](?<month>\\d\\d?)[-/.](?<day>\\d\\d?)"),
+            dated("(?<year>\\d{4})(?<month>\\d\\d)(?<day>\\d\\d)"),
+            dated(WEEKDAY + "(?<day>\\d\\d?)[-/ ]?" + MONTH_NAME + "[-/ ]?" + YEAR),
+            dated(WEEKDAY + MONTH_NAME + " (?<day>\\d\\d?),? (?<year>\\d{4})"));
+
+    private static final Map<DateOrder, Pattern> BY_ORDER = Map.of(
+            DateOrder.DMY, dated("(?<day>\\d\\d?)[-/.](?<month>\\d\\d?)[-/.]" + YEAR),
+            DateOrder.MDY, dated("(?<month>\\d\\d?)[-/.](?<day>\\d\\d?)[-/.]" + YEAR),
+            DateOrder.YMD, dated("(?<year>\\d\\d)[-/.](?<month>\\d\\d?)[-/.](?<day>\\d\\d?)"));
+    private static final Pattern YEAR_LAST = Pattern.compile("\\d\\d?[-/.]\\d\\d?[-/.]\\d\\d");
+    private static final int FIRST_SHORT_YEAR = 1970;
+
+    /** Null if the text is no time in this order, or with none, in any spelling that needs none. */
+    static @Nullable CalendarTime parse(String text, @Nullable DateOrder order) {
+        Matcher parts = match(text, order);
+        try {
+            return parts == null ? null : new CalendarTime(withClock(dateOf(parts), parts), offsetOf(parts));
+        } catch (DateTimeException e) {
+            throw TextValues.refuse(text, "is not a real time: " + e.getMessage());
+        }
+    }
+
+    static boolean needsOrder(String text) {
+        return YEAR_LAST.matcher(text).lookingAt();
+    }
+
+    long toEpochMs(ZoneOffset at) {
+        return local.toInstant(at).toEpochMilli();
+    }
+
+    private static Pattern dated(String date) {
+        return Pattern.compile(date + CLOCK, Pattern.CASE_INSENSITIVE);
+    }
+
+    private static @Nullable Matcher match(String text, @Nullable DateOrder order) {
+        if (order != null) {
+            Matcher parts = Objects.requireNonNull(BY_ORDER.get(order)).matcher(text);
+            if (parts.matches()) {
+                return parts;
+            }
+        }
+        for (Pattern spelling : CERTAIN) {
+            Matcher parts = spelling.matcher(text);
+            if (parts.matches()) {
+                return parts;
+            }
+        }
+        return null;
+    }
+
+    private static LocalDate dateOf(Matcher parts) {
+        String year = parts.group("year");
+        int number = Integer.parseInt(year);
+        return LocalDate.of(
+                year.length() > 2 ? number : FIRST_SHORT_YEAR + Math.floorMod(number - FIRST_SHORT_YEAR, 100),
+                monthOf(parts.group("month")),
+                number(parts, "day"));
+    }
+
+    private static int monthOf(String text) {
+        if (TextValues.isDigit(text.charAt(0))) {
+            return Integer.parseInt(text);
+        }
+        return Arrays.stream(Month.values())
+                .filter(month -> month.name().regionMatches(true, 0, text, 0, text.length()))
+                .findFirst()
+                .orElseThrow(() -> new DateTimeException("no month is called " + text))
+                .getValue();
+    }
+
+    private static LocalDateTime withClock(LocalDate date, Matcher parts) {
+        int hour = number(parts, "hour");
+        String half = parts.group("half");
+        if (half != null) {
+            hour = ChronoField.CLOCK_HOUR_OF_AMPM.checkValidIntValue(hour) % 12 + (half.equalsIgnoreCase("P") ? 12 : 0);
+        }
+        int minute = number(parts, "minute");
+        int second = number(parts, "second");
+        String fraction = parts.group("fraction");
+        int ms = fraction == null ? 0 : Integer.parseInt(fraction + "00", 0, 3, 10);
+        // Meters that stamp the end of each interval call the day's last 24:00.
+        return hour == 24 && minute + second + ms == 0
+                ? date.plusDays(1).atStartOfDay()
+                : date.atTime(hour, minute, second, ms * 1_000_000);
+    }
+
+    private static @Nullable ZoneOffset offsetOf(Matcher parts) {
+        String offset = parts.group("offset");
+        return offset != null ? ZoneOffset.of(offset) : parts.start("utc") >= 0 ? ZoneOffset.UTC : null;
+    }
+
+    private static int number(Matcher parts, String group) {
+        String digits = parts.group(group);
+        return digits == null ? 0 : Integer.parseInt(digits);
+    }
+}

@@ -1,0 +1,23 @@
+package dev.millrace.records.text;
+
+import dev.millrace.records.wire.Bytes;
+import java.nio.charset.StandardCharsets;
+import java.util.regex.Pattern;
+
+/** The order of the numbers in a date such as 01/02/03. */
+public enum DateOrder {
+    DMY,
+    MDY,
+    YMD;
+
+    private static final int SEARCHED_BYTES = 1 << 16;
+    private static final Pattern YEAR_LAST = Pattern.compile("(?<![\\d.])\\d\\d?([-/.])\\d\\d?\\1\\d\\d");
+
+    /** Whether the text's first records have anything like a date whose order is in doubt. */
+    public static boolean mayMatterIn(Bytes text) {
+        int length = Math.min(text.length(), SEARCHED_BYTES);
+        return YEAR_LAST
+                .matcher(new String(text.array(), text.offset(), length, StandardCharsets.ISO_8859_1))
+                .find();
+    }
+}

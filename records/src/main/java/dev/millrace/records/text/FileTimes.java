@@ -1,0 +1,176 @@
+package dev.millrace.records.text;
+
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a file's times, and refuses any that could mean two things unless its user has said which. Any number of threads may
+ * use it, unless it {@link #needsFileOrder}.
+ */
+public final class FileTimes {
+    /** From 1980 to 2286. No other unit's count of a recent time falls between these, and nor does a date in digits. */
+    private static final long FIRST_LIKELY_MS = 315_532_800_000L;
+
+    private static final long LAST_LIKELY_MS = 9_999_999_999_999L;
+    private static final Pattern NUMBER = Pattern.compile("-?\\d{1,20}([.,]\\d{1,20})?");
+    private static final Pattern DATE_IN_DIGITS =
+            Pattern.compile("((?:19|20)\\d\\d(?:0[1-9]|1[0-2])[0-3]\\d)(\\d{4}|\\d{6})?");
+
+    /** Which of its two instants a local time means, when the clocks have gone back. */
+    public enum RepeatedHour {
+        FIRST,
+        SECOND,
+        /** The first, until a time is below the one before it. */
+        INFER
+    }
+
+    private record Passage(LocalDateTime latest, boolean isSecond) {}
+
+    private final @Nullable ZoneId zone;
+    private final @Nullable DateOrder order;
+    private final @Nullable EpochUnit unit;
+    private final @Nullable RepeatedHour repeatedHour;
+
+    /** The columns whose latest time was in a repeated hour. */
+    private final Map<Integer, Passage> passages = new HashMap<>();
+
+    public FileTimes(
+            @Nullable ZoneId zone,
+            @Nullable DateOrder order,
+            @Nullable EpochUnit unit,
+            @Nullable RepeatedHour repeatedHour) {
+        this.zone = zone;
+        this.order = order;
+        this.unit = unit;
+        this.repeatedHour = repeatedHour;
+    }
+
+    public boolean hasOrder() {
+        return order != null;
+    }
+
+    /** A reader that has read nothing yet. */
+    public FileTimes withOrder(DateOrder newOrder) {
+        return new FileTimes(zone, newOrder, unit, repeatedHour);
+    }
+
+    /** A reader that tells only whether the dates can be in this order. */
+    public FileTimes toTry(DateOrder possibleOrder) {
+        return new FileTimes(ZoneOffset.UTC, possibleOrder, Objects.requireNonNullElse(unit, EpochUnit.NS), null);
+    }
+
+    public boolean needsFileOrder() {
+        return repeatedHour == RepeatedHour.INFER;
+    }
+
+    long parse(int column, char[] text, int offset, int length) {
+        if ((unit == null || unit == EpochUnit.MS) && length == 13 && Timestamps.isWholeNumber(text, offset, length)) {
+            long ms = TextValues.parseLong(text, offset, length);
+            if (isLikely(ms)) {
+                return ms;
+            }
+        }
+        String written = new String(text, offset, length);
+        return NUMBER.matcher(written).matches() ? parseNumber(column, written) : parseCalendar(column, written);
+    }
+
+    private long parseNumber(int column, String text) {
+        Matcher date = DATE_IN_DIGITS.matcher(text);
+        if (unit == null && date.matches()) {
+            if (order != DateOrder.YMD) {
+                throw TextValues.refuse(
+                        text, "could be a date or a count since 1970. Give --dates ymd, or its unit with --epoch");
+            }
+            return parseCalendar(column, date.group(2) == null ? text : date.group(1) + "T" + date.group(2));
+        }
+        BigDecimal count = new BigDecimal(text.replace(',', '.'));
+        if (unit == null && !isLikely(EpochUnit.MS, count)) {
+            throw TextValues.refuse(text, "is a time with no unit. " + adviseOnUnit(count));
+        }
+        BigDecimal ms = Objects.requireNonNullElse(unit, EpochUnit.MS).toEpochMs(count);
+        if (ms.toBigInteger().bitLength() >= Long.SIZE - 16) {
+            throw TextValues.refuse(text, "is thousands of years away in that unit. " + adviseOnUnit(count));
+        }
+        return unit == EpochUnit.DAYS
+                ? inZone(column, text, LocalDateTime.ofInstant(Instant.ofEpochMilli(ms.longValue()), ZoneOffset.UTC))
+                : ms.longValue();
+    }
+
+    private static String adviseOnUnit(BigDecimal count) {
+        return Arrays.stream(EpochUnit.values())
+                .filter(unit -> isLikely(unit, count))
+                .findFirst()
+                .map(unit -> "If it is " + unit.meaning + ", it is "
+                        + Instant.ofEpochMilli(unit.toEpochMs(count).longValue()) + ": give --epoch "
+                        + unit.name().toLowerCase(Locale.ROOT))
+                .orElse("Give --epoch with s, ms, us, ns or days");
+    }
+
+    private static boolean isLikely(EpochUnit unit, BigDecimal count) {
+        return isLikely((long) unit.toEpochMs(count).doubleValue());
+    }
+
+    private static boolean isLikely(long ms) {
+        return ms >= FIRST_LIKELY_MS && ms <= LAST_LIKELY_MS;
+    }
+
+    private long parseCalendar(int column, String text) {
+        CalendarTime time = CalendarTime.parse(text, order);
+        if (time == null) {
+            throw TextValues.refuse(
+                    text,
+                    CalendarTime.needsOrder(text) && order == null
+                            ? "could have the day or the month first. Give --dates dmy or --dates mdy"
+                            : "is not a date and time, such as 2027-01-31T08:30:00Z");
+        }
+        ZoneOffset offset = time.offset();
+        return offset != null ? time.toEpochMs(offset) : inZone(column, text, time.local());
+    }
+
+    private long inZone(int column, String text, LocalDateTime local) {
+        if (zone == null) {
+            throw TextValues.refuse(text, "has no time zone. Give --zone UTC, or a place such as --zone Europe/Paris");
+        }
+        List<ZoneOffset> offsets = zone.getRules().getValidOffsets(local);
+        if (offsets.isEmpty()) {
+            throw TextValues.refuse(
+                    text,
+                    "never came in " + zone
+                            + ", where the clocks went forward. If the file keeps standard time all year,"
+                            + " give --zone "
+                            + zone.getRules().getTransition(local).getOffsetBefore());
+        }
+        if (offsets.size() == 1 && needsFileOrder()) {
+            passages.remove(column);
+        }
+        boolean second = offsets.size() > 1 && isSecondPassage(column, text, local);
+        return local.toInstant(offsets.get(second ? 1 : 0)).toEpochMilli();
+    }
+
+    private boolean isSecondPassage(int column, String text, LocalDateTime local) {
+        if (repeatedHour == null) {
+            throw TextValues.refuse(
+                    text,
+                    "came twice in " + zone + ", where the clocks went back. Give --repeated-hour infer if the file"
+                            + " has that hour twice in order, or else first or second");
+        } else if (repeatedHour != RepeatedHour.INFER) {
+            return repeatedHour == RepeatedHour.SECOND;
+        }
+        Passage before = passages.get(column);
+        boolean second = before != null && (before.isSecond || local.isBefore(before.latest));
+        passages.put(column, new Passage(local, second));
+        return second;
+    }
+}
