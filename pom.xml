@@ -7,6 +7,13 @@
   <packaging>pom</packaging>
   <description>A parallel continuous query engine that routes work by backlog</description>
 
+  <licenses>
+    <license>
+      <name>Apache-2.0</name>
+      <url>https://www.apache.org/licenses/LICENSE-2.0.txt</url>
+    </license>
+  </licenses>
+
   <!-- Each module uses only those above it. -->
   <modules>
     <module>fuzz</module>
@@ -227,11 +234,22 @@
           <artifactId>maven-jar-plugin</artifactId>
           <version>3.4.2</version>
         </plugin>
+        <plugin>
+          <artifactId>maven-deploy-plugin</artifactId>
+          <version>3.1.4</version>
+        </plugin>
       </plugins>
     </pluginManagement>
   </build>
 
   <profiles>
+    <profile>
+      <id>archive</id>
+      <modules>
+        <module>dist</module>
+      </modules>
+    </profile>
+
     <!-- On unless -Dquick is given, as the launcher does. -->
     <profile>
       <id>lint</id>

@@ -1,0 +1,38 @@
+#!/usr/bin/env python3
+"""Creates a query, sends two readings, and prints the one that matches.
+
+    examples/sags.py [URL]
+"""
+import json
+import sys
+import uuid
+from urllib.request import Request, urlopen
+
+url = sys.argv[1] if len(sys.argv) > 1 else "http://127.0.0.1:7400"
+
+
+def post(path, content_type, body, headers=()):
+    return urlopen(Request(url + path, body.encode(), {"Content-Type": content_type, **dict(headers)}))
+
+
+post("/v1/sql", "text/plain", """
+    CREATE STREAM readings (meter_id BIGINT, feeder_id INT, kw DOUBLE, voltage DOUBLE);
+    CREATE QUERY python_sags AS SELECT meter_id, voltage FROM readings WHERE voltage < 207""").close()
+
+readings = [
+    {"meter_id": 1, "feeder_id": 17, "kw": 2.5, "voltage": 230.1},
+    {"meter_id": 2, "feeder_id": 17, "kw": 3.1, "voltage": 198.4},
+]
+# After a 429, a 503 or no reply, send it again with these same headers. It counts once.
+number = {"Producer-Id": str(uuid.uuid4()), "Producer-Seq": "0"}
+post("/v1/streams/readings/records", "application/x-ndjson", "\n".join(map(json.dumps, readings)), number).close()
+
+# To resume on any node, give the last "window_end" or "progress" as "after".
+cursors = {"queries": [{"name": "python_sags", "after": 0}]}
+with post("/v1/subscribe", "application/json", json.dumps(cursors)) as lines:
+    for line in map(json.loads, lines):
+        if "error" in line:
+            sys.exit(line["error"]["message"])
+        if "rows" in line:
+            print(line["rows"])
+            break
