@@ -1,0 +1,64 @@
+package dev.millrace.simulator.upgrade;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.simulator.world.DiskArchive;
+import dev.millrace.simulator.world.World;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Opens the data folders that each release left. They must give the same answers, and go on to the same results, as the
+ * cluster that wrote them did without any stop. If this fails after a release, read the old format; do not remake them.
+ */
+final class KeptDataTest {
+    private static final Path KEPT = Path.of("src/test/resources/kept");
+    private static final String DISKS = "disks.zip";
+    private static final String AT_THE_STOP = "at-the-stop.txt";
+    private static final String AFTERWARDS = "afterwards.txt";
+
+    /** See {@code simulator/keep-data}. */
+    @BeforeAll
+    static void keepThisVersionIfAsked() throws IOException {
+        String version = System.getProperty("keep");
+        if (version != null) {
+            Path folder = Files.createDirectories(KEPT.resolve(version));
+            World world = new World(1);
+            Site site = new Site(world, 0);
+            new Story(site).fill(KEPT.resolve("definitions.sql"));
+            Files.write(folder.resolve(AT_THE_STOP), Survey.of(site));
+            site.runUntil(Story.STOP_SECOND);
+            DiskArchive.write(world, folder.resolve(DISKS));
+            Files.write(folder.resolve(AFTERWARDS), carryOn(site));
+        }
+    }
+
+    static List<Path> versions() throws IOException {
+        try (Stream<Path> entries = Files.list(KEPT)) {
+            return entries.filter(Files::isDirectory).sorted().toList();
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("versions")
+    void theFoldersOpenWholeAndGoOn(Path folder) throws IOException {
+        World world = new World(2);
+        DiskArchive.read(folder.resolve(DISKS), world);
+        Site site = new Site(world, Story.STOP_SECOND + 2);
+
+        assertThat(Survey.of(site)).containsExactlyElementsOf(Files.readAllLines(folder.resolve(AT_THE_STOP)));
+        assertThat(carryOn(site)).containsExactlyElementsOf(Files.readAllLines(folder.resolve(AFTERWARDS)));
+    }
+
+    private static List<String> carryOn(Site site) {
+        List<String> lines = new Story(site).carryOn();
+        lines.addAll(Survey.of(site));
+        return lines;
+    }
+}

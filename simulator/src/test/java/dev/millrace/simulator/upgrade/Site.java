@@ -1,0 +1,75 @@
+package dev.millrace.simulator.upgrade;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.cluster.Node;
+import dev.millrace.cluster.access.Gate;
+import dev.millrace.cluster.access.Session;
+import dev.millrace.cluster.access.Token;
+import dev.millrace.cluster.view.StatementResult;
+import dev.millrace.simulator.fleet.Fleet;
+import dev.millrace.simulator.fleet.Host;
+import dev.millrace.simulator.fleet.Operator;
+import dev.millrace.simulator.fleet.Shape;
+import dev.millrace.simulator.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Three simulated nodes that need tokens. A token's secret is its name. */
+final class Site {
+    static final String ADMIN = "the first";
+
+    private static final long LIMIT_MS = 15_000;
+    /** So small that some queries move to heavy lanes. */
+    private static final long SHARD_BUDGET = 2;
+
+    private final World world;
+    private final long startMs;
+    private final List<Gate> gates = new ArrayList<>();
+    private int calls;
+
+    /** Starts on whatever disks the world has, with the clocks at this second of the {@link Story}. */
+    Site(World world, long second) {
+        this.world = world;
+        startMs = second * 1000;
+        Fleet fleet = new Fleet(world, Shape.ofNodes(3).withShardBudget(SHARD_BUDGET), line -> {});
+        world.machines().forEach(machine -> machine.setClockErrorMs(startMs));
+        CompletableFuture<Boolean> ready = new CompletableFuture<>();
+        new Operator(fleet).whenReady(() -> ready.complete(true));
+        await(ready);
+        for (Host host : fleet.hosts()) {
+            host.machine()
+                    .execute(() -> gates.add(((Node) host.node()).newTokenGate(Token.first(Token.hashOf(ADMIN)))));
+        }
+        world.runFor(200);
+    }
+
+    static long timeAt(long second) {
+        return World.START_WALL_MS + second * 1000;
+    }
+
+    void runUntil(long second) {
+        long leftMs = second * 1000 - startMs - world.nowMs();
+        assertThat(leftMs).as("the time left until second %d", second).isPositive();
+        world.runFor(leftMs);
+    }
+
+    void runFor(long durationMs) {
+        world.runFor(durationMs);
+    }
+
+    /** On each node in turn. */
+    Session as(String token) {
+        return await(gates.get(calls++ % gates.size()).admit(token));
+    }
+
+    List<StatementResult> sql(String token, String statements) {
+        return await(as(token).sql(statements, null));
+    }
+
+    <T> T await(CompletableFuture<T> reply) {
+        assertThat(world.runUntil(reply::isDone, LIMIT_MS)).as("a reply comes").isTrue();
+        return reply.join();
+    }
+}

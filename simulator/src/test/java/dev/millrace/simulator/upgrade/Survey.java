@@ -1,0 +1,171 @@
+package dev.millrace.simulator.upgrade;
+
+import dev.millrace.cluster.access.AuditEntry;
+import dev.millrace.cluster.access.Session;
+import dev.millrace.cluster.access.Token;
+import dev.millrace.cluster.delivery.Cursor;
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.delivery.Subscriber;
+import dev.millrace.cluster.delivery.Subscription;
+import dev.millrace.cluster.log.LogPage;
+import dev.millrace.cluster.tables.TableVersion;
+import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.engine.LoggedRows;
+import dev.millrace.records.ColumnBatch;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.ResultValues;
+import dev.millrace.records.encoding.RowsReader;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** All that a cluster can be asked about what it holds, as lines that name no class and no format. */
+final class Survey {
+    private static final long DAY_MS = 86_400_000;
+    private static final long READING_MS = 1000;
+
+    private final Site site;
+    private final List<String> lines = new ArrayList<>();
+
+    private Survey(Site site) {
+        this.site = site;
+    }
+
+    static List<String> of(Site site) {
+        Survey survey = new Survey(site);
+        survey.definitions();
+        survey.access();
+        survey.names("TABLES").forEach(survey::table);
+        Stream.of("readings", "history").forEach(survey::log);
+        survey.results();
+        survey.add("problems", site.await(survey.admin().status()).problems());
+        return survey.lines;
+    }
+
+    /** A time after the stop depends on how long the restart took, so it is left out. */
+    static String line(Object... values) {
+        long stop = Site.timeAt(Story.STOP_SECOND);
+        return Stream.of(values)
+                .map(value -> value instanceof Long time && time > stop && time < stop + DAY_MS ? "later" : value)
+                .map(String::valueOf)
+                .collect(Collectors.joining(" "));
+    }
+
+    private void definitions() {
+        ask("SHOW CREATE ALL")
+                .forEach(row -> add("definition", row.get(0).toString().replaceAll("\\s+", " ")));
+    }
+
+    private void access() {
+        for (Token token : site.await(admin().tokens())) {
+            add("token", token.name(), token.user(), token.roles(), token.hash(), token.createdAt(), token.revokedAt());
+        }
+        for (AuditEntry entry : site.await(admin().audit(0))) {
+            add("audit", entry.number(), entry.time(), entry.user(), entry.action(), entry.subjects());
+        }
+    }
+
+    private void table(String name) {
+        TableVersion version = site.await(admin().table(name));
+        int columns = version.table().schema().declaredColumns().size();
+        int from = lines.size();
+        version.table().forEachRowAt(version.time(), batch -> addRows("table " + name, batch, columns));
+        lines.subList(from, lines.size()).sort(null);
+    }
+
+    private void log(String name) {
+        StreamInfo stream = site.await(admin().stream(name));
+        List<ColumnType> types = stream.schema().types();
+        boolean[] wanted = new boolean[types.size()];
+        Arrays.fill(wanted, true);
+        RowsReader reader = new RowsReader(types);
+        ColumnBatch batch = new ColumnBatch(types);
+        for (LogPage page = site.await(admin().read(stream, 0));
+                !page.batches().isEmpty();
+                page = site.await(admin().read(stream, page.nextOffset()))) {
+            for (LoggedRows logged : page.batches()) {
+                reader.reset(logged.rows());
+                while (reader.next(batch, wanted)) {
+                    addRows(line("log", name, logged.firstOffset(), logged.acceptedAt()), batch, types.size());
+                }
+            }
+        }
+    }
+
+    private void results() {
+        List<Cursor> cursors = Stream.concat(names("QUERIES").stream(), Stream.of("dropped"))
+                .map(name -> new Cursor(name, 0L))
+                .toList();
+        Map<String, List<ResultLine.Window>> windows = new TreeMap<>();
+        Subscriber subscriber = (more, sent) -> {
+            for (ResultLine line : more) {
+                if (line instanceof ResultLine.Window window) {
+                    windows.computeIfAbsent(window.query().name().written(), name -> new ArrayList<>())
+                            .add(window);
+                } else if (line instanceof ResultLine.Stopped || line instanceof ResultLine.Failed) {
+                    add("failure", line);
+                }
+            }
+            sent.run();
+        };
+        Subscription subscription = site.await(admin().subscribe(cursors, subscriber));
+        subscription.start();
+        site.runFor(READING_MS);
+        subscription.cancel();
+        windows.forEach((name, all) -> all.forEach(window -> addRows(
+                line("result", name, window.start(), window.end(), window.isPartial() ? "partial" : "whole"),
+                window.rows(),
+                window.rowCount())));
+        for (ResultLine line : site.await(admin().raised(names("ALARMS")))) {
+            ResultLine.Raised raised = (ResultLine.Raised) line;
+            addRows(
+                    "raised " + raised.query().name().written(),
+                    raised.keys().rows(),
+                    raised.keys().rowCount());
+        }
+    }
+
+    private void addRows(String subject, ColumnBatch batch, int columns) {
+        ByteWriter values = new ByteWriter();
+        for (int row = 0; row < batch.rowCount(); row++) {
+            for (int column = 0; column < columns; column++) {
+                ResultValues.write(batch.column(column), row, values);
+            }
+        }
+        addRows(subject, values.view(), batch.rowCount());
+    }
+
+    private void addRows(String subject, Bytes rows, int count) {
+        List<Object> values = new ArrayList<>();
+        for (ByteReader in = new ByteReader(rows); in.remaining() > 0; ) {
+            values.add(ResultValues.read(in));
+        }
+        for (int row = 0; row < count; row++) {
+            int width = values.size() / count;
+            add(subject, values.subList(row * width, (row + 1) * width).toArray());
+        }
+    }
+
+    private void add(String subject, Object... values) {
+        lines.add(subject + ": " + line(values));
+    }
+
+    private List<String> names(String kind) {
+        return ask("SHOW " + kind).stream().map(row -> (String) row.get(0)).toList();
+    }
+
+    private List<List<Object>> ask(String inquiry) {
+        return site.sql(Site.ADMIN, inquiry).get(0).listing().rows();
+    }
+
+    private Session admin() {
+        return site.as(Site.ADMIN);
+    }
+}
