@@ -17,6 +17,9 @@ public interface Cluster extends Pausable {
     /** Returns once the killed node has caught up. */
     void restart(String node);
 
+    /** Stops a running node as an operator would, starts it again, and returns once the cluster is ready. */
+    void stopAndStart(String node);
+
     /** Says that the run has no more use for the cluster, which may stop. Safe to repeat. */
     void release();
 }

@@ -3,6 +3,7 @@ package dev.millrace.bench;
 import dev.millrace.bench.check.Checker;
 import dev.millrace.bench.check.Findings;
 import dev.millrace.bench.check.Ledger;
+import dev.millrace.bench.fault.FaultPlan;
 import dev.millrace.bench.fault.Recovery;
 import dev.millrace.bench.measure.Delays;
 import dev.millrace.bench.measure.NodeSamples;
@@ -40,9 +41,12 @@ record Verdict(Settings settings, Workload workload, Ledger ledger, Drive drive)
             failures.add("there were no results to check");
         }
         failures.addAll(findings.examples());
-        if (settings.faults() == null) {
-            failures.addAll(settings.scenario().shortfalls(measured));
-        }
+        FaultPlan faults = settings.faults();
+        List<Recovery> recoveries = Recovery.of(drive.disruptions(), delays);
+        failures.addAll(
+                faults == null
+                        ? settings.scenario().shortfalls(measured)
+                        : faults.shortfalls(recoveries, drive.nodes()));
         Map<String, Percentiles> classes = new LinkedHashMap<>(delays.bounded());
         classes.putAll(delays.unbounded());
         classes.putAll(settings.scenario().ownClasses(measured));
@@ -65,7 +69,7 @@ record Verdict(Settings settings, Workload workload, Ledger ledger, Drive drive)
                 drive.registration(),
                 drive.nodeUsage(),
                 new Report.Driver(drive.lagMs(), drive.cores(), checkMs),
-                Recovery.of(drive.disruptions(), delays),
+                recoveries,
                 drive.fleet(),
                 ledger.admissions().summary(),
                 measured.nodes().routedShares(),

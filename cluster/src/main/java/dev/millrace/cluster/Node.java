@@ -10,6 +10,7 @@ import dev.millrace.cluster.admission.Admission;
 import dev.millrace.cluster.admission.StallMeter;
 import dev.millrace.cluster.admission.StrainMeter;
 import dev.millrace.cluster.alarms.RaisedAlarms;
+import dev.millrace.cluster.consensus.Abdication;
 import dev.millrace.cluster.consensus.Consensus;
 import dev.millrace.cluster.consensus.RaftConsensus;
 import dev.millrace.cluster.definitions.SqlRequests;
@@ -157,6 +158,11 @@ public final class Node implements Backend {
                 options.reserve(),
                 options.join());
         reserve.start();
+    }
+
+    /** Completes when this node can be stopped with no election to follow. Safe from any thread. */
+    public CompletableFuture<Void> prepareToStop() {
+        return evenDozing(ready -> Abdication.begin(environment, consensus, () -> ready.complete(null)));
     }
 
     /** The way in for a node that needs tokens. Call it once, on the loop. */

@@ -4,6 +4,8 @@ import dev.millrace.cluster.Node;
 import dev.millrace.cluster.access.Gate;
 import dev.millrace.cluster.access.OpenGate;
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.storage.FolderFormat;
+import dev.millrace.cluster.storage.NewerFormatException;
 import dev.millrace.records.MillraceException;
 import dev.millrace.server.http.HttpLimits;
 import dev.millrace.server.http.HttpServer;
@@ -23,6 +25,7 @@ import java.net.InetAddress;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +38,7 @@ public final class NodeProcess {
     private static final int EXIT_CANNOT_START = 1;
     private static final int EXIT_BUG = 70;
     private static final int EXIT_DISK_FAILED = 74;
+    private static final long STOP_WITHIN_MS = 1000;
 
     private NodeProcess() {}
 
@@ -63,6 +67,7 @@ public final class NodeProcess {
         long memoryBytes = Math.min(Long.getLong(PLANNED_MEMORY, heapBytes), heapBytes);
 
         FileDisk disk = FileDisk.lock(config.dataDir());
+        checkFormat(disk, config);
         NettyLoop loop = new NettyLoop(Sockets.newLoops("loop", 1).next(), NodeProcess::halt);
         EventLoopGroup httpLoops = cores == 1 ? loop.thread() : Sockets.newLoops("http", Math.min((cores + 1) / 2, 8));
         HttpServer http = new HttpServer(config.address(), httpLoops, HttpLimits.forMemory(memoryBytes), tls);
@@ -82,6 +87,7 @@ public final class NodeProcess {
             Node node = new Node(environment, config.toOptions(memoryBytes));
             Gate gate = identity == null ? new OpenGate(node) : node.newTokenGate(identity.firstToken());
             http.serve(gate);
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> prepareToStop(node), "stop"));
             LOG.info(
                     "Listening on {}://{}, with data in {}, {} cores and {} MiB",
                     tls == null ? "http" : "https",
@@ -108,13 +114,27 @@ public final class NodeProcess {
         }
     }
 
+    private static void checkFormat(FileDisk disk, NodeConfig config) {
+        try {
+            FolderFormat.claim(disk);
+        } catch (NewerFormatException | UncheckedIOException e) {
+            throw new StartFailure("cannot use the data folder " + config.dataDir() + ": " + e.getMessage());
+        }
+    }
+
+    private static void prepareToStop(Node node) {
+        node.prepareToStop()
+                .completeOnTimeout(null, STOP_WITHIN_MS, TimeUnit.MILLISECONDS)
+                .join();
+    }
+
     /** The first failure is the cause, so any others wait here for the end. */
     private static synchronized void halt(Throwable failure) {
         boolean diskFailed = failure instanceof UncheckedIOException;
         try {
             if (diskFailed) {
                 LOG.error("Stopping, because the disk failed: {}", failure.getMessage());
-            } else if (failure instanceof MillraceException) {
+            } else if (failure instanceof MillraceException || failure instanceof NewerFormatException) {
                 LOG.error("Stopping: {}", failure.getMessage());
             } else {
                 LOG.error("Stopping, because of {}", failure.toString(), failure);

@@ -39,7 +39,7 @@ public final class FaultInjector {
 
     /** Returns when the last victim is back. A fault whose time has passed waits for the victim before it. */
     public List<Disruption> run(Load load) throws InterruptedException {
-        for (long plannedMs : plan.times(load)) {
+        for (long plannedMs : plan.times(load, cluster.urls().size())) {
             // Most windows end on whole seconds, so a fault's place within the second matters.
             clock.sleepUntil(plannedMs + random.nextInt(1000) - 500);
             if (clock.nowMs() < load.durationMs()) {
@@ -50,6 +50,9 @@ public final class FaultInjector {
     }
 
     private String chooseVictim() {
+        if (plan.kind() == FaultPlan.Kind.ROLLING) {
+            return cluster.urls().get(disruptions.size()).getAuthority();
+        }
         List<String> candidates = plan.role().candidates(status.get());
         if (candidates.isEmpty()) {
             throw new MillraceException(
@@ -59,20 +62,27 @@ public final class FaultInjector {
     }
 
     private void strike(String node) throws InterruptedException {
-        if (plan.kind() == FaultPlan.Kind.KILL) {
-            disrupt("kill", node, cluster::kill);
-            Thread.sleep(plan.lastsMs());
-            disrupt("restart", node, cluster::restart);
-        } else {
-            disrupt("pause", node, cluster::pause);
-            Thread.sleep(plan.lastsMs());
-            disrupt("resume", node, cluster::resume);
+        switch (plan.kind()) {
+            case KILL -> {
+                disrupt("kill", node, plan.role(), cluster::kill);
+                Thread.sleep(plan.lastsMs());
+                disrupt("restart", node, plan.role(), cluster::restart);
+            }
+            case PAUSE -> {
+                disrupt("pause", node, plan.role(), cluster::pause);
+                Thread.sleep(plan.lastsMs());
+                disrupt("resume", node, plan.role(), cluster::resume);
+            }
+            case ROLLING -> {
+                boolean leads = Role.LEADER.candidates(status.get()).contains(node);
+                disrupt("roll", node, leads ? Role.LEADER : Role.ANY, cluster::stopAndStart);
+            }
         }
     }
 
-    private void disrupt(String action, String node, Consumer<String> act) {
-        say.accept("%s %s (%s)".formatted(action, node, plan.role().label()));
-        disruptions.add(new Disruption(action, plan.role().label(), node, clock.nowMs()));
+    private void disrupt(String action, String node, Role role, Consumer<String> act) {
+        say.accept("%s %s (%s)".formatted(action, node, role.label()));
+        disruptions.add(new Disruption(action, role.label(), node, clock.nowMs()));
         act.accept(node);
     }
 }

@@ -1,12 +1,17 @@
 package dev.millrace.cli.local;
 
+import dev.millrace.cli.CommandFailure;
 import dev.millrace.cli.security.CredentialFlags;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -14,8 +19,8 @@ import picocli.CommandLine.Spec;
 
 @Command(
         name = "cluster",
-        description = "Starts or stops a cluster of local processes.",
-        subcommands = {ClusterCommand.Start.class, ClusterCommand.Stop.class})
+        description = "Starts, restarts or stops a cluster of local processes.",
+        subcommands = {ClusterCommand.Start.class, ClusterCommand.Restart.class, ClusterCommand.Stop.class})
 public final class ClusterCommand {
     @Command(
             name = "start",
@@ -42,31 +47,15 @@ public final class ClusterCommand {
         @Option(names = "--port", paramLabel = "P", description = "The first of 2N ports. Default: ${DEFAULT-VALUE}.")
         private int port = LocalCluster.DEFAULT_PORT;
 
-        @Option(names = "--cpus", paramLabel = "LIST", description = "The cores that the nodes share, as for taskset.")
-        private @Nullable String cpus;
-
-        @Option(names = "--racks", paramLabel = "N", description = "Deal the nodes out over N failure domains.")
-        private int racks;
-
-        @Option(
-                names = "--working",
-                paramLabel = "N",
-                description =
-                        "How many nodes work from the start. The others wait in reserve. Default: all, unless they are over 32 and outnumber the cores.")
-        private @Nullable Integer working;
-
         @Option(names = "--secure", description = "Use tokens and TLS from now on, with keys made in DIR/security.")
         private boolean secure;
 
         @Mixin
-        private NodeFlags flags = new NodeFlags();
+        private LaunchFlags flags = new LaunchFlags();
 
         @Override
         public void run() {
-            LocalCluster cluster = new LocalCluster(dir, nodes, port, cpus, flags.toArguments(), racks);
-            if (working != null) {
-                cluster.putToWork(working);
-            }
+            LocalCluster cluster = flags.describe(dir, nodes, port);
             if (secure) {
                 cluster.secure();
             }
@@ -83,6 +72,46 @@ public final class ClusterCommand {
                 out.println("For the commands: " + CredentialFlags.exports(cluster.keyring()) + " MILLRACE_URL="
                         + all.get(0).url());
             }
+        }
+    }
+
+    @Command(
+            name = "restart",
+            description = "Restarts the nodes one at a time with this release, while the cluster goes on working."
+                    + " Repeat any --cpus, --racks, --working and --router that start was given.",
+            footerHeading = "%nExample:%n",
+            footer = "  millrace cluster restart --dir /tmp/grid")
+    static final class Restart implements Callable<Integer> {
+        @Spec
+        private @Nullable CommandSpec spec;
+
+        @Option(names = "--dir", required = true, paramLabel = "DIR", description = "As it was given to start.")
+        private Path dir = Path.of("");
+
+        @Option(
+                names = "--rest",
+                paramLabel = "S",
+                description = "Seconds for a node to warm up before the next stops. Default: ${DEFAULT-VALUE}.")
+        private int restSeconds = 15;
+
+        @Mixin
+        private LaunchFlags flags = new LaunchFlags();
+
+        @Override
+        public Integer call() throws IOException, InterruptedException {
+            List<LocalNode> nodes =
+                    ClusterFile.read(dir).map(ClusterFile::nodes).orElse(List.of());
+            if (nodes.isEmpty()) {
+                throw new CommandFailure("no cluster was started in " + dir);
+            }
+            LocalCluster cluster =
+                    flags.describe(dir, nodes.size(), nodes.get(0).url().getPort());
+            for (LocalNode node : nodes) {
+                TimeUnit.SECONDS.sleep(node.id() == 0 ? 0 : restSeconds);
+                cluster.restart(node.id());
+                Objects.requireNonNull(spec).commandLine().getOut().println("Restarted " + node.url());
+            }
+            return ExitCode.OK;
         }
     }
 

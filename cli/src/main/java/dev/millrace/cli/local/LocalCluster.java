@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -123,6 +124,18 @@ public final class LocalCluster {
         } catch (IOException e) {
             throw failure(dir, e);
         }
+    }
+
+    /** Waits until the cluster can spare the node, stops it and starts it again, and waits until the cluster is ready. */
+    public void restart(int id) {
+        start();
+        try {
+            NodeProcesses processes = new NodeProcesses(dir.toRealPath());
+            processes.end(Stream.ofNullable(processes.running().get(id)).toList());
+        } catch (IOException e) {
+            throw failure(dir, e);
+        }
+        start();
     }
 
     /** Stops every node, and keeps its data. */

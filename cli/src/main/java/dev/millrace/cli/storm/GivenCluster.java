@@ -30,6 +30,11 @@ record GivenCluster(List<URI> urls, Credentials credentials) implements Cluster 
     }
 
     @Override
+    public void stopAndStart(String node) {
+        throw notOurs();
+    }
+
+    @Override
     public void pause(String node) {
         throw notOurs();
     }

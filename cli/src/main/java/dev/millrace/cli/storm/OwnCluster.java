@@ -36,6 +36,11 @@ record OwnCluster(LocalCluster local, Signals signals) implements Cluster {
     }
 
     @Override
+    public void stopAndStart(String node) {
+        local.restart(nodeAt(node).id());
+    }
+
+    @Override
     public void pause(String node) {
         signal("STOP", node);
     }
@@ -52,10 +57,13 @@ record OwnCluster(LocalCluster local, Signals signals) implements Cluster {
     }
 
     private void signal(String name, String address) {
-        LocalNode target = local.nodes().stream()
+        signals.send(name, nodeAt(address).pid());
+    }
+
+    private LocalNode nodeAt(String address) {
+        return local.nodes().stream()
                 .filter(node -> node.address().equals(address))
                 .findFirst()
                 .orElseThrow(() -> new CommandFailure("the status names a node that was not started here: " + address));
-        signals.send(name, target.pid());
     }
 }

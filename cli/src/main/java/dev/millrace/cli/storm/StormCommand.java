@@ -110,7 +110,10 @@ final class StormCommand implements Callable<Integer> {
     @Mixin
     private CredentialFlags credentials = new CredentialFlags();
 
-    @Option(names = "--fault", paramLabel = "KIND", description = "kill or pause a node in the storm.")
+    @Option(
+            names = "--fault",
+            paramLabel = "KIND",
+            description = "kill or pause a node in the storm, or restart all in turn: rolling.")
     private FaultPlan.@Nullable Kind fault;
 
     @Option(

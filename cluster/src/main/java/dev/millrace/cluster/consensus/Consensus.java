@@ -28,6 +28,9 @@ public interface Consensus {
     /** On the leader: takes the next safe step toward these voters, if none is under way. Call it until they are. */
     void steerVoters(List<String> wanted);
 
+    /** On the leader: has another voter take over at once. Returns false if none keeps up, or this node does not lead. */
+    boolean handOver();
+
     /** An operator's word that this node's disk is gone for good, so that the vote gate stops waiting for it. */
     void declareLost(String address);
 

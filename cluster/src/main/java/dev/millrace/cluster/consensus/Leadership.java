@@ -8,6 +8,7 @@ import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.LeaderState;
 import io.microraft.impl.state.RaftState;
 import io.microraft.model.log.BaseLogEntry;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -92,10 +93,17 @@ final class Leadership {
         } else if (step instanceof Steering.Remove remove) {
             change(roster, remove.member(), MembershipChangeMode.REMOVE_MEMBER);
         } else if (step instanceof Steering.HandOver handOver) {
-            successor = handOver.successor();
-            handoverEndsAtMs = clock.nowMs() + HANDOVER_MS;
-            handOverIfReady();
+            handOverTo(handOver.successor());
         }
+    }
+
+    /** To the voter with the longest log, if any keeps up. */
+    void handOver() {
+        RaftModels.roster(raft.effectiveGroupMembers()).voters().stream()
+                .filter(voter -> !voter.equals(raft.localEndpoint()) && keepsUp(voter))
+                .max(Comparator.comparingLong(
+                        voter -> leader.getFollowerState(voter).matchIndex()))
+                .ifPresent(this::handOverTo);
     }
 
     void onBeat() {
@@ -167,6 +175,12 @@ final class Leadership {
             append(new Operation.Admit(reply.fromStart()));
             admissionIndexes.put(reply.from(), lastIndex());
         }
+    }
+
+    private void handOverTo(Seat voter) {
+        successor = voter;
+        handoverEndsAtMs = clock.nowMs() + HANDOVER_MS;
+        handOverIfReady();
     }
 
     private void handOverIfReady() {

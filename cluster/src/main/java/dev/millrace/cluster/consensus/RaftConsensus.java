@@ -127,6 +127,15 @@ public final class RaftConsensus implements Consensus {
     }
 
     @Override
+    public boolean handOver() {
+        if (voter == null || !isLeader()) {
+            return false;
+        }
+        voter.whenLeading(Leadership::handOver);
+        return !isLeader();
+    }
+
+    @Override
     public void declareLost(String address) {
         lost.declare(address);
     }

@@ -5,7 +5,7 @@ public final class NewerFormatException extends IllegalStateException {
     private static final long serialVersionUID = 1;
 
     NewerFormatException(String path, int found, int supported) {
-        super(path + " has format version " + found + ", and this release reads up to version " + supported
-                + ". Run a newer release on this data folder.");
+        super("the file '" + path + "' has format version " + found + ", and this release reads up to version "
+                + supported + ". Run a newer release on this data folder.");
     }
 }
