@@ -203,6 +203,35 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/overview:
+    get:
+      operationId: overview
+      summary: Give the cluster's rates, result delays, and hottest and slowest queries. See console.md
+      x-roles: [read]
+      responses:
+        "200": {description: '{"node", "user", "roles", "cluster"}', content: {application/json: {}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /:
+    get:
+      operationId: console
+      summary: Give the web console
+      security: []
+      responses:
+        "200": {description: Its page, content: {text/html: {}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /console/{file}:
+    get:
+      operationId: consoleFile
+      summary: Give one of the console's scripts, styles or icons
+      security: []
+      parameters:
+        - {name: file, in: path, required: true, schema: {type: string}}
+      responses:
+        "200": {description: The file}
+        default: {$ref: "#/components/responses/Error"}
+
   /metrics:
     get:
       operationId: metrics

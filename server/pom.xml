@@ -58,4 +58,16 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <directory>../console/src/main</directory>
+        <targetPath>console</targetPath>
+      </resource>
+    </resources>
+  </build>
 </project>

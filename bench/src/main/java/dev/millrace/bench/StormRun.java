@@ -153,6 +153,7 @@ public final class StormRun {
         long registerMs = share.definesQueries() ? standing.register(queries) : 0;
         if (share.definesQueries()) {
             observer.say(String.format(Locale.ROOT, "Registered %,d queries in %,d ms", queries.size(), registerMs));
+            settings.scenario().exhibits(session.stream()).forEach(client::sql);
         }
         if (!share.isAlone()) {
             agreed.sleepUntil(-Shares.SUBSCRIBE_BEFORE_MS);

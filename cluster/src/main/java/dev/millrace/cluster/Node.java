@@ -28,6 +28,8 @@ import dev.millrace.cluster.fold.ShardMail;
 import dev.millrace.cluster.log.Log;
 import dev.millrace.cluster.log.LogPage;
 import dev.millrace.cluster.log.TickHistory;
+import dev.millrace.cluster.overview.Overview;
+import dev.millrace.cluster.overview.OverviewService;
 import dev.millrace.cluster.reserve.Reserve;
 import dev.millrace.cluster.routing.Crew;
 import dev.millrace.cluster.routing.Dispatcher;
@@ -92,6 +94,7 @@ public final class Node implements Backend {
     private final RaisedAlarms alarms;
     private final SqlRequests sql;
     private final StatusService status;
+    private final OverviewService overview;
     private final StandingChanges standings;
     private final Reserve reserve;
     private final Administration administration;
@@ -151,6 +154,7 @@ public final class Node implements Backend {
         ticks.addListener(shards);
         consensus = sequencer.start(ticks, state -> new RaftConsensus(environment, messenger, options.join(), state));
         status = new StatusService(messenger, ticks, sequencer, consensus::problem);
+        overview = new OverviewService(messenger, environment.clock(), ticks, sequencer, status, shards::takeTallies);
         standings = new StandingChanges(environment.loop(), messenger, ticks, consensus);
         reserve = new Reserve(
                 new Reserve.Host(
@@ -219,6 +223,11 @@ public final class Node implements Backend {
     @Override
     public CompletableFuture<ClusterStatus> status() {
         return evenDozing(status::status);
+    }
+
+    @Override
+    public CompletableFuture<Overview.Relayed> overview() {
+        return evenDozing(overview::overview);
     }
 
     @Override
@@ -311,6 +320,7 @@ public final class Node implements Backend {
                 messenger.recentPeers(),
                 strain.strain(admission.heaviestProducerRate(), stalls.typicalMs()),
                 steps,
+                delays.reportedCounts(),
                 shards.progress(),
                 Stream.of(log.problems(), tables.problems(), shards.problems(), delivery.problems())
                         .flatMap(List::stream)

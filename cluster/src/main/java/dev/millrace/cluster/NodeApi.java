@@ -5,6 +5,7 @@ import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.delivery.Subscription;
 import dev.millrace.cluster.log.LogPage;
+import dev.millrace.cluster.overview.Overview;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.cluster.tables.TableVersion;
 import dev.millrace.cluster.view.Member;
@@ -45,6 +46,9 @@ public interface NodeApi {
     CompletableFuture<List<ResultLine>> raised(List<String> alarms);
 
     CompletableFuture<ClusterStatus> status();
+
+    /** Rates and rankings, which the cluster works out only while it is asked about once a second. */
+    CompletableFuture<Overview.Relayed> overview();
 
     /** Whether this node has caught up and holds all its copies. */
     CompletableFuture<Boolean> isReady();

@@ -31,7 +31,7 @@ public final class Session {
         this.ledger = ledger;
     }
 
-    String stream() {
+    public String stream() {
         return "readings_" + tag;
     }
 

@@ -39,6 +39,11 @@ public interface Scenario {
         return workload.queries().standing(count);
     }
 
+    /** Statements that define things to look at while the load runs. Their results are neither timed nor checked. */
+    default List<String> exhibits(String stream) {
+        return List.of();
+    }
+
     /** Queries to create while the load runs, by the time from its start. They stand until the run's end. */
     default NavigableMap<Long, List<StormQuery>> lateQueries(Schedule schedule) {
         return new TreeMap<>();

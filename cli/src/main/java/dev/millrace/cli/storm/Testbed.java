@@ -12,6 +12,7 @@ import dev.millrace.client.Credentials;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -75,6 +76,10 @@ final class Testbed implements AutoCloseable {
 
     void useCluster(GivenCluster given) {
         cluster = given;
+    }
+
+    List<URI> urls() {
+        return cluster.urls();
     }
 
     Report run(Settings settings) {

@@ -6,6 +6,7 @@ import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.delivery.Subscription;
 import dev.millrace.cluster.log.LogPage;
+import dev.millrace.cluster.overview.Overview;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.cluster.status.Vitals;
 import dev.millrace.cluster.tables.TableVersion;
@@ -89,6 +90,11 @@ final class CheckedSession implements Session {
     @Override
     public CompletableFuture<ClusterStatus> status() {
         return evenIfCutOff(node::status, Role.READ);
+    }
+
+    @Override
+    public CompletableFuture<Overview.Relayed> overview() {
+        return checked(node::overview, Role.READ);
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.millrace.cluster.coverage.LanePartial;
 import dev.millrace.cluster.coverage.RerunRequests;
 import dev.millrace.cluster.delivery.Delivery;
 import dev.millrace.cluster.log.Log;
+import dev.millrace.cluster.overview.QueryTally;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.runtime.Transfers;
@@ -24,6 +25,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a {@link Replica} of each shard that the view gives this node, and feeds them ticks and partials. */
@@ -84,6 +86,15 @@ public final class ShardHost implements Ticks.Listener {
 
     public List<NodeReport.ShardProgress> progress() {
         return replicas.values().stream().map(Replica::progress).toList();
+    }
+
+    /** What each shard's queries have done since the last call. The first call only starts the count. */
+    public List<QueryTally.Summary> takeTallies() {
+        return replicas.entrySet().stream()
+                .flatMap(replica -> Stream.ofNullable(replica.getValue().run())
+                        .flatMap(run -> Stream.ofNullable(run.takeTally(environment.clock())))
+                        .map(tally -> tally.summarize(replica.getKey())))
+                .toList();
     }
 
     /** Cheap enough for every tick, which {@link #progress} is not. */

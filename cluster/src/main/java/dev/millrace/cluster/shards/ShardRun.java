@@ -5,6 +5,8 @@ import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.coverage.Epoch;
 import dev.millrace.cluster.coverage.RerunRequests;
 import dev.millrace.cluster.log.TickHistory;
+import dev.millrace.cluster.overview.QueryTally;
+import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Ticks;
@@ -24,6 +26,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A shard going forward from one checkpoint. It reads ticks to learn which batches each epoch has, closes the epochs in
@@ -120,6 +123,11 @@ final class ShardRun {
 
     List<NodeReport.QueryCount> costs() {
         return windows.costs();
+    }
+
+    @Nullable
+    QueryTally takeTally(Clock clock) {
+        return windows.takeTally(clock);
     }
 
     List<Long> stoppedQueryIds() {

@@ -1,5 +1,7 @@
 package dev.millrace.cluster.shards;
 
+import dev.millrace.cluster.overview.QueryTally;
+import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.view.Change;
@@ -47,6 +49,7 @@ final class Windows {
     private boolean changedSinceAdvance = true;
     private long reportedThrough;
     private long preparedFor;
+    private @Nullable QueryTally tally;
     private Advanced latest = new Advanced(ResultBlock.EMPTY, 0, List.of(), Map.of(), Map.of());
 
     Windows(WorkQueue queue, Lane lane, CostMeter meter, long startTime, Output output, Runnable onRoom) {
@@ -99,6 +102,14 @@ final class Windows {
         return meter.costliest();
     }
 
+    /** Gives what was tallied since the last call, if that was recent, and starts again. */
+    @Nullable
+    QueryTally takeTally(Clock clock) {
+        QueryTally taken = tally;
+        tally = new QueryTally(clock);
+        return taken == null || taken.hasLapsed() ? null : taken;
+    }
+
     List<Long> stoppedQueryIds() {
         return latest.stops().stream().map(QueryStop::queryId).toList();
     }
@@ -106,7 +117,7 @@ final class Windows {
     /** With a tick index, it also makes a checkpoint that goes on from that tick. */
     void advance(long from, long to, @Nullable Long checkpointTickIndex) {
         if (!changedSinceAdvance && queue.size() == 0 && to < latest.nextWindowEnd() && checkpointTickIndex == null) {
-            meter.add(from, to, Map.of());
+            measure(from, to, ResultBlock.EMPTY, Map.of());
             report(to, ResultBlock.EMPTY);
             return;
         }
@@ -125,7 +136,7 @@ final class Windows {
                 },
                 advanced -> {
                     latest = advanced;
-                    meter.add(from, to, advanced.work());
+                    measure(from, to, advanced.results(), advanced.work());
                     report(to, advanced.results());
                     onRoom.run();
                 });
@@ -166,6 +177,15 @@ final class Windows {
         if (!steps.isEmpty()) {
             List<Runnable> all = takeSteps();
             queue.post(() -> all.forEach(Runnable::run));
+        }
+    }
+
+    private void measure(long from, long to, ResultBlock results, Map<Long, Long> work) {
+        meter.add(from, to, work);
+        if (tally != null && tally.hasLapsed()) {
+            tally = null;
+        } else if (tally != null) {
+            tally.add(to - from, results, work);
         }
     }
 

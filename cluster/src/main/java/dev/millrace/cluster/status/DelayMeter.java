@@ -3,6 +3,7 @@ package dev.millrace.cluster.status;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.runtime.Clock;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -33,6 +34,11 @@ public final class DelayMeter {
     /** Safe from any thread. */
     public Subscriber around(Subscriber subscriber) {
         return new Metered(subscriber);
+    }
+
+    /** By bucket, or empty if there is nothing to tell, as on most nodes of a large cluster. */
+    public long[] reportedCounts() {
+        return Arrays.stream(byBucket).allMatch(count -> count == 0) ? new long[0] : byBucket.clone();
     }
 
     Counts counts() {

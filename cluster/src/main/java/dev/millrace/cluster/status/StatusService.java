@@ -50,6 +50,11 @@ public final class StatusService {
     }
 
     public void status(CompletableFuture<ClusterStatus> reply) {
+        askLeader(new StatusRequest(messenger.address()), ClusterStatus.class, reply);
+    }
+
+    /** If no leader answers, the reply fails with the reason. */
+    public <R> void askLeader(Record request, Class<R> replyType, CompletableFuture<R> reply) {
         String leader = ticks.leader();
         Runnable fail = () -> reply.completeExceptionally(new MillraceException(
                 ErrorCode.UNAVAILABLE,
@@ -58,17 +63,12 @@ public final class StatusService {
         if (leader == null) {
             fail.run();
         } else {
-            messenger.ask(
-                    leader,
-                    new StatusRequest(messenger.address()),
-                    ClusterStatus.class,
-                    LEADER_REPLY_WITHIN_MS,
-                    reply::complete,
-                    fail);
+            messenger.ask(leader, request, replyType, LEADER_REPLY_WITHIN_MS, reply::complete, fail);
         }
     }
 
-    private ClusterStatus describe(String askedOf) {
+    /** Only on the leader. The nodes are in the order of the view's members. */
+    public ClusterStatus describe(String askedOf) {
         List<ClusterStatus.NodeStatus> nodes =
                 view.members().stream().map(this::describe).toList();
         List<ClusterStatus.ShardStatus> shards =

@@ -36,6 +36,7 @@ public record NodeReport(
      *
      * @param auditedThrough the tick through which it has compared its disk with the log
      * @param tablesSavedThrough its disk has every table through this time
+     * @param resultDelays the windows that it has handed to subscribers, by delay. Empty until there is one
      */
     public record Health(
             boolean ready,
@@ -50,6 +51,7 @@ public record NodeReport(
             int peers,
             Strain strain,
             List<ClusterStatus.StepCounts> steps,
+            long[] resultDelays,
             List<ShardProgress> shards,
             List<String> problems) {
         public static final Health UNKNOWN = new Health(
@@ -65,6 +67,7 @@ public record NodeReport(
                 0,
                 new Strain(0, 0, new long[ClusterView.PARTITIONS]),
                 List.of(),
+                new long[0],
                 List.of(),
                 List.of());
     }

@@ -55,7 +55,9 @@ class EndpointsTest extends HttpFixture {
         assertError(client.sendHead("GET /v1/streams/s/records?from=x"), 400, "from");
         assertError(client.sendHead("GET /v1/streams/other"), 404, "unknown_stream");
         assertError(client.sendHead("GET /v1/sql"), 404, "GET /v1/sql");
-        assertError(client.sendHead("GET /"), 404, "unknown_path");
+        assertError(client.sendHead("GET /v1"), 404, "unknown_path");
+        assertError(client.sendHead("GET /console/none.js"), 404, "none.js");
+        assertError(client.sendHead("GET /console/..%2Fsimplelogger.properties"), 404, "unknown_path");
         assertThat(node.ingests).isEmpty();
     }
 

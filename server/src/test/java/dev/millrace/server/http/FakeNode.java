@@ -13,6 +13,7 @@ import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.delivery.Subscription;
 import dev.millrace.cluster.log.LogPage;
+import dev.millrace.cluster.overview.Overview;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.cluster.status.Vitals;
 import dev.millrace.cluster.tables.TableVersion;
@@ -137,6 +138,11 @@ final class FakeNode implements Session, Gate {
                 List.of(),
                 List.of(),
                 List.of("p")));
+    }
+
+    @Override
+    public CompletableFuture<Overview.Relayed> overview() {
+        return CompletableFuture.failedFuture(new MillraceException(ErrorCode.UNAVAILABLE, "no leader"));
     }
 
     @Override

@@ -1,0 +1,54 @@
+// Calls the node that served the page, with the tab's token if it has one.
+
+import { linesOf, parse } from "./json.js";
+
+const TOKEN = "millrace-token";
+const SQL_TIMEOUT_MS = 30_000;
+
+/** The node said no. Any other error means that it said nothing. */
+export class Refusal extends Error {
+  constructor({ code, message, retryable }) {
+    super(message);
+    this.code = code;
+    this.retryable = retryable;
+  }
+}
+
+export const explain = (error) => (error instanceof Refusal ? error.message : `${location.host} does not answer`);
+
+export const token = {
+  get: () => sessionStorage.getItem(TOKEN),
+  set: (secret) => sessionStorage.setItem(TOKEN, secret),
+  forget: () => sessionStorage.removeItem(TOKEN),
+};
+
+export async function overview(timeoutMs) {
+  return (await call("v1/overview", { signal: AbortSignal.timeout(timeoutMs) })).json();
+}
+
+/** Gives one result for each statement. */
+export async function sql(statements, signal) {
+  const signals = [AbortSignal.timeout(SQL_TIMEOUT_MS), signal].filter(Boolean);
+  const reply = await call("v1/sql", { method: "POST", body: statements, signal: AbortSignal.any(signals) });
+  return parse(await reply.text()).results;
+}
+
+/** Gives the rows of one SHOW, DESCRIBE or EXPLAIN as objects. */
+export async function ask(statement, signal) {
+  const [{ columns, rows }] = await sql(statement, signal);
+  return rows.map((row) => Object.fromEntries(columns.map((column, index) => [column, row[index]])));
+}
+
+export async function subscribe(cursors, signal) {
+  const reply = await call("v1/subscribe", { method: "POST", body: JSON.stringify({ queries: cursors }), signal });
+  return linesOf(reply.body);
+}
+
+async function call(path, options) {
+  const headers = token.get() ? { Authorization: `Bearer ${token.get()}` } : {};
+  const reply = await fetch(path, { ...options, headers, cache: "no-store" });
+  if (!reply.ok) {
+    throw new Refusal((await reply.json()).error);
+  }
+  return reply;
+}

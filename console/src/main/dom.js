@@ -1,0 +1,68 @@
+// Makes and updates elements. Strings become text nodes and are never parsed, so users' text stays text.
+
+const SVG = "http://www.w3.org/2000/svg";
+
+export const byId = (id) => document.getElementById(id);
+
+export const html = (tag, attributes, ...children) => fill(document.createElement(tag), attributes, children);
+
+export const svg = (tag, attributes, ...children) => fill(document.createElementNS(SVG, tag), attributes, children);
+
+/** Gives the parent these children. It changes the old ones in place, which keeps focus, selection and scrolling. */
+export function render(parent, ...children) {
+  patchChildren(parent, html("div", {}, children));
+}
+
+/** A column is `{title, number}`, and a cell is anything that can be a child. */
+export function table(columns, rows) {
+  const classOf = (index) => ({ class: columns[index].number && "number" });
+  const heads = columns.map((column, index) => html("th", { scope: "col", ...classOf(index) }, column.title));
+  const body = rows.map((row) =>
+    html(
+      "tr",
+      {},
+      row.map((cell, index) => html("td", classOf(index), cell)),
+    ),
+  );
+  return html("table", {}, html("thead", {}, html("tr", {}, heads)), html("tbody", {}, body));
+}
+
+export const empty = (text) => html("p", { class: "empty" }, text);
+
+const isPresent = (value) => value !== undefined && value !== null && value !== false;
+
+function fill(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes).filter(([, given]) => isPresent(given))) {
+    element.setAttribute(name, value);
+  }
+  for (const child of children.flat(Infinity).filter(isPresent)) {
+    element.append(child);
+  }
+  return element;
+}
+
+function patchChildren(parent, model) {
+  const wanted = [...model.childNodes];
+  const present = [...parent.childNodes];
+  wanted.forEach((node, index) => (present[index] ? patch(present[index], node) : parent.append(node)));
+  present.slice(wanted.length).forEach((node) => node.remove());
+}
+
+function patch(node, model) {
+  if (node.nodeName !== model.nodeName) {
+    node.replaceWith(model);
+  } else if (node.nodeType === Node.TEXT_NODE) {
+    if (node.data !== model.data) {
+      node.data = model.data;
+    }
+  } else if (!node.isEqualNode(model)) {
+    node
+      .getAttributeNames()
+      .filter((name) => !model.hasAttribute(name))
+      .forEach((name) => node.removeAttribute(name));
+    for (const { name, value } of model.attributes) {
+      node.setAttribute(name, value);
+    }
+    patchChildren(node, model);
+  }
+}

@@ -1,0 +1,138 @@
+// One query: its live results, and its definition.
+
+import { explain } from "./api.js";
+import { define } from "./definition.js";
+import { byId, empty, html, render, table } from "./dom.js";
+import { instant } from "./format.js";
+import { LiveResults } from "./live-results.js";
+import { resultChart, resultTable, shapeOf } from "./result-views.js";
+import { sleep } from "./time.js";
+import { isNumeric } from "./values.js";
+
+const RETRY_MS = 2000;
+
+export class QueryPanel {
+  #cluster;
+  #request = new AbortController();
+  #name = null;
+  #columns = [];
+  #live = null;
+  /** A copy of the results, while the user holds them still to read. */
+  #held = null;
+  #failure = null;
+  #shape = null;
+
+  constructor(cluster) {
+    this.#cluster = cluster;
+    byId("result-controls").addEventListener("change", () => this.draw());
+    byId("result-hold").addEventListener("click", () => {
+      this.#held = this.#held || !this.#live ? null : { ...this.#live, windows: [...this.#live.windows] };
+      this.draw();
+    });
+  }
+
+  /** Shows this query, or with null none. */
+  open(name) {
+    if (name === this.#name) {
+      return;
+    }
+    this.#request.abort();
+    this.#request = new AbortController();
+    this.#live?.close();
+    [this.#name, this.#live, this.#held, this.#failure, this.#shape] = [name, null, null, null, null];
+    byId("query").hidden = name === null;
+    byId("no-query").hidden = name !== null;
+    render(byId("query-name"), name);
+    render(byId("definition"));
+    render(byId("explanation"));
+    if (name !== null) {
+      this.#load(this.#request.signal);
+    }
+  }
+
+  draw() {
+    this.#reopenIfReplaced();
+    const results = this.#held ?? this.#live;
+    const [look, state] = this.#state();
+    byId("result-state").className = look;
+    render(byId("result-state"), state);
+    byId("result-hold").ariaPressed = String(this.#held !== null);
+    byId("results").classList.toggle("outdated", look === "notice");
+    render(byId("results"), results && this.#view(results));
+  }
+
+  #reopenIfReplaced() {
+    const newest = !this.#held && this.#live?.isCatchingUp === false && this.#live.windows.at(-1);
+    if (newest && (this.#shape ??= shapeOf(newest)) !== shapeOf(newest)) {
+      const name = this.#name;
+      this.open(null);
+      this.open(name);
+    }
+  }
+
+  async #load(signal) {
+    while (!signal.aborted) {
+      try {
+        this.#begin(await define(this.#name, signal));
+        return;
+      } catch (error) {
+        this.#failure = signal.aborted ? this.#failure : explain(error);
+        await sleep(RETRY_MS);
+      }
+    }
+  }
+
+  #begin({ columns, text, explanation, kind, slideMs }) {
+    this.#columns = columns;
+    this.#failure = null;
+    this.#live = new LiveResults(this.#cluster, this.#name, slideMs);
+    render(byId("definition"), text);
+    const rows = explanation.map(({ item, value, detail }) => [item, value, detail]);
+    render(byId("explanation"), table([{ title: "Item" }, { title: "Value" }, { title: "Detail" }], rows));
+    offerColumns(columns, kind === "window");
+    this.draw();
+  }
+
+  #state() {
+    const stop = this.#failure ?? this.#live?.ending;
+    if (stop) {
+      return ["notice", stop];
+    }
+    if (this.#held) {
+      return ["warn", `HELD at ${instant(this.#held.through)}. Newer results are not shown.`];
+    }
+    if (this.#live?.doubt) {
+      return ["notice", `STALE: ${this.#live.doubt}`];
+    }
+    return !this.#live || this.#live.isCatchingUp ? ["muted", "Loading recent results"] : ["good", "Live"];
+  }
+
+  #view(results) {
+    if (results.windows.length === 0) {
+      return results.through !== null && empty(`No rows lately, up to ${instant(results.through)}.`);
+    }
+    if (byId("result-view").value === "table") {
+      return resultTable(results, this.#columns);
+    }
+    return resultChart(results, {
+      value: byId("result-value").value,
+      key: byId("result-key").selectedIndex === 0 ? null : byId("result-key").value,
+      width: byId("results").clientWidth,
+      height: byId("results").clientHeight,
+    });
+  }
+}
+
+/** Keys usually come first in a row, and measures last. */
+function offerColumns(columns, hasWindows) {
+  const option = ({ name }) => html("option", { value: name }, name);
+  const numeric = columns.filter(({ type }) => isNumeric(type));
+  const [first] = columns;
+  const isKeyed = hasWindows && first !== numeric.at(-1) && !["DOUBLE", "TIMESTAMP"].includes(first.type);
+  byId("result-value").replaceChildren(...numeric.map(option));
+  byId("result-value").selectedIndex = numeric.length - 1;
+  byId("result-key").replaceChildren(option({ name: "nothing" }), ...columns.map(option));
+  byId("result-key").selectedIndex = isKeyed ? 1 : 0;
+  byId("result-view").options[0].disabled = numeric.length === 0;
+  byId("result-view").value = hasWindows && numeric.length > 0 ? "chart" : "table";
+}

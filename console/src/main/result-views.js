@@ -1,0 +1,104 @@
+// Shows a query's windows as a chart or a table. In both, a partial window or one with a gap is plainly marked.
+
+import { chart } from "./chart.js";
+import { empty, html, table } from "./dom.js";
+import { instant, tick, whole } from "./format.js";
+import { MOST_ROWS_IN_WINDOW } from "./live-results.js";
+import { cell, identity, isNumeric, text } from "./values.js";
+
+const MOST_SERIES = 6;
+const LEGEND_HEIGHT = 42;
+const MEANINGS = { partial: "the window began before the query did", gap: "the cluster stood still in the window" };
+
+const marksOf = (window) => Object.keys(MEANINGS).filter((mark) => window[mark]);
+
+const tag = (mark) => html("span", { class: "tag", title: MEANINGS[mark] }, mark);
+
+/** The names of a window's columns, as one text. They change when its query is replaced. */
+export const shapeOf = (window) => JSON.stringify(Object.keys(window.rows[0]));
+
+/** The newest window comes first. The table ends where the columns were others. */
+export function resultTable({ windows }, described) {
+  const newest = windows.at(-1);
+  const columns = Object.keys(newest.rows[0]).map(
+    (name) => described.find((column) => column.name === name) ?? { name },
+  );
+  const rows = [];
+  for (const window of windows.toReversed()) {
+    if (rows.length >= MOST_ROWS_IN_WINDOW || shapeOf(window) !== shapeOf(newest)) {
+      break;
+    }
+    const cut =
+      window.rowCount > window.rows.length && ` first ${window.rows.length} of ${whole(window.rowCount)} rows`;
+    const lead = () => [instant(window.window_end), [marksOf(window).map(tag), cut]];
+    rows.push(...window.rows.map((row) => [...lead(), ...columns.map(({ name, type }) => cell(row[name], type))]));
+  }
+  const heads = columns.map(({ name, type }) => ({ title: name, number: isNumeric(type) }));
+  return table([{ title: "Window end" }, { title: "Note" }, ...heads], rows);
+}
+
+/** Draws one column, with a line for each of the first few values of the key column, if there is one. */
+export function resultChart({ windows, through, spanMs, slideMs }, { value, key, width, height }) {
+  const from = through - spanMs;
+  const shown = windows.filter((window) => window.window_end >= from);
+  const { series, hasMore } = seriesOf(shown, value, key);
+  const marks = [...new Set(shown.flatMap(marksOf))];
+  if (series.length === 0) {
+    return empty(`No recent window has a value for ${value}.`);
+  }
+  return [
+    chart({
+      width,
+      height: height - LEGEND_HEIGHT,
+      from,
+      to: through,
+      series,
+      joinWithinMs: key !== null || shown.every((window) => window.rowCount === 1) ? slideMs : 0,
+      bands: bandsOf(shown, slideMs),
+      show: tick,
+      label: `${value} over time. The table has the same values.`,
+    }),
+    html(
+      "p",
+      { class: "legend" },
+      series.map(({ look, title }) => html("bdi", { class: `key ${look}` }, title)),
+      (hasMore || shown.some((window) => window.rowCount > window.rows.length)) &&
+        html("span", {}, "More rows are not drawn."),
+      marks.map((mark) => html("span", {}, tag(mark), ` ${MEANINGS[mark]}`)),
+    ),
+  ];
+}
+
+function seriesOf(windows, value, key) {
+  const byKey = new Map();
+  let hasMore = false;
+  for (const window of windows) {
+    const isDoubtful = marksOf(window).length > 0;
+    for (const row of window.rows.filter((each) => (each[value] ?? null) !== null)) {
+      const id = key === null ? "" : identity(row[key]);
+      if (!byKey.has(id) && byKey.size < MOST_SERIES) {
+        const title = key === null ? value : `${key} ${text(row[key]).slice(0, 40)}`;
+        byKey.set(id, { look: `series-${byKey.size}`, title, points: [] });
+      }
+      byKey.get(id)?.points.push({ time: window.window_end, value: Number(row[value]), isDoubtful });
+      hasMore ||= !byKey.has(id);
+    }
+  }
+  return { series: [...byKey.values()], hasMore };
+}
+
+/** One band for each run of windows with the same marks. */
+function bandsOf(windows, slideMs) {
+  const bands = [];
+  let previous = "";
+  for (const window of windows) {
+    const label = marksOf(window).join(", ");
+    if (label && label === previous) {
+      bands.at(-1).to = window.window_end;
+    } else if (label) {
+      bands.push({ from: window.window_end - slideMs, to: window.window_end, label });
+    }
+    previous = label;
+  }
+  return bands;
+}

@@ -1,0 +1,75 @@
+// Finds queries by name. The node does the searching, so the page never holds more than it shows.
+
+import { ask, explain } from "./api.js";
+import { byId, html, render } from "./dom.js";
+import { counted, duration } from "./format.js";
+import { queryLink } from "./routes.js";
+import { likeLiteral } from "./sql-text.js";
+import { sleep } from "./time.js";
+
+const MOST_SHOWN = 100;
+const TYPING_MS = 120;
+
+export class Search {
+  #request = new AbortController();
+  #matches = [];
+  #chosen = null;
+
+  constructor() {
+    byId("search").addEventListener("input", () => this.refresh());
+    document.querySelector("search").addEventListener("keydown", moveFocus);
+  }
+
+  mark(chosen) {
+    this.#chosen = chosen;
+    render(
+      byId("matches"),
+      this.#matches.map((query) => html("li", {}, entry(query, query.name === chosen))),
+    );
+  }
+
+  async refresh() {
+    this.#request.abort();
+    const { signal } = (this.#request = new AbortController());
+    await sleep(TYPING_MS);
+    try {
+      const pattern = likeLiteral(byId("search").value.trim(), "%");
+      const found = await ask(`SHOW QUERIES LIKE ${pattern} LIMIT ${MOST_SHOWN + 1}`, signal);
+      const isAll = found.length <= MOST_SHOWN;
+      this.#show(
+        found.slice(0, MOST_SHOWN),
+        isAll ? counted(found.length, "match", "matches") : `The first ${MOST_SHOWN}. Type to narrow them.`,
+      );
+    } catch (error) {
+      if (!signal.aborted) {
+        this.#show([], `The search failed: ${explain(error)}`);
+      }
+    }
+  }
+
+  #show(matches, note) {
+    this.#matches = matches;
+    render(byId("search-note"), note);
+    this.mark(this.#chosen);
+  }
+}
+
+function entry({ name, stream, kind, slide_ms: slideMs, size_ms: sizeMs, heavy, replacing }, isChosen) {
+  const window = slideMs && `${duration(sizeMs)}${slideMs === sizeMs ? "" : ` every ${duration(slideMs)}`}`;
+  const facts = [kind, window, heavy && "heavy", replacing && "being replaced", stream].filter(Boolean);
+  const link = queryLink(name, html("small", {}, facts.join(" · ")));
+  link.ariaCurrent = isChosen ? "true" : null;
+  return link;
+}
+
+/** The arrows run through the box and its matches, and Enter in the box opens the first. */
+function moveFocus(event) {
+  const stops = [byId("search"), ...byId("matches").querySelectorAll("a")];
+  const step = { ArrowDown: 1, ArrowUp: -1 }[event.key];
+  if (step) {
+    event.preventDefault();
+    stops[stops.indexOf(event.target) + step]?.focus();
+  } else if (event.key === "Enter" && event.target === stops[0]) {
+    stops[1]?.click();
+  }
+}

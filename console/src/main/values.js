@@ -1,0 +1,24 @@
+// Shows the values of SQL.
+
+import { html } from "./dom.js";
+import { instant } from "./format.js";
+
+const LONGEST_TEXT = 2000;
+
+export const isNumeric = (type) => ["INT", "BIGINT", "DOUBLE"].includes(type);
+
+/** A NULL looks unlike the text 'NULL'. */
+export function cell(value, type) {
+  return value === null ? html("span", { class: "null" }, "NULL") : text(value, type);
+}
+
+export function text(value, type) {
+  if (value === null) {
+    return "NULL";
+  }
+  const all = type === "TIMESTAMP" ? instant(value) : String(value);
+  return all.length > LONGEST_TEXT ? `${all.slice(0, LONGEST_TEXT)}… (cut short)` : all;
+}
+
+/** Tells any two values apart, which JSON.stringify cannot do for a BigInt. */
+export const identity = (value) => (typeof value === "bigint" ? String(value) : JSON.stringify(value));
