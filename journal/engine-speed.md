@@ -119,3 +119,30 @@ runs. Those before had 200 ms epochs.
 
 The profiles of `web` and `plant` are now flat. For `web` the next step would be to carry a block's dictionary codes into lookups, in
 place of strings.
+
+## Third pass: thresholds on another column
+
+`fraud` still grew with its queries: rules such as `amount > usual * 8` took a pass each, and were 55% of the profile at ten times the size.
+
+Looking up `amount / usual` was rejected on paper, since it rounds differently and changes sign with `usual`. But for one row, the rule's
+answer changes at most once as its constant grows. So rules of one shape are sorted by their constants, and only rows that pass for the
+lowest or the highest go on, to each half in turn (`Screen`). A fault in that test turns the screen off for the block, so that each query
+still counts its own.
+
+| ns a record, single runs at a load average of 20 to 30 | 500 rules | 5,000 rules |
+|---|---|---|
+| Before | 457 | 1,734 |
+| Screened, and text compared with `equals` | 311 | 304 |
+
+What keeps the others over five times the storm, from profiles at the usual size:
+
+| Workload | The largest shares |
+|---|---|
+| `web` | Hashing and comparing texts for lookups 20%, searching them 12%, finding groups 7% |
+| `fleet` | Walking the tree of ranges 41%, all mispredicted branches; gathering the other range's operands 17% |
+| `market` | Finding groups 23%, text lookups 10%, ranges 18%. At ten times the size its 200,000 groups miss the cache |
+| `billing` | Cache misses on 300,000 scattered keys 32% |
+| `plant` | Decoding 61 columns with NULLs 19%, then a few percent each for many short passes |
+
+The storm shares one lookup and one sum among ten matches. These have about one match for each record, so decoding and each distinct
+filter are spread over nothing.

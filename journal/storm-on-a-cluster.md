@@ -51,13 +51,12 @@ a large working set or a growing heap costs several times what it would on bare 
 
 ## Not tried
 
-- Ticks every 10 ms in a small cluster. It should take 10 ms off every result, and double an idle cluster's cost.
 - Sending a partial shortly before each second, to make the last one smaller. It adds half again to the merging.
 - Writing the log with direct I/O, to spare the page cache's first touches.
 
-## What is left in the delay
+## What was left in the delay
 
-At 2M/s, a whole second's results take about 3 ms for the tick, 15 to 25 ms to finish the partials, 15 to 40 ms to merge and close,
+[whole-second-burst.md](whole-second-burst.md) goes on from here. At 2M/s, a whole second's results take about 3 ms for the tick, 15 to 25 ms to finish the partials, 15 to 40 ms to merge and close,
 and 20 to 40 ms to write 140,000 rows to 600 sockets. The measure adds the longest wait of any request in that second: a 20 ms tick,
 up to 6 ms for its batch, a sync, and any collection.
 

@@ -207,7 +207,7 @@ public final class StormRun {
 
     private void createLateQueries(LoadClock clock) throws InterruptedException {
         if (share.definesQueries()) {
-            late.create(settings.scenario().lateQueries(workload.schedule()), clock);
+            late.create(settings.scenario().lateQueries(workload), clock);
         }
     }
 

@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
 /** Queries that a scenario adds under load. Their large results are read by a client apart, so as to delay no others. */
 public final class LateQueries implements AutoCloseable {
     private static final int CLIENT_THREADS = 4;
+    private static final int MOST_SUBSCRIPTIONS_AT_ONCE = 50;
 
-    private record Followed(LiveQuery query, Subscriber subscriber, Subscription subscription) {}
+    private record Followed(List<LiveQuery> queries, Subscriber subscriber, Subscription subscription) {}
 
     private final Session session;
     private final Catalog catalog;
@@ -33,7 +34,7 @@ public final class LateQueries implements AutoCloseable {
         catalog = new Catalog(session);
     }
 
-    /** Returns once the last have been created. Each query gets a subscription of its own. */
+    /** Returns once the last have been created. Each query gets a subscription of its own, unless they are many. */
     public void create(NavigableMap<Long, List<StormQuery>> byTime, LoadClock clock) throws InterruptedException {
         if (byTime.isEmpty()) {
             return;
@@ -44,8 +45,12 @@ public final class LateQueries implements AutoCloseable {
         for (Map.Entry<Long, List<StormQuery>> due : byTime.entrySet()) {
             List<String> statements = catalog.createStatements(due.getValue());
             clock.sleepUntil(due.getKey());
-            for (LiveQuery live : catalog.create(due.getValue(), statements)) {
-                Subscriber subscriber = new Subscriber(session, List.of(live.query()), observer);
+            List<LiveQuery> created = catalog.create(due.getValue(), statements);
+            int each = 1 + (created.size() - 1) / MOST_SUBSCRIPTIONS_AT_ONCE;
+            for (int first = 0; first < created.size(); first += each) {
+                List<LiveQuery> live = created.subList(first, Math.min(created.size(), first + each));
+                Subscriber subscriber = new Subscriber(
+                        session, live.stream().map(LiveQuery::query).toList(), observer);
                 followed.add(new Followed(live, subscriber, subscriber.subscribe(own)));
             }
         }
@@ -60,7 +65,7 @@ public final class LateQueries implements AutoCloseable {
 
     public void drop() {
         followed.forEach(each -> each.subscription().close());
-        catalog.drop(followed.stream().map(Followed::query).toList());
+        catalog.drop(followed.stream().flatMap(each -> each.queries().stream()).toList());
     }
 
     @Override

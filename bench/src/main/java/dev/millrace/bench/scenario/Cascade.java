@@ -9,6 +9,7 @@ import dev.millrace.bench.workload.Measure;
 import dev.millrace.bench.workload.QueryKind;
 import dev.millrace.bench.workload.Schedule;
 import dev.millrace.bench.workload.StormQuery;
+import dev.millrace.bench.workload.Workload;
 import dev.millrace.client.ProducerOptions;
 import java.net.URI;
 import java.util.ArrayList;
@@ -64,7 +65,8 @@ final class Cascade extends OneCoreNodes {
     }
 
     @Override
-    public NavigableMap<Long, List<StormQuery>> lateQueries(Schedule schedule) {
+    public NavigableMap<Long, List<StormQuery>> lateQueries(Workload workload) {
+        Schedule schedule = workload.schedule();
         NavigableMap<Long, List<StormQuery>> byTime = new TreeMap<>();
         long floodFromMs = Phase.FLOOD.startMs(schedule.load());
         int id = FIRST_ID;

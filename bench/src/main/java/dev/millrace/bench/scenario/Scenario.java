@@ -45,7 +45,7 @@ public interface Scenario {
     }
 
     /** Queries to create while the load runs, by the time from its start. They stand until the run's end. */
-    default NavigableMap<Long, List<StormQuery>> lateQueries(Schedule schedule) {
+    default NavigableMap<Long, List<StormQuery>> lateQueries(Workload workload) {
         return new TreeMap<>();
     }
 
@@ -75,6 +75,7 @@ public interface Scenario {
     static List<Scenario> all() {
         return List.of(
                 new PlainStorm(),
+                new QueryBurst(),
                 new Healthy(),
                 new Shifting(),
                 new SlowNodes(),
