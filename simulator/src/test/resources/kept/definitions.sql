@@ -3,6 +3,7 @@ CREATE STREAM readings (meter_id BIGINT, feeder_id INT, kw DOUBLE, ok BOOLEAN, n
 CREATE STREAM history (meter_id BIGINT, kw DOUBLE, ts TIMESTAMP, WATERMARK FOR ts AS ts - INTERVAL '1' HOUR)
   WITH (max_jump = '30 days');
 CREATE STREAM brief (meter_id BIGINT, kw DOUBLE) WITH (retention = '1 second', priority = 'low');
+CREATE STREAM imported (k INT);
 CREATE STREAM retired (k INT);
 CREATE TABLE meters (meter_id BIGINT PRIMARY KEY, site VARCHAR, in_service BOOLEAN) WITH (retention = '1 second');
 

@@ -33,6 +33,7 @@ final class KeptDataTest {
             Site site = new Site(world, 0);
             new Story(site).fill(KEPT.resolve("definitions.sql"));
             Files.write(folder.resolve(AT_THE_STOP), Survey.of(site));
+            assertThat(site.await(site.as(Site.ADMIN).status()).heavyQueries()).isNotEmpty();
             site.runUntil(Story.STOP_SECOND);
             DiskArchive.write(world, folder.resolve(DISKS));
             Files.write(folder.resolve(AFTERWARDS), carryOn(site));

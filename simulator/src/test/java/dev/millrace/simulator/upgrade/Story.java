@@ -3,6 +3,7 @@ package dev.millrace.simulator.upgrade;
 import dev.millrace.cluster.access.Role;
 import dev.millrace.cluster.access.Token;
 import dev.millrace.records.Ack;
+import dev.millrace.records.Condition;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
@@ -53,6 +54,8 @@ final class Story {
         sendReadings(5);
         sendHistory(1, "2007-03-23", 6);
         sendHistory(2, "2007-03-24", 1);
+        sendIf(0, new Condition.Move("file", "", "line 7"));
+        sendIf(0, new Condition.Unseen(1, 2));
         site.await(site.as(OWNER).sql(DROP, new ProducerNumber("sql", 0)));
         site.sql(OWNER, "ALTER STREAM readings ADD COLUMN phase VARCHAR");
         site.sql(OWNER, "CREATE QUERY phases AS SELECT meter_id, phase FROM readings");
@@ -65,6 +68,7 @@ final class Story {
         site.sql(OWNER, """
                 CREATE OR REPLACE QUERY replaced AS SELECT MAX(kw) AS peak
                 FROM TUMBLE(brief, accepted_at, INTERVAL '45 s') GROUP BY window_end""");
+        sendIf(1, new Condition.Move("file", "line 7", "line 8"));
         sendReadings(PAST_A_SNAPSHOT_SECOND);
         sendHistory(3, "2007-03-25", 7);
         site.runUntil(PAST_A_SNAPSHOT_SECOND + 3);
@@ -80,6 +84,9 @@ final class Story {
                 + site.await(site.as(OWNER).sql(DROP, new ProducerNumber("sql", 0)))
                         .get(0)
                         .endsAt());
+        replies.add("seen body: " + sendIf(0, new Condition.Unseen(1, 2)));
+        replies.add("old position: " + refusalOf(() -> sendIf(2, new Condition.Move("file", "line 7", "line 9"))));
+        replies.add("position: " + sendIf(3, new Condition.Move("file", "line 8", "line 9")));
         replies.add("reused number: " + refusalOf(() -> sendHistory(2, "2007-03-24", 2)));
         replies.add("not the owner: " + refusalOf(() -> site.sql(STRANGER, "DROP QUERY alert")));
         replies.add("revoked: " + refusalOf(() -> site.as(REVOKED)));
@@ -117,10 +124,18 @@ final class Story {
                 """.formatted(day, kw));
     }
 
+    private String sendIf(long number, Condition condition) {
+        String producer = condition instanceof Condition.Move ? "connector" : "unnumbered";
+        return send("imported", new ProducerNumber(producer, number, condition), "k\n" + number);
+    }
+
     private String send(String stream, long number, String csv) {
+        return send(stream, new ProducerNumber(stream, number), csv);
+    }
+
+    private String send(String stream, ProducerNumber number, String csv) {
         Bytes body = Bytes.of(csv.getBytes(StandardCharsets.UTF_8));
-        Ack ack = site.await(
-                site.as(COLLECTOR).ingest(stream, RecordFormat.CSV, body, new ProducerNumber(stream, number)));
+        Ack ack = site.await(site.as(COLLECTOR).ingest(stream, RecordFormat.CSV, body, number));
         return Survey.line(ack.accepted(), ack.acceptedAt(), ack.firstOffset(), ack.duplicate(), ack.late());
     }
 

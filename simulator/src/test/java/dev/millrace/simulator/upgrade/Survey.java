@@ -43,7 +43,7 @@ final class Survey {
         survey.definitions();
         survey.access();
         survey.names("TABLES").forEach(survey::table);
-        Stream.of("readings", "history").forEach(survey::log);
+        Stream.of("readings", "history", "imported").forEach(survey::log);
         survey.results();
         survey.add("problems", site.await(survey.admin().status()).problems());
         return survey.lines;
