@@ -3,6 +3,7 @@ package dev.millrace.cli;
 import dev.millrace.cli.client.AcceptLossCommand;
 import dev.millrace.cli.client.AlarmsCommand;
 import dev.millrace.cli.client.AuditCommand;
+import dev.millrace.cli.client.ExportCommand;
 import dev.millrace.cli.client.IngestCommand;
 import dev.millrace.cli.client.SqlCommand;
 import dev.millrace.cli.client.StandingCommand;
@@ -55,6 +56,7 @@ public final class Millrace {
             IngestCommand.class,
             RunCommand.class,
             TailCommand.class,
+            ExportCommand.class,
             TableCommand.class,
             AlarmsCommand.class,
             StatusCommand.class,

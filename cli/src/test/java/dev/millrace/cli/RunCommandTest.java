@@ -112,7 +112,7 @@ class RunCommandTest {
         String data = write("data.csv", "ts,k,v\n10,1,0\n20,1,0\n20,2,0\n30,2,0\n");
         String table = write("meters.csv", "K;Feeder\n1;north\n2;north\n");
         String switching =
-                "meters=" + write("switching.ndjson", "{\"k\": 1, \"feeder\": \"south\", \"accepted_at\": 20000}");
+                "meters=" + write("switching.ndjson", "{\"k\": 1, \"feeder\": \"south\", \"accepted_at\": 20}");
         assertThat(csv(sql, data, table, switching, "--epoch=s", "-q", "q"))
                 .containsExactly("1,north", "1,south", "2,north", "2,north");
         assertThat(csv(sql, data, table, "--epoch=s", "-q", "dead"))
@@ -124,13 +124,13 @@ class RunCommandTest {
     @Test
     void aLogThatWasReadBackKeepsItsLateRows() throws IOException {
         String data = write("log.ndjson", """
-                {"ts": 10000, "k": 1, "_offset": 0, "accepted_at": 10000}
-                {"ts": 30000, "k": 2, "_offset": 1, "accepted_at": 30000}
-                {"ts": 11000, "k": 3, "_offset": 2, "accepted_at": 31000}
+                {"ts": 10, "k": 1, "_offset": 0, "accepted_at": 10}
+                {"ts": 30, "k": 2, "_offset": 1, "accepted_at": 30}
+                {"ts": 11, "k": 3, "_offset": 2, "accepted_at": 31}
                 """);
         for (String watermark : WATERMARKS.subList(1, 3)) {
             String sql = write("q.sql", READINGS.formatted(watermark) + "CREATE QUERY q AS SELECT k FROM r_late");
-            Outcome outcome = run("run", sql, data, "--epoch=ms", "--json");
+            Outcome outcome = run("run", sql, data, "--epoch=s", "--json");
             assertThat(outcome.out())
                     .isEqualTo("{\"query\":\"q\",\"window_start\":31000,\"window_end\":31001,\"rows\":[{\"k\":3}]}\n");
             assertThat(outcome.err()).contains("on measured time: 1", "r_late");

@@ -6,7 +6,9 @@ import picocli.CommandLine.Command;
 
 @Command(
         name = "accept-loss",
-        description = "Has a cluster that lost more than it can mend go on without what is gone.")
+        description = "Has a cluster that lost more than it can mend go on without what is gone.",
+        footerHeading = ClientCommand.EXAMPLES,
+        footer = "  millrace accept-loss")
 public final class AcceptLossCommand extends ClientCommand {
     @Override
     int run(MillraceClient client) {

@@ -1,11 +1,11 @@
 package dev.millrace.cli.client;
 
 import dev.millrace.cli.input.InputFlags;
+import dev.millrace.cli.input.Progress;
 import dev.millrace.cli.input.RecordFile;
 import dev.millrace.client.MillraceClient;
 import dev.millrace.client.Producer;
 import dev.millrace.client.ProducerOptions;
-import dev.millrace.records.Ack;
 import dev.millrace.records.EncodedRows;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
@@ -13,8 +13,7 @@ import dev.millrace.records.Schema;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.CompletionException;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -25,11 +24,15 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "ingest",
         description = "Sends a file or standard input to a stream, in order, exactly once. It stops at the first bad"
-                + " record, and says how far it got.",
+                + " record, and says how far it got. If a file was not finished, the same command goes on from there.",
         footerHeading = ClientCommand.EXAMPLES,
-        footer = {"  millrace ingest readings today.csv", "  tail -f gateway.ndjson | millrace ingest readings"})
+        footer = {
+            "  millrace ingest readings today.csv",
+            "  millrace ingest readings export.txt --zone Europe/Paris --null '?'",
+            "  tail -f gateway.ndjson | millrace ingest readings"
+        })
 public final class IngestCommand extends ClientCommand {
-    @Parameters(index = "0", paramLabel = "STREAM", description = "The stream's name.")
+    @Parameters(index = "0", paramLabel = "STREAM", description = "The stream's or table's name.")
     private String stream = "";
 
     @Parameters(index = "1", arity = "0..1", paramLabel = "FILE", description = "Default: standard input.")
@@ -41,65 +44,80 @@ public final class IngestCommand extends ClientCommand {
     @Option(
             names = "--producer-id",
             paramLabel = "ID",
-            description = "Makes it safe to send the same file again after a failure, if it is under 256 MiB.")
+            description = "Remember the file under this name, so that it counts once even after it has all been sent.")
     private @Nullable String producerId;
 
-    private long accepted;
-    private long duplicates;
-    private long late;
+    @Option(names = "--restart", description = "Send the whole file, even what has been sent before.")
+    private boolean restarts;
+
+    @Option(names = "--json", description = "Print the counts as one JSON object.")
+    private boolean json;
 
     @Override
     int run(MillraceClient client) throws IOException {
+        Upload.Resumption resumption = resumption();
         Schema schema = client.schema(stream);
         input.checkColumns(List.of(schema));
-        try (Producer producer = client.producer(stream, producerOptions(!RecordFile.isRegular(file)));
+        try (Producer producer = client.producer(stream, ProducerOptions.DEFAULTS.withTimeout(timeout()));
                 RecordFile<EncodedRows> records = new RecordFile<>(file, schema, input, rows -> rows)) {
-            for (RecordFile.Part<EncodedRows> part = records.next(); part != null; part = records.next()) {
-                send(part, producer);
-            }
-        }
-        out().println("Accepted " + accepted + (accepted == 1 ? " record" : " records")
-                + (duplicates > 0 ? ", of which " + duplicates + " had been sent before" : ""));
-        if (late > 0) {
-            out().println(late + " came too late for windows on measured time, and can be read from " + stream
-                    + "_late");
+            Upload upload = new Upload(client, stream, producer, resumption, restarts);
+            sendAll(records, upload);
+            upload.checkComplete();
+            report(upload);
+            upload.forget();
         }
         return CommandLine.ExitCode.OK;
     }
 
-    /** One request at a time keeps the input's order, and leaves nothing in doubt after the one that fails. */
-    private void send(RecordFile.Part<EncodedRows> piece, Producer producer) {
-        try {
-            Ack ack = producer.send(piece.content()).join();
-            accepted += ack.accepted();
-            late += Objects.requireNonNullElse(ack.late(), 0);
-            duplicates += ack.duplicate() ? ack.accepted() : 0;
-        } catch (CompletionException failure) {
-            if (!(failure.getCause() instanceof MillraceException error)) {
-                throw failure;
+    private void sendAll(RecordFile<EncodedRows> records, Upload upload) throws IOException {
+        try (Progress progress = new Progress(err())) {
+            progress.begin("Sending to " + stream);
+            for (RecordFile.Part<EncodedRows> part = records.next(); part != null; part = records.next()) {
+                upload.send(part);
+                progress.show(upload.accepted(), records.shareRead());
             }
-            String before = accepted == 0
-                    ? ""
-                    : "the " + accepted + " records before line " + piece.firstLine() + " were accepted, and ";
-            String rest = error.code() == ErrorCode.OUTCOME_UNKNOWN
-                    ? "some from line " + piece.firstLine() + " on may have been accepted"
-                    : accepted == 0 ? "nothing was accepted" : "no others";
-            throw new MillraceException(error.code(), error.getMessage() + " (" + before + rest + ")");
+        } catch (MillraceException error) {
+            throw new MillraceException(
+                    error.code(), error.getMessage() + " (" + howFar(error, upload, records.line()) + ")");
         }
     }
 
-    private ProducerOptions producerOptions(boolean live) {
-        ProducerOptions options = ProducerOptions.DEFAULTS.withTimeout(timeout());
-        if (producerId == null) {
-            return options;
+    private String howFar(MillraceException error, Upload upload, long line) {
+        boolean inDoubt = error.code() == ErrorCode.OUTCOME_UNKNOWN;
+        if (upload.accepted() == 0 && !inDoubt) {
+            return "nothing was accepted";
         }
-        if (live) {
+        return (upload.accepted() == 0
+                        ? ""
+                        : "the " + upload.accepted() + " records before line " + line + " were accepted, and ")
+                + (inDoubt ? "some from line " + line + " on may have been accepted" : "no others")
+                + (RecordFile.isRegular(file) ? "; the same command will go on from there" : "");
+    }
+
+    private void report(Upload upload) {
+        if (json) {
+            out().println(String.format(
+                    Locale.ROOT,
+                    "{\"accepted\":%d,\"sent_before\":%d,\"late\":%d}",
+                    upload.accepted(),
+                    upload.sentBefore(),
+                    upload.late()));
+            return;
+        }
+        out().println("Accepted " + upload.accepted() + (upload.accepted() == 1 ? " record" : " records")
+                + (upload.sentBefore() > 0 ? ", of which " + upload.sentBefore() + " had been sent before" : ""));
+        if (upload.late() > 0) {
+            out().println(upload.late() + " came too late for windows on measured time, and can be read from " + stream
+                    + "_late");
+        }
+    }
+
+    private Upload.Resumption resumption() {
+        if (RecordFile.isRegular(file)) {
+            return producerId == null ? new Upload.Resumption.ByContent() : new Upload.Resumption.ByName(producerId);
+        } else if (producerId != null) {
             throw misuse("--producer-id needs a file, since a pipe is not cut into the same requests each time");
         }
-        try {
-            return options.withId(producerId);
-        } catch (IllegalArgumentException e) {
-            throw misuse(String.valueOf(e.getMessage()));
-        }
+        return new Upload.Resumption.None();
     }
 }

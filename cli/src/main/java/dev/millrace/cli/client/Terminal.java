@@ -39,6 +39,11 @@ public final class Terminal {
         return value instanceof Instant time ? TIME.format(time) : value.toString();
     }
 
+    /** Whether standard input and output are both a terminal. */
+    static boolean showsOutput() {
+        return Boolean.getBoolean("millrace.onTerminal");
+    }
+
     /** Whether standard error is a terminal. Java cannot tell, so the launcher says. */
     public static boolean showsErrors() {
         return Boolean.getBoolean("millrace.errorsOnTerminal");

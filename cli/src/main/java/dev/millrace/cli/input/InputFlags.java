@@ -33,7 +33,7 @@ public final class InputFlags {
     @Option(
             names = "--null",
             paramLabel = "MARK",
-            description = "What stands for no value in CSV, such as '?' or -999. It may be repeated.")
+            description = "What stands for no value, such as '?' or -999. It may be repeated.")
     private List<String> nullMarks = new ArrayList<>();
 
     @Option(

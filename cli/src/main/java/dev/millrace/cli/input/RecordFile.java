@@ -36,7 +36,9 @@ public final class RecordFile<T> implements AutoCloseable {
     private static final int BUFFER_BYTES = 1 << 16;
 
     /** The checksum is of the part's text. */
-    public record Part<T>(T content, int rowCount, long firstLine, int checksum) {}
+    public record Part<T>(T content, int rowCount, int checksum) {}
+
+    private record Pending<T>(long firstLine, CompletableFuture<Part<T>> part) {}
 
     private final InputStream in;
     private final @Nullable FileChannel regularFile;
@@ -44,8 +46,9 @@ public final class RecordFile<T> implements AutoCloseable {
     private final RecordFormat format;
     private final RecordSplitter splitter;
     private final Function<EncodedRows, T> prepare;
-    private final Deque<CompletableFuture<Part<T>>> ahead = new ArrayDeque<>();
+    private final Deque<Pending<T>> ahead = new ArrayDeque<>();
     private Dialect dialect;
+    private long line = 1;
     private boolean begun;
     private boolean ended;
 
@@ -86,11 +89,20 @@ public final class RecordFile<T> implements AutoCloseable {
         while (!ended && ahead.size() < wanted) {
             readAhead();
         }
+        if (ahead.isEmpty()) {
+            return null;
+        }
+        line = ahead.element().firstLine;
         try {
-            return ahead.isEmpty() ? null : ahead.remove().join();
+            return ahead.remove().part.join();
         } catch (CompletionException failure) {
             throw failure.getCause() instanceof MillraceException error ? error : failure;
         }
+    }
+
+    /** The first line of the part that was last given, or refused. */
+    public long line() {
+        return line;
     }
 
     /** From 0 to 1, or NaN for a pipe. */
@@ -128,11 +140,11 @@ public final class RecordFile<T> implements AutoCloseable {
                     begun = true;
                     settleDateOrder(piece);
                 }
-                ahead.add(CompletableFuture.supplyAsync(() -> parse(piece)));
+                ahead.add(new Pending<>(piece.firstLine(), CompletableFuture.supplyAsync(() -> parse(piece))));
             }
         } catch (MillraceException error) {
             ended = true;
-            ahead.add(CompletableFuture.failedFuture(error));
+            ahead.add(new Pending<>(RecordSplitter.lineOf(error.getMessage()), CompletableFuture.failedFuture(error)));
         }
     }
 
@@ -161,11 +173,7 @@ public final class RecordFile<T> implements AutoCloseable {
     private Part<T> parse(RecordSplitter.Piece piece) {
         try {
             EncodedRows rows = format.parse(schema, piece.body(), dialect);
-            return new Part<>(
-                    prepare.apply(rows),
-                    rows.rowCount(),
-                    piece.firstLine(),
-                    piece.body().checksum());
+            return new Part<>(prepare.apply(rows), rows.rowCount(), piece.body().checksum());
         } catch (MillraceException error) {
             throw new MillraceException(error.code(), piece.locate(error.getMessage()));
         }

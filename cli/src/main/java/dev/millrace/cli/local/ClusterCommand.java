@@ -79,7 +79,7 @@ public final class ClusterCommand {
             name = "restart",
             description = "Restarts the nodes one at a time with this release, while the cluster goes on working."
                     + " Repeat any --cpus, --racks, --working and --router that start was given.",
-            footerHeading = "%nExample:%n",
+            footerHeading = "%nExamples:%n",
             footer = "  millrace cluster restart --dir /tmp/grid")
     static final class Restart implements Callable<Integer> {
         @Spec
@@ -115,7 +115,11 @@ public final class ClusterCommand {
         }
     }
 
-    @Command(name = "stop", description = "Stops the nodes, paused ones too, and keeps their data.")
+    @Command(
+            name = "stop",
+            description = "Stops the nodes, paused ones too, and keeps their data.",
+            footerHeading = "%nExamples:%n",
+            footer = "  millrace cluster stop --dir /tmp/grid")
     static final class Stop implements Runnable {
         @Spec
         private @Nullable CommandSpec spec;

@@ -40,6 +40,10 @@ public final class Rehearsal {
         Millrace.run("ingest", url, "s", records.toString());
         Millrace.run("tail", url, "--from-start", "--count=1", "q");
         Millrace.run("status", url);
+        Path statements = Files.writeString(folder.resolve("queries.sql"), STATEMENTS);
+        Path history =
+                Files.writeString(folder.resolve("records.csv"), "accepted_at,k,v\n2027-01-31T08:30:00Z,1,2.5\n");
+        Millrace.run("run", statements.toString(), history.toString());
         System.exit(0);
     }
 

@@ -133,11 +133,7 @@ final class Arrivals {
         List<Bytes> blocks = new ArrayList<>();
         RowsWriter writer = new RowsWriter(blockTypes());
         for (int place = 0; place < order.length; place++) {
-            Rows.copy(
-                    batches.get(order[place] / ColumnBatch.MAX_ROWS),
-                    order[place] % ColumnBatch.MAX_ROWS,
-                    arrivalColumn() + 1,
-                    writer);
+            writer.write(batches.get(order[place] / ColumnBatch.MAX_ROWS), order[place] % ColumnBatch.MAX_ROWS, 1);
             if (writer.rowCount() == SortedRun.BLOCK_ROWS || place == order.length - 1) {
                 blocks.add(writer.finish().bytes());
             }

@@ -75,9 +75,11 @@ final class SortedRun {
     long moveRows(long through, RowsWriter into) throws IOException {
         ColumnBatch rows = block != null ? block : readBlock(new ColumnBatch(arrivals.blockTypes(), BLOCK_ROWS));
         long[] times = rows.column(arrivals.arrivalColumn()).longs;
+        int from = row;
         do {
-            Rows.copy(rows, row++, arrivals.arrivalColumn(), into);
+            row++;
         } while (row < rows.rowCount() && times[row] <= through);
+        into.write(rows, from, row - from);
         long last = times[row - 1];
         block = row < rows.rowCount() ? rows : position < end ? readBlock(rows) : null;
         nextTime = block == null ? Long.MAX_VALUE : times[row];

@@ -6,6 +6,7 @@ import dev.millrace.bench.Settings;
 import dev.millrace.bench.scenario.DemoStorm;
 import dev.millrace.bench.scenario.Scenario;
 import dev.millrace.bench.workload.Load;
+import dev.millrace.cli.client.Terminal;
 import dev.millrace.records.text.RecordFormat;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -13,7 +14,11 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "demo", description = "Runs a small storm on three local nodes, shows live results, and checks them.")
+@Command(
+        name = "demo",
+        description = "Runs a small storm on three local nodes, shows live results, and checks them.",
+        footerHeading = Terminal.EXAMPLES,
+        footer = "  millrace demo")
 public final class DemoCommand implements Callable<Integer> {
     private static final long SEED = 1;
     private static final int CHURN_PER_SECOND = 2;

@@ -4,6 +4,7 @@ import dev.millrace.bench.LoadClock;
 import dev.millrace.bench.Pausable;
 import dev.millrace.bench.scenario.Scenario;
 import dev.millrace.cli.CommandFailure;
+import dev.millrace.cli.client.Terminal;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +16,12 @@ import picocli.CommandLine.Option;
 @Command(
         name = "hinder",
         description = "Slows or pauses this host's node as a scenario says, while drivers elsewhere share the storm.",
-        sortOptions = false)
+        sortOptions = false,
+        footerHeading = Terminal.EXAMPLES,
+        footer = {
+            "  millrace bench hinder --scenario slow-nodes --urls http://a:7400,http://b:7400 \\",
+            "    --address a:7400 --pid 4242 --from 1801384200 --seconds 60"
+        })
 final class HinderCommand implements Callable<Integer> {
     @Option(names = "--scenario", required = true, paramLabel = "NAME", description = "slow-nodes or pausing-nodes.")
     private String scenarioName = "";

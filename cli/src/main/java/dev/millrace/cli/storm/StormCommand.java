@@ -12,6 +12,7 @@ import dev.millrace.bench.scenario.PlainStorm;
 import dev.millrace.bench.scenario.Scenario;
 import dev.millrace.bench.workload.Load;
 import dev.millrace.cli.CommandFailure;
+import dev.millrace.cli.client.Terminal;
 import dev.millrace.cli.security.CredentialFlags;
 import dev.millrace.records.text.RecordFormat;
 import java.net.URI;
@@ -30,7 +31,9 @@ import picocli.CommandLine.Option;
 @Command(
         name = "storm",
         description = "Drives a moving storm through a cluster, checks every answer, and reports delays.",
-        sortOptions = false)
+        sortOptions = false,
+        footerHeading = Terminal.EXAMPLES,
+        footer = "  millrace bench storm")
 final class StormCommand implements Callable<Integer> {
     private static final int PULSE_EVERY_SECONDS = 5;
 

@@ -59,9 +59,13 @@ public final class RowsWriter {
 
     /** Appends every row of the batch, taking its first columns. */
     public void write(ColumnBatch batch) {
-        int from = 0;
-        while (from < batch.rowCount()) {
-            int count = Math.min(batch.rowCount() - from, ColumnBatch.MAX_ROWS - chunkRows);
+        write(batch, 0, batch.rowCount());
+    }
+
+    public void write(ColumnBatch batch, int firstRow, int rowCount) {
+        int end = firstRow + rowCount;
+        for (int from = firstRow; from < end; ) {
+            int count = Math.min(end - from, ColumnBatch.MAX_ROWS - chunkRows);
             for (int index = 0; index < columns.length; index++) {
                 copy(batch.column(index), from, count, columns[index]);
             }

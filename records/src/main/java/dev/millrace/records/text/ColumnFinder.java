@@ -28,10 +28,6 @@ final class ColumnFinder {
 
     private final Dialect dialect;
 
-    ColumnFinder(Schema schema) {
-        this(schema, Dialect.PLAIN);
-    }
-
     ColumnFinder(Schema schema, Dialect dialect) {
         this.dialect = dialect;
         columns = schema.columns();

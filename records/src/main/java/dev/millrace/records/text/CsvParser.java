@@ -27,6 +27,8 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
     /** These mean NULL in any column but a VARCHAR, where text stays text. */
     private static final Set<String> NULL_WORDS = Set.of("null", "\\n", "na", "n/a");
 
+    private static final char TYPESET_MINUS = '\u2212';
+
     private final Schema schema;
     private final CsvHeader header;
     private final int[] columns;
@@ -155,6 +157,9 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
     private void putValue(int index, char[] text, int offset, int length) {
         if (length == 0 || isNullWord(text, offset, length)) {
             return;
+        }
+        if (text[offset] == TYPESET_MINUS) {
+            text[offset] = '-';
         }
         int column = columns[index];
         ColumnType type = types[column];

@@ -1,5 +1,6 @@
 package dev.millrace.records.text;
 
+import dev.millrace.records.MillraceException;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -30,11 +31,15 @@ final class DecimalCommas {
     }
 
     long parseWhole(char[] text, int offset, int length) {
-        if (dialect.decimalMark() == null) {
-            return TextValues.parseLong(text, offset, length);
+        if (dialect.decimalMark() != null) {
+            char[] plain = asStated(new String(text, offset, length));
+            return TextValues.parseLong(plain, 0, plain.length);
         }
-        char[] plain = asStated(new String(text, offset, length));
-        return TextValues.parseLong(plain, 0, plain.length);
+        try {
+            return TextValues.parseLong(text, offset, length);
+        } catch (MillraceException refusal) {
+            throw withAdvice(refusal, new String(text, offset, length));
+        }
     }
 
     double parse(char[] text, int offset, int length, long line, String field) {
@@ -48,7 +53,21 @@ final class DecimalCommas {
                 return parseWithComma(new Sighting(line, field, new String(text, offset, length)));
             }
         }
-        return TextValues.parseDouble(text, offset, length);
+        try {
+            return TextValues.parseDouble(text, offset, length);
+        } catch (MillraceException refusal) {
+            throw withAdvice(refusal, new String(text, offset, length));
+        }
+    }
+
+    private MillraceException withAdvice(MillraceException refusal, String number) {
+        boolean grouped = GROUPED_WITH_POINT.matcher(number).matches()
+                || GROUPED_WITH_COMMA.matcher(number).matches();
+        return grouped
+                ? new MillraceException(
+                        refusal.code(),
+                        refusal.getMessage() + dialect.advise("It may have thousands separators. " + ADVICE))
+                : refusal;
     }
 
     /** With a point, and nothing between its thousands. */

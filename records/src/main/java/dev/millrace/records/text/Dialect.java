@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * How some text spells its records. A request's body is in the {@link #PLAIN} dialect. A file is in the one that its user
  * states, so messages about a file name the command's option that would settle a doubt.
  *
- * @param nullMarks what stands for NULL in CSV, in any column
+ * @param nullMarks what stands for NULL, in any column
  * @param decimalMark null if the numbers must show it themselves
  * @param sources the fields that columns come from, where their names do not say
  * @param fileTimes null only in the plain dialect

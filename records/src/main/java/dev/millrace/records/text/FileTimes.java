@@ -24,6 +24,10 @@ public final class FileTimes {
     private static final long FIRST_LIKELY_MS = 315_532_800_000L;
 
     private static final long LAST_LIKELY_MS = 9_999_999_999_999L;
+
+    /** About 9,000 years of milliseconds. */
+    private static final int MOST_BITS = 48;
+
     private static final Pattern NUMBER = Pattern.compile("-?\\d{1,20}([.,]\\d{1,20})?");
     private static final Pattern DATE_IN_DIGITS =
             Pattern.compile("((?:19|20)\\d\\d(?:0[1-9]|1[0-2])[0-3]\\d)(\\d{4}|\\d{6})?");
@@ -100,7 +104,7 @@ public final class FileTimes {
             throw TextValues.refuse(text, "is a time with no unit. " + adviseOnUnit(count));
         }
         BigDecimal ms = Objects.requireNonNullElse(unit, EpochUnit.MS).toEpochMs(count);
-        if (ms.toBigInteger().bitLength() >= Long.SIZE - 16) {
+        if (ms.toBigInteger().bitLength() >= MOST_BITS) {
             throw TextValues.refuse(text, "is thousands of years away in that unit. " + adviseOnUnit(count));
         }
         return unit == EpochUnit.DAYS

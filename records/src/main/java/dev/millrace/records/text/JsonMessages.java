@@ -13,7 +13,7 @@ public final class JsonMessages {
 
     public JsonMessages(Schema schema) {
         rows = new RowsWriter(schema.types());
-        parser = new NdjsonParser(schema, rows);
+        parser = new NdjsonParser(schema, Dialect.PLAIN, rows);
     }
 
     /** Adds the message's one object as a row, or throws {@link MillraceException} and adds nothing. */

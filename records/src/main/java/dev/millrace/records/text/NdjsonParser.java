@@ -25,6 +25,7 @@ final class NdjsonParser {
             .build();
 
     private final Schema schema;
+    private final Dialect dialect;
     private final ColumnType[] types;
     private final ColumnFinder finder;
     private final RowsWriter rows;
@@ -39,17 +40,18 @@ final class NdjsonParser {
     private int line;
 
     @SuppressWarnings("NullAway.Init") // Each body brings its own parser.
-    NdjsonParser(Schema schema, RowsWriter rows) {
+    NdjsonParser(Schema schema, Dialect dialect, RowsWriter rows) {
+        this.dialect = dialect;
         this.schema = schema;
         this.rows = rows;
         types = schema.types().toArray(new ColumnType[0]);
-        finder = new ColumnFinder(schema);
+        finder = new ColumnFinder(schema, dialect);
         lastNamedIn = new int[types.length];
     }
 
-    static EncodedRows parse(Schema schema, Bytes body) {
+    static EncodedRows parse(Schema schema, Bytes body, Dialect dialect) {
         RowsWriter rows = new RowsWriter(schema.types());
-        NdjsonParser reader = new NdjsonParser(schema, rows);
+        NdjsonParser reader = new NdjsonParser(schema, dialect, rows);
         reader.read(body, () -> {
             while (reader.readRecord()) {
                 TextBody.endRow(rows);
@@ -125,7 +127,7 @@ final class NdjsonParser {
 
     private void put(int column, JsonToken value) throws IOException {
         try {
-            if (value != JsonToken.VALUE_NULL) {
+            if (value != JsonToken.VALUE_NULL && !isNullMark()) {
                 putPresent(column, value);
             }
         } catch (MillraceException e) {
@@ -133,10 +135,14 @@ final class NdjsonParser {
         }
     }
 
+    private boolean isNullMark() throws IOException {
+        return !dialect.nullMarks().isEmpty() && dialect.nullMarks().contains(parser.getText());
+    }
+
     private void putPresent(int column, JsonToken value) throws IOException {
         ColumnType type = types[column];
         boolean accepted = switch (type) {
-            case INT, DOUBLE -> value.isNumeric();
+            case INT, DOUBLE -> value.isNumeric() || (value == JsonToken.VALUE_STRING && dialect.isOfFile());
             case BIGINT, TIMESTAMP -> value.isNumeric() || value == JsonToken.VALUE_STRING;
             case BOOLEAN -> value.isBoolean();
             case VARCHAR -> value == JsonToken.VALUE_STRING;
@@ -156,8 +162,8 @@ final class NdjsonParser {
     private void putNumber(int column, JsonToken value, char[] text, int offset, int length) {
         if (types[column] == ColumnType.DOUBLE) {
             rows.putDouble(column, TextValues.parseDouble(text, offset, length));
-        } else if (types[column] == ColumnType.TIMESTAMP && !value.isNumeric()) {
-            rows.putLong(column, Timestamps.parse(text, offset, length));
+        } else if (types[column] == ColumnType.TIMESTAMP && (!value.isNumeric() || dialect.isOfFile())) {
+            rows.putLong(column, dialect.parseTime(column, text, offset, length));
         } else {
             rows.putLong(column, TextValues.parseLong(text, offset, length));
         }

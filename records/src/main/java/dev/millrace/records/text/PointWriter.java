@@ -39,7 +39,7 @@ final class PointWriter {
         this.schema = schema;
         this.line = line;
         types = schema.types().toArray(new ColumnType[0]);
-        finder = new ColumnFinder(schema);
+        finder = new ColumnFinder(schema, Dialect.PLAIN);
         rows = new RowsWriter(schema.types());
         timeColumn = timeColumnOf(schema);
     }

@@ -47,7 +47,7 @@ public enum RecordFormat {
 
     public EncodedRows parse(Schema schema, Bytes body, Dialect dialect) {
         EncodedRows rows = switch (this) {
-            case NDJSON -> NdjsonParser.parse(schema, body);
+            case NDJSON -> NdjsonParser.parse(schema, body, dialect);
             case CSV -> CsvParser.parse(schema, body, dialect);
             case BINARY -> RowsChecker.check(schema, body);
         };

@@ -1,0 +1,150 @@
+package dev.millrace.cli.client;
+
+import dev.millrace.client.Raised;
+import dev.millrace.client.Subscription;
+import dev.millrace.client.SubscriptionListener;
+import dev.millrace.client.Window;
+import dev.millrace.records.MillraceException;
+import java.io.PrintWriter;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/** Prints what a subscription brings. The cursor file never gets ahead of what has been printed. */
+final class TailPrinter implements SubscriptionListener {
+    private static final long STOP_WAIT_MS = 1000;
+
+    private final PrintWriter out;
+    private final PrintWriter err;
+    private final boolean json;
+    private final @Nullable CursorFile cursors;
+    private final CompletableFuture<Void> enough = new CompletableFuture<>();
+
+    /** Held from printing a window to noting that, so that a signal cannot come between them. */
+    private final Lock printing = new ReentrantLock();
+
+    private volatile @Nullable Subscription subscription;
+    private volatile boolean anyStopped;
+    private long windowsLeft;
+
+    TailPrinter(PrintWriter out, PrintWriter err, boolean json, long mostWindows, @Nullable CursorFile cursors) {
+        this.out = out;
+        this.err = err;
+        this.json = json;
+        this.cursors = cursors;
+        windowsLeft = mostWindows;
+    }
+
+    /** Returns when there is no more to print, with whether every query went without an error. */
+    boolean follow(Subscription followed) {
+        subscription = followed;
+        var unused = enough.thenRun(followed::close);
+        if (cursors != null) {
+            Runtime.getRuntime().addShutdownHook(new Thread(this::stop));
+        }
+        try {
+            followed.await();
+        } finally {
+            stop();
+        }
+        return !anyStopped;
+    }
+
+    @Override
+    public void onWindow(Window window) {
+        unlessStopped(() -> {
+            if (print(json ? WindowText.asJson(window) : WindowText.forPeople(window), window.query(), window.end())
+                    && --windowsLeft == 0) {
+                enough.complete(null);
+            }
+        });
+    }
+
+    @Override
+    public void onRaised(Raised raised) {
+        unlessStopped(() ->
+                print(json ? WindowText.asJson(raised) : WindowText.forPeople(raised), raised.query(), raised.asOf()));
+        note(raised.query() + ": keys raised as of " + Terminal.time(raised.asOf()) + ": "
+                + raised.rows().size());
+    }
+
+    /** A quiet query's position must move too, or it would fall behind the retention. */
+    @Override
+    public void onProgress(long progress) {
+        Subscription followed = subscription;
+        CursorFile file = cursors;
+        if (file != null && followed != null) {
+            unlessStopped(() -> {
+                followed.cursors()
+                        .forEach(cursor -> cursor.after().ifPresent(after -> file.advance(cursor.query(), after)));
+                file.save();
+            });
+        }
+    }
+
+    @Override
+    public void onQueryEnded(String query, long endsAt) {
+        note(query + " was dropped, and ended at " + Terminal.time(endsAt));
+    }
+
+    @Override
+    public void onQueryError(String query, MillraceException error) {
+        anyStopped = true;
+        note(query + " has stopped: " + error.getMessage());
+    }
+
+    @Override
+    public void onStale(String reason) {
+        note("STALE: results are not getting through (" + reason + "); still trying");
+    }
+
+    @Override
+    public void onLive() {
+        note("LIVE again, with nothing missed");
+    }
+
+    private boolean print(String text, String query, long position) {
+        out.print(text);
+        // This also flushes. An error means that the reader has gone, as head does.
+        if (out.checkError()) {
+            enough.complete(null);
+            return false;
+        } else if (cursors != null) {
+            cursors.advance(query, position);
+        }
+        return true;
+    }
+
+    private void unlessStopped(Runnable step) {
+        printing.lock();
+        try {
+            if (!enough.isDone()) {
+                step.run();
+            }
+        } finally {
+            printing.unlock();
+        }
+    }
+
+    /** If printing is stuck on a full pipe, the file stays as it was last saved. */
+    private void stop() {
+        try {
+            if (cursors != null && printing.tryLock(STOP_WAIT_MS, TimeUnit.MILLISECONDS)) {
+                try {
+                    enough.complete(null);
+                    cursors.save();
+                } finally {
+                    printing.unlock();
+                }
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void note(String text) {
+        err.println("-- " + Terminal.plain(text));
+    }
+}

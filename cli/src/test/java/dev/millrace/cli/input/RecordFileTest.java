@@ -1,0 +1,138 @@
+package dev.millrace.cli.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.records.Column;
+import dev.millrace.records.ColumnBatch;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.ColumnVector;
+import dev.millrace.records.EncodedRows;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.Name;
+import dev.millrace.records.Schema;
+import dev.millrace.records.encoding.RowsReader;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+
+/** In the tables, ~ stands for a line break. */
+class RecordFileTest {
+    private static final Schema SCHEMA = new Schema(
+            List.of(
+                    new Column(Name.unquoted("ts"), ColumnType.TIMESTAMP),
+                    new Column(Name.unquoted("mean_kw"), ColumnType.DOUBLE)),
+            false);
+
+    @TempDir
+    Path dir;
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            ts~1801384200000                    |                                  | 2027-01-31T08:30:00Z
+            ts~1801384200.25                    | --epoch s                        | 2027-01-31T08:30:00.250Z
+            {"ts": 1801384200000000999}         | --epoch ns                       | 2027-01-31T08:30:00Z
+            ts~46418.3541666667                 | --epoch days --zone +01:00       | 2027-01-31T07:30:00Z
+            ts~202701310830                     | --dates ymd --zone UTC           | 2027-01-31T08:30:00Z
+            ts~01/02/2027 8:30 PM               | --dates mdy --zone UTC           | 2027-01-02T20:30:00Z
+            ts~01/02/27 12:05 am                | --dates dmy --zone UTC           | 2027-02-01T00:05:00Z
+            ts~01.02.2027~31.01.2027            | --zone UTC                       | 2027-02-01T00:00:00Z 2027-01-31T00:00:00Z
+            ts~1/2/2027~1/31/2027               | --zone UTC                       | 2027-01-02T00:00:00Z 2027-01-31T00:00:00Z
+            ts~31-Jan-27 24:00~"Feb 1, 2027"    | --zone UTC                       | 2027-02-01T00:00:00Z 2027-02-01T00:00:00Z
+            ts~"Sun, 31 Jan 2027 08:30:00 GMT"  |                                  | 2027-01-31T08:30:00Z
+            Export~~Time;Date;Mean_kW~09:30;31/01/2027;1 | --zone Europe/Paris              | 2027-01-31T08:30:00Z
+            ,Mean kW~2027-01-31T08:30Z,1        |                                  | 2027-01-31T08:30:00Z
+            a,b,mean_kw~2027-01-31,08:30Z,1     | --column ts=a --column ts=#2     | 2027-01-31T08:30:00Z
+            ts~2026-10-25 02:30                 | --zone CET --repeated-hour second | 2026-10-25T01:30:00Z
+            ts~2026-10-25 2:30~2026-10-25 2:00  | --zone CET --repeated-hour infer | 2026-10-25T00:30:00Z 2026-10-25T01:00:00Z
+            """)
+    void timesAreReadAsStatedOrAsTheFileShows(String lines, String options, String times) throws IOException {
+        assertThat(read(write(lines), options, 0).stream()
+                        .map(time -> Instant.ofEpochMilli((Long) time).toString()))
+                .containsExactly(times.split(" ", -1));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            ts~01/02/2027 08:30Z         |            | line 2, field 'ts': '01/02/2027 08:30Z' could have the day or the month first. Give --dates
+            ts~13/01/2027~01/13/2027     | --zone UTC | line 3, field 'ts': '01/13/2027' is not a real time
+            ts~2027-01-31 08:30          |            | has no time zone. Give --zone
+            ts~46418                     |            | If it is a spreadsheet's day number, it is 2027-01-31T00:00:00Z: give --epoch days
+            ts~46418.5                   | --epoch days | Give --zone
+            ts~1801384200                |            | give --epoch s
+            {"ts": 1801384200000000}     |            | line 1, field 'ts': '1801384200000000' is a time with no unit
+            ts~1801384200000             | --epoch s  | give --epoch ms
+            ts~20270131                  |            | Give --dates ymd
+            ts~2026-10-25 02:30          | --zone CET | Give --repeated-hour
+            ts~2026-03-29 02:30          | --zone CET | give --zone +01:00
+            Date,Time,mean_kw~2027-01-31,,1 | --zone UTC | line 2: '2027-01-31' needs both a date and a time of day
+            ts,ts~1,2                    |            | the header has this column twice
+            mean_kw~"1,500"              |            | Give --decimal
+            mean_kw~1 200                |            | thousands separators. Give --decimal
+            mean_kw~-                    |            | give --null '-'
+            mean_kw,note~1,a             |            | or else --skip-unknown
+            mean_kw~1                    | --column ts=when | the header has no field 'when'
+            """)
+    void aDoubtIsNamedWithTheOptionThatSettlesIt(String lines, String options, String message) {
+        assertThatThrownBy(() -> read(write(lines), options, 0))
+                .isInstanceOf(MillraceException.class)
+                .hasMessageContaining(message);
+    }
+
+    @Test
+    void numbersAndNullsAreReadAsStated() throws IOException {
+        assertThat(read(write("ts;mean_kw~;1.500~;-999~;1.234,5~;1,500"), "--decimal comma --null -999", 1))
+                .containsExactly(1500.0, null, 1234.5, 1.5);
+        assertThat(read(write("mean_kw~\"1,500\"~1.5"), "--decimal point", 1)).containsExactly(1500.0, 1.5);
+    }
+
+    @Test
+    void numbersMayBeQuotedOrTypeset() throws IOException {
+        assertThat(read(write("{\"mean_kw\": \"1.5\"}~{\"mean_kw\": \"n/a\"}"), "--null n/a", 1))
+                .containsExactly(1.5, null);
+        assertThat(read(write("mean_kw~\u22122.5"), null, 1)).containsExactly(-2.5);
+    }
+
+    @Test
+    void aFileMayBeCompressed() throws IOException {
+        Path file = dir.resolve("data.csv.gz");
+        try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file))) {
+            out.write("\uFEFFMEAN_KW\r\n2.5\r\n".getBytes(StandardCharsets.UTF_8));
+        }
+        assertThat(read(file, null, 1)).containsExactly(2.5);
+    }
+
+    private Path write(String lines) throws IOException {
+        return Files.writeString(dir.resolve("data.txt"), lines.replace('~', '\n'));
+    }
+
+    private static List<Object> read(Path path, String options, int column) throws IOException {
+        InputFlags flags = new InputFlags();
+        new CommandLine(flags)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .parseArgs(options == null ? new String[0] : options.split(" ", -1));
+        ColumnBatch batch = new ColumnBatch(SCHEMA.types());
+        try (RecordFile<EncodedRows> file = new RecordFile<>(path, SCHEMA, flags, rows -> rows)) {
+            RowsReader reader = new RowsReader(SCHEMA.types());
+            reader.reset(file.next().content().bytes());
+            reader.next(batch, new boolean[] {true, true});
+        }
+        ColumnVector values = batch.column(column);
+        return IntStream.range(0, batch.rowCount())
+                .mapToObj(row -> values.isNull(row)
+                        ? null
+                        : column == 0 ? (Object) values.longs[row] : (Object) values.doubles[row])
+                .toList();
+    }
+}
