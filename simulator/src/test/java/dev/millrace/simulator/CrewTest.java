@@ -2,7 +2,9 @@ package dev.millrace.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.records.ErrorCode;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -53,6 +55,32 @@ class CrewTest {
                 crew.stream().mapToLong(node -> after[node] - before[node]).sum();
         assertThat(byOthers).isGreaterThan(byCrew);
         assertEveryRecordCounted();
+    }
+
+    @Test
+    void aNodeThatIsShortOfCpuIsSparedAndSendsItsSubscribersAway() {
+        int slow = NODES - 1;
+        scene.subscribe(slow);
+        hinderWhileLoading(slow, 3000);
+        long before = foldedByNode()[slow];
+        hinderWhileLoading(slow, 8000);
+
+        assertThat(foldedByNode()[slow]).isEqualTo(before);
+        assertThat(scene.lines)
+                .last()
+                .isInstanceOfSatisfying(
+                        ResultLine.Failed.class,
+                        failed -> assertThat(failed.error().code()).isEqualTo(ErrorCode.UNAVAILABLE));
+    }
+
+    private void hinderWhileLoading(int node, long forMs) {
+        for (long ms = 0; ms < forMs; ms += 30) {
+            var unused = scene.ingest(0, ms, RECORDS_PER_REQUEST);
+            scene.machine(node).pause();
+            scene.world.runFor(28);
+            scene.machine(node).resume();
+            scene.world.runFor(2);
+        }
     }
 
     private void load(long forMs) {

@@ -1,0 +1,74 @@
+# A crew that folds, and a front that closes
+
+## The problem
+
+No cluster of 24 one-core nodes had held 300 ms with 40,000 queries, at any rate. We blamed the fixed cost of closing a partition on
+every node, and nodes that called themselves hot too readily. Neither was the main cause.
+
+Unless stated, figures are single runs of 15 to 40 s on 24 shared cloud VMs with four driver machines, and every answer was right. The
+hosts took from nothing to a whole core from a VM at times, so differences under about 50 ms in a p99 mean nothing. The current figures
+are in [docs/routing.md](../docs/routing.md#measurements).
+
+## How we found the cause
+
+Three temporary tools found everything: CPU by thread and for the whole VM, a count of each kind of message with its bytes, and a log
+line at each step of a whole second.
+
+| Seen at 1M to 2M records/s | Figure |
+|---|---|
+| The partials that each node sent | 1.2 MB/s, against 0.55 MB/s of records that entered it |
+| What the busiest combiner sent | 2,160 messages and 18.6 MB a second |
+| Result delay, with the network's cost on another core | p50 426 ms and p99 889 ms, on nodes that were mostly idle |
+| A packet, on a VM with only one core | 60 to 100 µs, counting the kernel, the tunnel and the hypervisor |
+
+A node with a 24th of the load sees almost every group once a second, so folding there shrinks nothing. Spreading the fold, which the
+router was built to do, multiplied the work that follows it. All of that went through four combiners, just as the windows were due.
+
+## What was built
+
+| Change | Why |
+|---|---|
+| **A crew.** The ticks show every node the whole load, from which all work out the same few nodes to fold on | The cost is per folding node, not per record. No reports are needed, so nothing is stale |
+| **No combiners for windows** when few nodes fold | They were the slowest step |
+| **A front** for each partition gets its partials at once, and does not fold. The other two replicas get theirs every 100 ms | Finishing a partial and closing windows no longer share a core, and two thirds of the mail leaves the critical path |
+| A member waits 12 ms after a tick before it finishes a partial | Otherwise each late job made a partial of its own |
+| The alerts' combiner waits until it has the whole tick | With a fixed 6 ms it sent each replica about 2.5 messages a tick |
+| A node is hot only if far more enters it than enters others | In an even storm 0.2% of ingest is now passed on, where it had been 21% |
+
+These went in together. With the network on another core, they took p50 from 426 ms at 2M/s to 176 ms at 4M/s.
+
+## What failed, or was wrong at first
+
+- **Sizing the crew by the members' mean pace.** Busy nodes look slow, so the crew grew, which made more partials and busier nodes.
+  On one-core VMs nodes' opinions of the size ran from 8 to 53. It now follows the quickest members.
+- **Refusing by a node's own backlog.** A member that stalled when the storm moved refused its own producers, whose records would
+  have been folded elsewhere. Their retries made that second 400 ms late. Admission now asks how long the node's last job had to wait.
+- **Judging members by their acks alone.** A stalled one sends none. The age of the oldest unacknowledged job now counts.
+- **Moving shards off nodes that trail.** In the first seconds, while code was compiled, five healthy nodes lost their shards. Sparing
+  a node its duties is free and can be undone, so that now comes after 0.6 s, and a move only after 10 s.
+- **Batches every 10 ms and not 25.** Requests waited about 15 ms less, but nodes used 0.46 of a core and not 0.35. The median
+  delay was 191 ms against 193.
+- **Ticks and batches every 50 ms,** to save packets on one-core VMs. With 1,000 producers the storm still fell 5 s behind.
+- **Our own measure.** Drivers read the cluster's clock from status replies, and on a cold cluster were wrong by up to 100 ms. They
+  now use acks.
+
+## Not built
+
+- **More partitions than 8.** The slowest partition is the one with the storm's 50,000-group query, whose median delay was up to 100 ms over the
+  others'. A query lives whole in one partition, so finer shards would not shorten that, and each adds a message to every partial.
+- **Passing a request on before it is copied.** It is already unparsed, and at 8M/s the two nodes that took the storm kept up.
+- **Sending each region to one member.** It would shrink partials most, but a router cannot know a request's keys without matching it.
+
+## The JVM on one core
+
+At 8M/s, with the network on another core. The first row's crew was sized to be 30% busy, and the others' 45%.
+
+| Compiler and collector | Crew | Median delay | Notes |
+|---|---|---|---|
+| Quick compiler only, serial | 7 to 9 | 203 ms | Each member's folds took a third of a core |
+| **Optimising compiler for `engine` and `records` only, serial** | 3 or 4 | 162 to 193 ms | Chosen. The first 10 s of load are seconds late |
+| The same, G1 | | 216 to 222 ms | One run had not recovered from its cold start after 40 s |
+| Optimising compiler for everything, G1 | 3 | 181 and 284 ms | Still compiling after 100 s |
+
+The serial collector's price is a full collection of 200 to 320 ms when the old generation fills. With a 16 MB young generation and
+a heap that was not touched beforehand, collection was 16% of the process's CPU, most of it copying into fresh pages.
