@@ -45,7 +45,8 @@ export function chart({ width, height, from, to, series, joinWithinMs, show, lab
       {},
       times.map((time) => text(x(time), height - 6, "middle", showTime(time))),
     ),
-    limit && svg("g", {}, across(limit, "limit"), text(left + 4, y(limit) - 5, "start", "the promise", "warn")),
+    limit &&
+      svg("g", {}, across(limit, "limit"), text(left + 4, y(limit) - 5, "start", `${show(limit)} promised`, "warn")),
     visible.map(({ look, points }) => svg("g", { class: look }, trace(points, joinWithinMs, x, y))),
   );
 }

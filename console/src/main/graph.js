@@ -5,21 +5,24 @@ import { render, svg } from "./dom.js";
 import { compact, duration, UNKNOWN } from "./format.js";
 import { HIGH_BACKLOG_MS, highest, rate, sum, work } from "./nodes.js";
 
-const LEAST_WIDTH = 680;
+const LEAST_WIDTH = 720;
 const LABEL_WIDTH = 168;
 const LABEL_CHARS = 21;
 const HEAD_HEIGHT = 26;
 const ROW_HEIGHT = 68;
 const FOOT_HEIGHT = 34;
-const BOX = { width: 92, height: 46 };
-const THICKEST = 16;
+const BOX = { width: 84, height: 46 };
+const THICKEST = 12;
+
+/** How much wider the gap before a routed step is, to make room for its junction. */
+const ROUTED_GAP = 2;
 
 /** A step that can be routed has the name under which nodes count it. */
 const STEPS = [
   { title: "Ingest", unit: "records/s", routed: "ingest", amount: (nodes) => work(nodes, "ingest").done },
   { title: "Match and fold", unit: "records/s", routed: "fold", amount: (nodes) => work(nodes, "fold").done },
   { title: "Combine", unit: "batches/s", isOptional: true, amount: (nodes) => work(nodes, "combine").taken },
-  { title: "Windows", unit: "partitions", amount: (nodes) => sum(nodes, (node) => node.partitions) },
+  { title: "Windows", unit: "replicas", amount: (nodes) => sum(nodes, (node) => node.partitions) },
   { title: "Deliver", unit: "windows/s", amount: (nodes) => rate(nodes, "windows_delivered") },
 ];
 
@@ -27,13 +30,7 @@ export function drawGraph(parent, rows) {
   const nodes = rows.flatMap((row) => row.nodes);
   const steps = STEPS.filter((step) => !step.isOptional || nodes.some((node) => node.roles.includes("combiner")));
   const width = Math.max(LEAST_WIDTH, parent.clientWidth);
-  const pitch = (width - LABEL_WIDTH - 1) / steps.length;
-  const columns = steps.map((step, index) => ({
-    ...step,
-    gapFrom: LABEL_WIDTH + pitch * index,
-    left: LABEL_WIDTH + pitch * (index + 1) - BOX.width,
-    amounts: rows.map((row) => step.amount(row.nodes)),
-  }));
+  const columns = layOut(steps, rows, width);
   const height = HEAD_HEIGHT + ROW_HEIGHT * rows.length + FOOT_HEIGHT;
   const fullest = highest(rows, (row) => highest(["ingest", "fold"], (step) => offered(work(row.nodes, step))));
   const sources = (index) =>
@@ -57,6 +54,20 @@ export function drawGraph(parent, rows) {
       ),
     ),
   );
+}
+
+function layOut(steps, rows, width) {
+  const gapsIn = (some) => sum(some, (step) => (step.routed ? ROUTED_GAP : 1));
+  const gap = (width - LABEL_WIDTH - BOX.width * steps.length - 1) / gapsIn(steps);
+  return steps.map((step, index) => {
+    const gapFrom = LABEL_WIDTH + BOX.width * index + gap * gapsIn(steps.slice(0, index));
+    return {
+      ...step,
+      gapFrom,
+      left: gapFrom + gap * gapsIn([step]),
+      amounts: rows.map((row) => step.amount(row.nodes)),
+    };
+  });
 }
 
 const middleOf = (row) => HEAD_HEIGHT + ROW_HEIGHT * row + BOX.height / 2 + 4;
@@ -88,7 +99,7 @@ function routedFlows(column, rows, fullest) {
   const [x, y] = junction;
   return [
     flows,
-    routed > 0 && svg("circle", { cx: x, cy: y, r: 6, class: "junction" }),
+    routed > 0 && svg("circle", { cx: x, cy: y, r: 7, class: "junction" }),
     routed > 0 && text(x, y + 20, `${compact(routed)}/s routed`, { "text-anchor": "middle" }),
   ];
 }

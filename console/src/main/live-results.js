@@ -29,11 +29,9 @@ export class LiveResults {
   #pastRows = 0;
   #sinceOpened = stopwatch();
 
-  /** A query with no window has no slide. */
   constructor(cluster, name, slideMs) {
     this.#name = name;
-    this.slideMs = slideMs ?? 0;
-    this.spanMs = Math.max(LEAST_SPAN_MS, SLIDES_IN_SPAN * this.slideMs);
+    this.useSlide(slideMs);
     this.#lookBackMs = this.spanMs;
     this.#feed = new Feed(cluster, this);
   }
@@ -45,6 +43,12 @@ export class LiveResults {
 
   get isCatchingUp() {
     return this.through === null || this.#after < this.#began;
+  }
+
+  /** A query with no window has no slide. */
+  useSlide(slideMs) {
+    this.slideMs = slideMs ?? 0;
+    this.spanMs = Math.max(LEAST_SPAN_MS, SLIDES_IN_SPAN * this.slideMs);
   }
 
   close() {

@@ -51,7 +51,7 @@ export class QueryPanel {
   }
 
   draw() {
-    this.#reopenIfReplaced();
+    this.#reloadIfReplaced();
     const results = this.#held ?? this.#live;
     const [look, state] = this.#state();
     byId("result-state").className = look;
@@ -61,19 +61,19 @@ export class QueryPanel {
     render(byId("results"), results && this.#view(results));
   }
 
-  #reopenIfReplaced() {
-    const newest = !this.#held && this.#live?.isCatchingUp === false && this.#live.windows.at(-1);
-    if (newest && (this.#shape ??= shapeOf(newest)) !== shapeOf(newest)) {
-      const name = this.#name;
-      this.open(null);
-      this.open(name);
+  /** Rows with other columns show that the query has been replaced. */
+  #reloadIfReplaced() {
+    const newest = this.#live?.windows.at(-1);
+    if (newest && shapeOf(newest) !== this.#shape) {
+      this.#shape = shapeOf(newest);
+      this.#load(this.#request.signal);
     }
   }
 
   async #load(signal) {
     while (!signal.aborted) {
       try {
-        this.#begin(await define(this.#name, signal));
+        this.#show(await define(this.#name, signal));
         return;
       } catch (error) {
         this.#failure = signal.aborted ? this.#failure : explain(error);
@@ -82,14 +82,18 @@ export class QueryPanel {
     }
   }
 
-  #begin({ columns, text, explanation, kind, slideMs }) {
+  #show({ columns, text, explanation, kind, slideMs }) {
+    if (!this.#live || JSON.stringify(columns) !== JSON.stringify(this.#columns)) {
+      offerColumns(columns, kind === "window");
+    }
     this.#columns = columns;
+    this.#shape ??= JSON.stringify(columns.map(({ name }) => name));
     this.#failure = null;
-    this.#live = new LiveResults(this.#cluster, this.#name, slideMs);
+    this.#live ??= new LiveResults(this.#cluster, this.#name, slideMs);
+    this.#live.useSlide(slideMs);
     render(byId("definition"), text);
     const rows = explanation.map(({ item, value, detail }) => [item, value, detail]);
     render(byId("explanation"), table([{ title: "Item" }, { title: "Value" }, { title: "Detail" }], rows));
-    offerColumns(columns, kind === "window");
     this.draw();
   }
 

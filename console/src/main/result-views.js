@@ -69,22 +69,26 @@ export function resultChart({ windows, through, spanMs, slideMs }, { value, key,
   ];
 }
 
+/** The keys are taken from the newest windows, since those are what is happening now. */
 function seriesOf(windows, value, key) {
   const byKey = new Map();
   let hasMore = false;
-  for (const window of windows) {
+  for (const window of windows.toReversed()) {
     const isDoubtful = marksOf(window).length > 0;
     for (const row of window.rows.filter((each) => (each[value] ?? null) !== null)) {
       const id = key === null ? "" : identity(row[key]);
       if (!byKey.has(id) && byKey.size < MOST_SERIES) {
         const title = key === null ? value : `${key} ${text(row[key]).slice(0, 40)}`;
-        byKey.set(id, { look: `series-${byKey.size}`, title, points: [] });
+        byKey.set(id, { title, points: [] });
       }
       byKey.get(id)?.points.push({ time: window.window_end, value: Number(row[value]), isDoubtful });
       hasMore ||= !byKey.has(id);
     }
   }
-  return { series: [...byKey.values()], hasMore };
+  const series = [...byKey.values()]
+    .sort((one, other) => one.title.localeCompare(other.title, "en", { numeric: true }))
+    .map(({ title, points }, index) => ({ look: `series-${index}`, title, points: points.reverse() }));
+  return { series, hasMore };
 }
 
 /** One band for each run of windows with the same marks. */
