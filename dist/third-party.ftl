@@ -8,9 +8,10 @@ ${library.groupId}:${library.artifactId}:${library.version}
 </#list>
 
 A library's own licence text and notices are in its jar, under META-INF, if it has them. LICENSE has the text for the
-others that are under the Apache License 2.0. ANTLR's follows.
+others that are under the Apache License 2.0. That of ANTLR and JLine follows.
 
-Copyright (c) 2012-2017 The ANTLR Project. All rights reserved.
+ANTLR: Copyright (c) 2012-2017 The ANTLR Project. All rights reserved.
+JLine: Copyright (c) 2002-2025, the original author or authors.
 
 Redistribution and use in source and binary forms, with or without
 modification, are permitted provided that the following conditions
