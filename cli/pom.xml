@@ -53,6 +53,22 @@
       <artifactId>millrace-fuzz</artifactId>
       <scope>test</scope>
     </dependency>
+    <!-- Kept off the manifest, or every node would index these jars. The launcher adds them for "millrace kafka". -->
+    <dependency>
+      <groupId>dev.millrace</groupId>
+      <artifactId>millrace-kafka</artifactId>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka_2.13</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.influxdb</groupId>
+      <artifactId>influxdb-client-java</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <!-- The launcher runs target/millrace.jar, whose manifest names the jars in target/lib. -->
@@ -85,6 +101,18 @@
             <configuration>
               <includeScope>runtime</includeScope>
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
+              <overWriteReleases>true</overWriteReleases>
+            </configuration>
+          </execution>
+          <execution>
+            <id>kafka</id>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <phase>package</phase>
+            <configuration>
+              <includeScope>provided</includeScope>
+              <outputDirectory>${project.build.directory}/lib/kafka</outputDirectory>
               <overWriteReleases>true</overWriteReleases>
             </configuration>
           </execution>

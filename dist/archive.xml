@@ -40,7 +40,23 @@
       <useProjectArtifact>false</useProjectArtifact>
       <excludes>
         <exclude>dev.millrace:millrace-cli</exclude>
+        <exclude>*:millrace-kafka</exclude>
+        <exclude>*:kafka-clients</exclude>
+        <exclude>*:lz4-java</exclude>
+        <exclude>*:snappy-java</exclude>
+        <exclude>*:zstd-jni</exclude>
       </excludes>
+    </dependencySet>
+    <dependencySet>
+      <outputDirectory>lib/kafka</outputDirectory>
+      <useProjectArtifact>false</useProjectArtifact>
+      <includes>
+        <include>*:millrace-kafka</include>
+        <include>*:kafka-clients</include>
+        <include>*:lz4-java</include>
+        <include>*:snappy-java</include>
+        <include>*:zstd-jni</include>
+      </includes>
     </dependencySet>
   </dependencySets>
 </assembly>

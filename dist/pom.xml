@@ -15,6 +15,10 @@
       <groupId>dev.millrace</groupId>
       <artifactId>millrace-cli</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.millrace</groupId>
+      <artifactId>millrace-kafka</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

@@ -5,6 +5,7 @@ import dev.millrace.cli.client.AlarmsCommand;
 import dev.millrace.cli.client.AuditCommand;
 import dev.millrace.cli.client.ExportCommand;
 import dev.millrace.cli.client.IngestCommand;
+import dev.millrace.cli.client.KafkaCommand;
 import dev.millrace.cli.client.SqlCommand;
 import dev.millrace.cli.client.StandingCommand;
 import dev.millrace.cli.client.StatusCommand;
@@ -67,6 +68,7 @@ public final class Millrace {
             SecureCommand.class,
             TokenCommand.class,
             AuditCommand.class,
+            KafkaCommand.class,
             DemoCommand.class,
             BenchCommand.class);
 

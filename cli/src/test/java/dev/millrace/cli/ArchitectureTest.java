@@ -17,7 +17,7 @@ class ArchitectureTest {
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
             .importPackages("dev.millrace");
     private static final List<String> LAYERS =
-            List.of("records", "sql", "engine", "cluster", "server", "client", "bench", "cli", "simulator");
+            List.of("records", "sql", "engine", "cluster", "server", "client", "kafka", "bench", "cli", "simulator");
     private static final String[] CORE = packagesOf(List.of("engine", "cluster"));
 
     @Test
@@ -30,6 +30,7 @@ class ArchitectureTest {
     @Test
     void theClientAndTheSerialReferenceShareNoCodeWithTheEngine() {
         forbid("client", List.of("sql", "engine", "cluster", "server"));
+        forbid("kafka", List.of("sql", "engine", "cluster", "server"));
         forbid("bench", List.of("sql", "engine", "cluster", "server"));
     }
 

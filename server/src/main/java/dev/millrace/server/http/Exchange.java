@@ -83,6 +83,7 @@ final class Exchange {
                 .set(HttpHeaderNames.CONTENT_TYPE, whole.contentType())
                 .setInt(HttpHeaderNames.CONTENT_LENGTH, whole.body().length);
         whole.headers().forEach(response.headers()::set);
+        InfluxEndpoints.explainRefusal(request, whole, response.headers());
         return withConnectionHeader(response);
     }
 

@@ -3,12 +3,20 @@ package dev.millrace.server.http;
 import dev.millrace.records.Limits;
 import dev.millrace.records.text.Precision;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.util.AsciiString;
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** What InfluxDB's clients need in order to write. Both versions of its API differ only in parameters that mean nothing here. */
 final class InfluxEndpoints {
+    static final String V1_PATH = "/write";
+    static final String V2_PATH = "/api/v2/write";
+
+    private static final int MOST_SHOWN_BYTES = 1000;
+    private static final AsciiString ERROR = AsciiString.cached("X-Influxdb-Error");
     private static final AsciiString REJECTED_ROWS = AsciiString.cached("Rejected-Rows");
     private static final AsciiString VERSION = AsciiString.cached("X-Influxdb-Version");
     private static final Reply.Whole NO_CONTENT =
@@ -23,6 +31,16 @@ final class InfluxEndpoints {
                 body -> new LineWrite(request.node(), body, precision, request.thread())
                         .run()
                         .thenApply(rejected -> rejected == 0 ? NO_CONTENT : NO_CONTENT.with(REJECTED_ROWS, rejected)));
+    }
+
+    /** These clients cannot read the usual error document, but they show this header. */
+    static void explainRefusal(HttpRequest request, Reply.Whole reply, HttpHeaders headers) {
+        if (reply.status() >= 400
+                && (request.uri().startsWith(V2_PATH) || request.uri().startsWith(V1_PATH))) {
+            String document = new String(
+                    reply.body(), 0, Math.min(reply.body().length, MOST_SHOWN_BYTES), StandardCharsets.UTF_8);
+            headers.set(ERROR, document.strip().replaceAll("[^ -~]", "?"));
+        }
     }
 
     static Call ping(Request request) {

@@ -1,0 +1,117 @@
+package dev.millrace.cli.client;
+
+import dev.millrace.client.MillraceClient;
+import dev.millrace.kafka.Brokers;
+import dev.millrace.kafka.QueryExport;
+import dev.millrace.kafka.TopicImport;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Properties;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The launcher adds Kafka's jars for this command alone, so no field or signature here may name a class of theirs. */
+@Command(
+        name = "kafka",
+        description = "Connects Kafka topics to streams and queries, exactly once.",
+        subcommands = {KafkaCommand.In.class, KafkaCommand.Out.class})
+public final class KafkaCommand {
+    abstract static class Connector extends ClientCommand {
+        @Option(names = "--topic", required = true, description = "The Kafka topic.")
+        String topic = "";
+
+        @Option(
+                names = "--brokers",
+                paramLabel = "HOST:PORT,...",
+                description = "Default: bootstrap.servers in the settings, or 127.0.0.1:9092.")
+        private @Nullable String brokers;
+
+        @Option(
+                names = "--settings",
+                paramLabel = "FILE",
+                description = "A properties file for Kafka's clients, as for TLS or SASL.")
+        private @Nullable Path settingsFile;
+
+        abstract void connect(MillraceClient client, Properties settings);
+
+        @Override
+        final int run(MillraceClient client) throws IOException {
+            // At the level of warnings, Kafka's client writes a line for every attempt to connect.
+            System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.apache.kafka", "error");
+            Properties settings = new Properties();
+            settings.setProperty("bootstrap.servers", "127.0.0.1:9092");
+            if (settingsFile != null) {
+                try (InputStream in = new FileInputStream(settingsFile.toFile())) {
+                    settings.load(in);
+                }
+            }
+            if (brokers != null) {
+                settings.setProperty("bootstrap.servers", brokers);
+            }
+            connect(client, settings);
+            return CommandLine.ExitCode.OK;
+        }
+
+        final void log(String sentence) {
+            err().println(Terminal.time(System.currentTimeMillis()) + " " + Terminal.plain(sentence));
+        }
+    }
+
+    @Command(
+            name = "in",
+            description =
+                    "Reads a topic of JSON objects into a stream, until it is stopped. It resumes where it left off."
+                            + " Bad messages go to STREAM_rejected.",
+            footerHeading = Terminal.EXAMPLES,
+            footer = "  millrace kafka in readings --topic meter-readings --brokers kafka1:9092")
+    static final class In extends Connector {
+        @Parameters(paramLabel = "STREAM", description = "A stream or a table.")
+        private String stream = "";
+
+        @Option(names = "--from-now", description = "On the first start, pass over what the topic already has.")
+        private boolean fromNow;
+
+        @Option(names = "--skip-lost", description = "Go on if Kafka no longer has the next message.")
+        private boolean skipLost;
+
+        @Override
+        void connect(MillraceClient client, Properties settings) {
+            new TopicImport(topic, stream, fromNow, skipLost).run(client, new Brokers(settings), this::log);
+        }
+    }
+
+    @Command(
+            name = "out",
+            description =
+                    "Writes each row of queries' results to a topic, until it is stopped. It resumes where it left off."
+                            + " Read the topic with isolation.level=read_committed.",
+            footerHeading = Terminal.EXAMPLES,
+            footer = "  millrace kafka out sag_17 totals --topic grid-results --brokers kafka1:9092")
+    static final class Out extends Connector {
+        @Parameters(paramLabel = "QUERY", arity = "1..*", description = "Queries or alarms.")
+        private List<String> queries = new ArrayList<>();
+
+        @Option(names = "--from-start", description = "Begin a new query at its first result, and not now.")
+        private boolean fromStart;
+
+        @Option(names = "--forget", description = "Only drop these queries' cursors, so that they count as new.")
+        private boolean forget;
+
+        @Override
+        void connect(MillraceClient client, Properties settings) {
+            QueryExport export = new QueryExport(client, new Brokers(settings), topic, queries, this::log);
+            if (forget) {
+                export.forget();
+            } else {
+                export.run(fromStart);
+            }
+        }
+    }
+}

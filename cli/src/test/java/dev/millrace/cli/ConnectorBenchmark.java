@@ -1,0 +1,202 @@
+package dev.millrace.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.cli.local.LocalCluster;
+import dev.millrace.client.MillraceClient;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Times line protocol and both Kafka connectors on three nodes, through the launcher. It runs only when it is named. */
+@SuppressWarnings("FutureReturnValueIgnored") // The rows are counted at the other end.
+class ConnectorBenchmark {
+    private static final String COLUMNS = " (meter_id BIGINT, feeder_id INT, kw DOUBLE, voltage DOUBLE, ts TIMESTAMP)";
+    private static final long MESSAGES = 10_000_000;
+    private static final int SAMPLES = 300;
+
+    @TempDir
+    static Path dir;
+
+    private static int port;
+    private static MillraceClient client;
+
+    private final HttpClient http =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private long bodiesMade;
+
+    @BeforeAll
+    static void start() throws Exception {
+        System.setProperty("org.slf4j.simpleLogger.log.org.apache.kafka", "error");
+        port = CommandsTest.freePorts(8);
+        assertThat(launch("cluster", "start", "--dir=" + dir.resolve("cluster"), "--port=" + port)
+                        .waitFor())
+                .isZero();
+        client = MillraceClient.connect(List.of(URI.create(url())));
+    }
+
+    @AfterAll
+    static void stop() throws Exception {
+        client.close();
+        launch("cluster", "stop", "--dir=" + dir.resolve("cluster")).waitFor();
+    }
+
+    @Test
+    void lineProtocolBesideNdjson() throws Exception {
+        client.sql("CREATE STREAM points" + COLUMNS);
+        for (int round = 0; round < 2; round++) {
+            for (int rows : List.of(1, 100, 5000, 100_000)) {
+                post("lines", "/api/v2/write", rows, ConnectorBenchmark::point);
+                post("ndjson", "/v1/streams/points/records", rows, ConnectorBenchmark::json);
+            }
+        }
+    }
+
+    @Test
+    void kafkaInAndOut() throws Exception {
+        client.sql("CREATE STREAM readings" + COLUMNS
+                + "; CREATE QUERY every AS SELECT * FROM readings WHERE feeder_id < 500");
+        String brokers = "--brokers=127.0.0.1:" + (port + 6);
+        List<Process> connectors = new ArrayList<>();
+        try (KafkaBroker broker = new KafkaBroker(dir, port + 6);
+                KafkaProducer<String, String> producer =
+                        broker.producer(Map.of("batch.size", 1 << 18, "compression.type", "lz4"));
+                KafkaConsumer<String, String> results = broker.consumer(broker.createTopic("results"))) {
+            LongStream.range(0, MESSAGES).forEach(row -> producer.send(new ProducerRecord<>("readings", json(row))));
+            producer.flush();
+
+            long startNanos = System.nanoTime();
+            connectors.add(launch("kafka", "in", "readings", "--topic=readings", brokers, "--url=" + url()));
+            while (Logs.sizeOf(client, "readings") < MESSAGES) {
+                Thread.sleep(50);
+            }
+            report("kafka in", MESSAGES, startNanos, cpuOf(connectors.get(0).toHandle()));
+
+            startNanos = System.nanoTime();
+            connectors.add(
+                    launch("kafka", "out", "every", "--from-start", "--topic=results", brokers, "--url=" + url()));
+            read(results, MESSAGES / 2);
+            report(
+                    "kafka out",
+                    MESSAGES / 2,
+                    startNanos,
+                    cpuOf(connectors.get(1).toHandle()));
+
+            long[] delays = new long[SAMPLES];
+            for (int sample = 0; sample < SAMPLES; sample++) {
+                startNanos = System.nanoTime();
+                producer.send(new ProducerRecord<>("readings", json(sample)));
+                read(results, 1);
+                delays[sample] = (System.nanoTime() - startNanos) / 1_000_000;
+            }
+            Arrays.sort(delays);
+            System.out.printf(
+                    "topic to topic: p50 %d ms, p99 %d ms%n", delays[SAMPLES / 2], delays[SAMPLES * 99 / 100]);
+        } finally {
+            connectors.forEach(Process::destroyForcibly);
+        }
+    }
+
+    /** Sends for four seconds. Each body has a first row of its own, so that none is taken for a resend. */
+    private void post(String format, String path, int rows, LongFunction<String> line) throws Exception {
+        byte[] rest = LongStream.range(1, rows)
+                .mapToObj(line)
+                .collect(Collectors.joining("\n", "\n", ""))
+                .getBytes(StandardCharsets.UTF_8);
+        int inFlight = rows < 100_000 ? 64 : 8;
+        Semaphore room = new Semaphore(inFlight);
+        AtomicInteger taken = new AtomicInteger();
+        Duration cpuBefore = cpuOfNodes();
+        long startNanos = System.nanoTime();
+        while (System.nanoTime() - startNanos < TimeUnit.SECONDS.toNanos(4)) {
+            room.acquire();
+            byte[] first = line.apply(bodiesMade++).getBytes(StandardCharsets.UTF_8);
+            byte[] body = Arrays.copyOf(first, first.length + rest.length);
+            System.arraycopy(rest, 0, body, first.length, rest.length);
+            HttpRequest request = HttpRequest.newBuilder(URI.create(url() + path))
+                    .header("Content-Type", "application/x-ndjson")
+                    .POST(HttpRequest.BodyPublishers.ofByteArray(body))
+                    .build();
+            http.sendAsync(request, HttpResponse.BodyHandlers.discarding()).whenComplete((reply, failure) -> {
+                taken.addAndGet(failure == null && reply.statusCode() < 300 ? 1 : 0);
+                room.release();
+            });
+        }
+        room.acquire(inFlight);
+        report(
+                format + " in bodies of " + rows,
+                (long) taken.get() * rows,
+                startNanos,
+                cpuOfNodes().minus(cpuBefore));
+    }
+
+    private static void read(KafkaConsumer<String, String> consumer, long count) {
+        for (long left = count; left > 0; ) {
+            left -= consumer.poll(Duration.ofSeconds(1)).count();
+        }
+    }
+
+    private static String point(long row) {
+        return "points,meter_id=" + row % 100_000 + ",feeder_id=" + row % 1000 + " kw=" + row % 977 / 100.0
+                + ",voltage=" + (2200 + row % 199) / 10.0 + " " + (1_800_000_000_000L + row) + "000000";
+    }
+
+    private static String json(long row) {
+        return "{\"meter_id\":" + row % 100_000 + ",\"feeder_id\":" + row % 1000 + ",\"kw\":" + row % 977 / 100.0
+                + ",\"voltage\":" + (2200 + row % 199) / 10.0 + ",\"ts\":" + (1_800_000_000_000L + row) + "}";
+    }
+
+    private static void report(String what, long rows, long startNanos, Duration cpu) {
+        System.out.printf(
+                "%s: %,.0f rows/s, %.2f us of CPU a row%n",
+                what,
+                1e9 * (double) rows / (double) (System.nanoTime() - startNanos),
+                (double) cpu.toNanos() / 1e3 / (double) rows);
+    }
+
+    private static Duration cpuOfNodes() {
+        return new LocalCluster(dir.resolve("cluster"), 3, port, null, List.of())
+                .nodes().stream()
+                        .map(node -> cpuOf(ProcessHandle.of(node.pid()).orElseThrow()))
+                        .reduce(Duration.ZERO, Duration::plus);
+    }
+
+    private static Duration cpuOf(ProcessHandle process) {
+        return process.info().totalCpuDuration().orElseThrow();
+    }
+
+    private static String url() {
+        return "http://127.0.0.1:" + port;
+    }
+
+    private static Process launch(String... arguments) throws IOException {
+        return new ProcessBuilder(Stream.concat(Stream.of("../millrace"), Stream.of(arguments))
+                        .toList())
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .start();
+    }
+}

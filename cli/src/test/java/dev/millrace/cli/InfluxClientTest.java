@@ -1,0 +1,198 @@
+package dev.millrace.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.influxdb.client.InfluxDBClient;
+import com.influxdb.client.InfluxDBClientFactory;
+import com.influxdb.client.InfluxDBClientOptions;
+import com.influxdb.client.WriteApi;
+import com.influxdb.client.domain.WritePrecision;
+import com.influxdb.client.write.Point;
+import com.influxdb.exceptions.ForbiddenException;
+import com.influxdb.exceptions.UnauthorizedException;
+import dev.millrace.cli.local.LocalCluster;
+import dev.millrace.cli.local.LocalNode;
+import dev.millrace.client.ClientOptions;
+import dev.millrace.client.MillraceClient;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
+import okhttp3.OkHttpClient;
+import okhttp3.Request;
+import okhttp3.RequestBody;
+import okhttp3.Response;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** InfluxDB's own Java client, against three secure nodes, with a token that may only ingest. */
+@Timeout(120)
+class InfluxClientTest {
+    private static final Instant TIME = Instant.parse("2027-01-31T08:30:00Z");
+
+    @TempDir
+    static Path dir;
+
+    private static LocalCluster cluster;
+    private static MillraceClient client;
+    private static String token;
+
+    @BeforeAll
+    static void start() {
+        cluster = new LocalCluster(dir, 3, CommandsTest.freePorts(6), null, List.of());
+        cluster.secure();
+        cluster.start();
+        client = MillraceClient.connect(
+                cluster.nodes().stream().map(LocalNode::url).toList(),
+                ClientOptions.DEFAULTS.withCredentials(cluster.credentials()));
+        token = newToken("ingest");
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.stop();
+        client.close();
+    }
+
+    @Test
+    void batchesGoInAtEveryPrecision() throws Exception {
+        client.sql(
+                "CREATE STREAM meters (meter INT, site VARCHAR, kw DOUBLE, ok BOOLEAN, note VARCHAR, time TIMESTAMP)");
+        String note = "two\nlines, \"é\" \\";
+        try (InfluxDBClient influx = connect(0, token).enableGzip()) {
+            assertThat(influx.ping()).isTrue();
+            try (WriteApi batches = influx.makeWriteApi()) {
+                for (WritePrecision precision : WritePrecision.values()) {
+                    batches.writePoint(Point.measurement("meters")
+                            .addTag("meter", "17")
+                            .addTag("site", "a b,c=d")
+                            .addField("kw", 2.5)
+                            .addField("ok", true)
+                            .addField("note", note)
+                            .time(TIME, precision));
+                }
+            }
+        }
+        List<Map<String, Object>> rows = new ArrayList<>();
+        client.readLog("meters", 0, line -> rows.add(Logs.parse(line)));
+        assertThat(rows)
+                .hasSize(4)
+                .allSatisfy(row -> assertThat(row)
+                        .containsAllEntriesOf(Map.of(
+                                "meter",
+                                17L,
+                                "site",
+                                "a b,c=d",
+                                "kw",
+                                2.5,
+                                "ok",
+                                true,
+                                "note",
+                                note,
+                                "time",
+                                TIME.toEpochMilli())));
+    }
+
+    @Test
+    void aResentBodyCountsOnceOnAnyNodeAndItsBadRowsAreKept() throws Exception {
+        client.sql("CREATE STREAM a (k INT); CREATE STREAM b (k INT)");
+        String body = "a k=1i 5\nb k=2i 5\n".repeat(2000) + "a k=oops 5\nc k=1 5\n";
+        for (int node = 0; node < 3; node++) {
+            write(node, token, body);
+            write(node, token, "b k=3i");
+            if (node == 0) {
+                cluster.stop();
+                cluster.start();
+            }
+        }
+        assertThat(Logs.column(client, "a", "k")).hasSize(2000).containsOnly(1L);
+        assertThat(Logs.column(client, "b", "k")).hasSize(2003).endsWith(2L, 3L, 3L, 3L);
+        assertThat(Logs.column(client, "a_rejected", "content")).containsExactly("a k=oops 5");
+        assertThat(Logs.column(client, "unknown_rejected", "reason")).containsExactly("there is no stream named 'c'");
+    }
+
+    @Test
+    void aRefusalReachesTheClientWithItsReason() {
+        client.sql("CREATE STREAM taken (k INT); CREATE STREAM taken_rejected (k INT)");
+        assertThatThrownBy(() -> write(0, "wrong", "taken k=1")).isInstanceOf(UnauthorizedException.class);
+        assertThatThrownBy(() -> write(0, newToken("read"), "taken k=1"))
+                .isInstanceOf(ForbiddenException.class)
+                .hasMessageContaining("needs the role ingest");
+        assertThatThrownBy(() -> write(0, token, "taken k=1\ntaken k=x"))
+                .hasMessageContaining("needed for rejected rows");
+        assertThat(Logs.column(client, "taken", "k")).isEmpty();
+    }
+
+    @Test
+    void theFirstVersionOfTheApiTakesTheTokenAsAPassword() throws Exception {
+        client.sql("CREATE STREAM old (k INT, seen TIMESTAMP)");
+        Request request = new Request.Builder()
+                .url(cluster.nodes().get(1).url() + "/write?db=grid&rp=autogen&precision=h")
+                .header("Authorization", okhttp3.Credentials.basic("anyone", token))
+                .post(RequestBody.create("old k=1 2\nold".getBytes(StandardCharsets.UTF_8)))
+                .build();
+        try (Response response = trustingTheCluster().build().newCall(request).execute()) {
+            assertThat(response.code()).isEqualTo(204);
+            assertThat(response.header("Rejected-Rows")).isEqualTo("1");
+        }
+        assertThat(Logs.column(client, "old", "seen")).containsExactly(7_200_000L);
+    }
+
+    private static String newToken(String role) {
+        return CommandsTest.succeed(
+                        "token",
+                        "create",
+                        role,
+                        "--roles=" + role,
+                        "--url=" + cluster.nodes().get(0).url(),
+                        "--ca=" + cluster.keyring().authority(),
+                        "--token-file=" + cluster.keyring().adminToken())
+                .strip();
+    }
+
+    private static void write(int node, String secret, String body) throws Exception {
+        try (InfluxDBClient influx = connect(node, secret)) {
+            influx.getWriteApiBlocking().writeRecord(WritePrecision.S, body);
+        }
+    }
+
+    private static InfluxDBClient connect(int node, String secret) throws Exception {
+        return InfluxDBClientFactory.create(InfluxDBClientOptions.builder()
+                .url(cluster.nodes().get(node).url().toString())
+                .okHttpClient(trustingTheCluster())
+                .authenticateToken(secret.toCharArray())
+                .org("any")
+                .bucket("any")
+                .build());
+    }
+
+    private static OkHttpClient.Builder trustingTheCluster() throws Exception {
+        KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+        trusted.load(null);
+        try (InputStream pem = Files.newInputStream(cluster.keyring().authority())) {
+            trusted.setCertificateEntry(
+                    "ca", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+        }
+        TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        trust.init(trusted);
+        SSLContext tls = SSLContext.getInstance("TLS");
+        tls.init(null, trust.getTrustManagers(), null);
+        return new OkHttpClient.Builder()
+                .readTimeout(Duration.ofSeconds(60))
+                .sslSocketFactory(tls.getSocketFactory(), (X509TrustManager) trust.getTrustManagers()[0]);
+    }
+}

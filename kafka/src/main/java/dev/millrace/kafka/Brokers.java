@@ -1,0 +1,75 @@
+package dev.millrace.kafka;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Properties;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+
+/** Makes Kafka's clients. The user's settings override the defaults, but not those that exactly once depends on. */
+public final class Brokers {
+    private static final Map<String, Object> DEFAULTS = Map.of(
+            ConsumerConfig.DEFAULT_API_TIMEOUT_MS_CONFIG, 15_000,
+            ConsumerConfig.REQUEST_TIMEOUT_MS_CONFIG, 15_000,
+            ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 500_000,
+            ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, 4 << 20,
+            ConsumerConfig.FETCH_MAX_BYTES_CONFIG, 16 << 20,
+            ConsumerConfig.RECEIVE_BUFFER_CONFIG, -1,
+            ProducerConfig.BATCH_SIZE_CONFIG, 256 << 10,
+            ProducerConfig.COMPRESSION_TYPE_CONFIG, "lz4",
+            ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, 30_000);
+
+    private final Map<String, Object> settings = new HashMap<>(DEFAULTS);
+
+    /** Takes the settings of Kafka's own clients, such as {@code bootstrap.servers}. */
+    public Brokers(Properties given) {
+        given.stringPropertyNames().forEach(name -> settings.put(name, given.getProperty(name)));
+    }
+
+    /** Whether the user has named a consumer group, in which to show how far a topic has been read. */
+    boolean hasGroup() {
+        return settings.containsKey(ConsumerConfig.GROUP_ID_CONFIG);
+    }
+
+    Admin admin() {
+        return Admin.create(settings);
+    }
+
+    KafkaConsumer<byte[], byte[]> consumer() {
+        Map<String, Object> all = new HashMap<>(settings);
+        all.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
+        all.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
+        all.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
+        all.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
+        return new KafkaConsumer<>(all, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    }
+
+    KafkaProducer<byte[], byte[]> producer(String transactionalId) {
+        Map<String, Object> all = new HashMap<>(settings);
+        all.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, transactionalId);
+        all.put(ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, true);
+        all.put(ProducerConfig.ACKS_CONFIG, "all");
+        all.put(ProducerConfig.PARTITIONER_IGNORE_KEYS_CONFIG, false);
+        return new KafkaProducer<>(all, new ByteArraySerializer(), new ByteArraySerializer());
+    }
+
+    /** Waits for a call to either side, and throws its own failure. */
+    static <T> T await(Future<T> call) {
+        try {
+            return call.get();
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : new KafkaException(e.getCause());
+        } catch (InterruptedException e) {
+            throw new InterruptException(e);
+        }
+    }
+}

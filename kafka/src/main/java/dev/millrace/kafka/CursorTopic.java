@@ -1,0 +1,143 @@
+package dev.millrace.kafka;
+
+import dev.millrace.records.Name;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The topic that says how far each query has been written to another. It is compacted, so the newest cursor of each query
+ * stays for good, where a consumer group's offsets would expire.
+ *
+ * <pre>
+ * key                 value
+ * "query:" name       the end of the last window that was written, in decimal. None if it has been forgotten
+ * "alive"             empty. It shows a copy that stands by that the writer is running
+ * </pre>
+ */
+final class CursorTopic {
+    private static final String QUERY = "query:";
+    private static final long READ_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+    private final Admin admin;
+    private final String resultsTopic;
+    private final TopicPartition partition;
+
+    CursorTopic(Admin admin, String resultsTopic) {
+        this.admin = admin;
+        this.resultsTopic = resultsTopic;
+        partition = new TopicPartition(resultsTopic + ".millrace-cursors", 0);
+    }
+
+    /** A cluster takes a query's name in any case, so a cursor must too. */
+    static String keyOf(String query) {
+        return QUERY + Name.unquoted(query).key();
+    }
+
+    /** Creates either topic that is missing. */
+    void prepare() {
+        Set<String> existing = Brokers.await(admin.listTopics().names());
+        if (!existing.contains(resultsTopic)) {
+            create(new NewTopic(resultsTopic, Optional.empty(), Optional.empty()));
+        }
+        if (!existing.contains(partition.topic())) {
+            create(new NewTopic(partition.topic(), Optional.of(1), Optional.empty())
+                    .configs(Map.of(
+                            TopicConfig.CLEANUP_POLICY_CONFIG,
+                            TopicConfig.CLEANUP_POLICY_COMPACT,
+                            TopicConfig.SEGMENT_BYTES_CONFIG,
+                            Integer.toString(8 << 20))));
+        } else {
+            checkKeptForGood();
+        }
+    }
+
+    /** By {@link #keyOf}. Call it only once the earlier writer has been fenced off, which ends its last transaction. */
+    Map<String, Long> read(KafkaConsumer<byte[], byte[]> consumer) {
+        Map<String, Long> cursors = new HashMap<>();
+        long end = endOffset();
+        long startedAtNanos = System.nanoTime();
+        consumer.assign(List.of(partition));
+        consumer.seekToBeginning(List.of(partition));
+        while (consumer.position(partition) < end) {
+            if (System.nanoTime() - startedAtNanos > READ_NANOS) {
+                throw new TimeoutException(partition.topic() + " could not be read to its end");
+            }
+            for (ConsumerRecord<byte[], byte[]> entry : consumer.poll(Duration.ofMillis(100))) {
+                String key = new String(entry.key(), StandardCharsets.UTF_8);
+                if (key.startsWith(QUERY)) {
+                    cursors.compute(key, (name, old) -> entry.value() == null ? null : cursorIn(entry));
+                }
+            }
+        }
+        return cursors;
+    }
+
+    /** It counts open transactions too. */
+    long endOffset() {
+        return Brokers.await(admin.listOffsets(Map.of(partition, OffsetSpec.latest()))
+                        .partitionResult(partition))
+                .offset();
+    }
+
+    /** A null cursor forgets the query. */
+    ProducerRecord<byte[], byte[]> entry(String query, @Nullable Long cursor) {
+        return new ProducerRecord<>(
+                partition.topic(), 0, utf8(keyOf(query)), cursor == null ? null : utf8(cursor.toString()));
+    }
+
+    ProducerRecord<byte[], byte[]> signOfLife() {
+        return new ProducerRecord<>(partition.topic(), 0, utf8("alive"), new byte[0]);
+    }
+
+    private long cursorIn(ConsumerRecord<byte[], byte[]> entry) {
+        try {
+            return Long.parseLong(new String(entry.value(), StandardCharsets.UTF_8));
+        } catch (NumberFormatException e) {
+            throw new ConnectorFailure("offset " + entry.offset() + " of " + partition.topic() + " is not a cursor");
+        }
+    }
+
+    private void create(NewTopic topic) {
+        try {
+            Brokers.await(admin.createTopics(List.of(topic)).all());
+        } catch (TopicExistsException e) {
+            // Another copy has just made it.
+        }
+    }
+
+    private void checkKeptForGood() {
+        ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, partition.topic());
+        String policy = Objects.requireNonNull(
+                        Brokers.await(admin.describeConfigs(List.of(topic)).all())
+                                .get(topic))
+                .get(TopicConfig.CLEANUP_POLICY_CONFIG)
+                .value();
+        if (!policy.equals(TopicConfig.CLEANUP_POLICY_COMPACT)) {
+            throw new ConnectorFailure(partition.topic() + " has cleanup.policy=" + policy
+                    + ", under which Kafka would delete the cursors. Set it to compact");
+        }
+    }
+
+    private static byte[] utf8(String text) {
+        return text.getBytes(StandardCharsets.UTF_8);
+    }
+}

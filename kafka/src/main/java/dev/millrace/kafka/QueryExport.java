@@ -1,0 +1,205 @@
+package dev.millrace.kafka;
+
+import dev.millrace.client.Cursor;
+import dev.millrace.client.MillraceClient;
+import dev.millrace.client.Subscription;
+import dev.millrace.client.SubscriptionListener;
+import dev.millrace.client.Window;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+
+/**
+ * Writes queries' results to a topic, exactly once for consumers that read only what is committed. Each transaction holds
+ * whole windows and the cursors after them. A topic has one writer: a new one fences off the last, which then stands by.
+ */
+public final class QueryExport {
+    private static final long SIGN_OF_LIFE_MS = 1000;
+    private static final long TAKE_OVER_AFTER_MS = 5000;
+
+    private final MillraceClient client;
+    private final Brokers brokers;
+    private final String topic;
+    private final List<String> queries;
+    private final Consumer<String> log;
+    private boolean hasWritten;
+    private boolean hasStoredCursors;
+
+    /** The log gets sentences for an operator. */
+    public QueryExport(
+            MillraceClient client, Brokers brokers, String topic, List<String> queries, Consumer<String> log) {
+        this.client = client;
+        this.brokers = brokers;
+        this.topic = topic;
+        this.queries = List.copyOf(queries);
+        this.log = log;
+        if (queries.stream().map(CursorTopic::keyOf).distinct().count() < queries.size()) {
+            throw new ConnectorFailure("two of the queries have the same name, apart from case");
+        }
+    }
+
+    /**
+     * Runs until every query has been dropped, or until a failure that waiting cannot mend.
+     *
+     * @param fromStart whether a query that has no cursor yet begins at its start, and not now
+     */
+    public void run(boolean fromStart) {
+        // An unknown query is found here, before a writer that works is fenced off.
+        List<Cursor> beginnings = cursorsOfNow().stream()
+                .map(now -> fromStart ? Cursor.fromStart(now.query()) : now)
+                .toList();
+        asWriter((cursors, producer) -> {
+            List<Cursor> resumed = resume(beginnings, cursors);
+            commit(
+                    producer,
+                    resumed.stream()
+                            .map(at -> cursors.entry(at.query(), at.after().getAsLong())));
+            hasStoredCursors = true;
+            log.accept("Writing to " + topic);
+            follow(resumed, cursors, producer);
+        });
+    }
+
+    /** Drops the queries' cursors, so that each begins anew on the next run. */
+    public void forget() {
+        asWriter((cursors, producer) -> commit(producer, queries.stream().map(query -> cursors.entry(query, null))));
+    }
+
+    private void asWriter(BiConsumer<CursorTopic, KafkaProducer<byte[], byte[]>> work) {
+        Attempts.untilDone(
+                () -> {
+                    try (Admin admin = brokers.admin()) {
+                        CursorTopic cursors = new CursorTopic(admin, topic);
+                        cursors.prepare();
+                        if (hasWritten) {
+                            standBy(cursors);
+                        }
+                        KafkaProducer<byte[], byte[]> producer = brokers.producer("millrace-" + topic);
+                        try {
+                            producer.initTransactions();
+                            hasWritten = true;
+                            work.accept(cursors, producer);
+                        } finally {
+                            producer.close(Duration.ofSeconds(1));
+                        }
+                    }
+                },
+                log);
+    }
+
+    /** Kafka's errors do not always tell a newer writer from a timeout, so this looks for one after any failure. */
+    private void standBy(CursorTopic cursors) {
+        log.accept("Standing by, until nothing else writes to " + topic);
+        long seen = -1;
+        for (long quietMs = 0; quietMs < TAKE_OVER_AFTER_MS; ) {
+            long end = cursors.endOffset();
+            quietMs = end == seen ? quietMs + SIGN_OF_LIFE_MS / 2 : 0;
+            seen = end;
+            Attempts.sleep(SIGN_OF_LIFE_MS / 2);
+        }
+    }
+
+    private List<Cursor> resume(List<Cursor> beginnings, CursorTopic cursors) {
+        try (KafkaConsumer<byte[], byte[]> consumer = brokers.consumer()) {
+            Map<String, Long> stored = cursors.read(consumer);
+            if (hasStoredCursors && !queries.stream().map(CursorTopic::keyOf).allMatch(stored::containsKey)) {
+                throw new ConnectorFailure(
+                        "a cursor for " + topic
+                                + " was removed while this was running, so what has been written is unknown. Start again to treat that query as new");
+            }
+            return beginnings.stream()
+                    .map(first -> Cursor.after(
+                            first.query(),
+                            stored.getOrDefault(
+                                    CursorTopic.keyOf(first.query()),
+                                    first.after().getAsLong())))
+                    .toList();
+        }
+    }
+
+    /** A query that has been dropped has no present, so it gets the end of its results. */
+    private List<Cursor> cursorsOfNow() {
+        CompletableFuture<Long> progress = new CompletableFuture<>();
+        SubscriptionListener listener = new SubscriptionListener() {
+            @Override
+            public void onWindow(Window window) {}
+
+            @Override
+            public void onProgress(long time) {
+                progress.complete(time);
+            }
+
+            @Override
+            public void onQueryError(String query, MillraceException error) {
+                // It is reported after the windows that came before it have been written.
+            }
+
+            @Override
+            public void onStale(String reason) {
+                log.accept("Waiting for the cluster: " + reason);
+            }
+        };
+        try (Subscription now =
+                client.subscribe(queries.stream().map(Cursor::fromNow).toList(), listener)) {
+            Brokers.await(CompletableFuture.anyOf(progress, now.done()));
+            Map<String, Cursor> live = now.cursors().stream().collect(Collectors.toMap(Cursor::query, at -> at));
+            return queries.stream()
+                    .map(query -> live.getOrDefault(query, Cursor.after(query, progress.getNow(0L))))
+                    .toList();
+        }
+    }
+
+    private void follow(List<Cursor> from, CursorTopic cursors, KafkaProducer<byte[], byte[]> producer) {
+        try (Outbox outbox = new Outbox(log);
+                Subscription subscription = client.subscribe(from, outbox)) {
+            boolean ended;
+            do {
+                ended = subscription.done().isDone();
+                write(outbox.take(SIGN_OF_LIFE_MS), cursors, producer);
+            } while (!ended);
+            subscription.await();
+        } catch (MillraceException failure) {
+            if (failure.code() == ErrorCode.PAST_RETENTION) {
+                throw new ConnectorFailure(
+                        failure.getMessage() + ". Results were deleted before they reached Kafka."
+                                + " To go on without them, run once with --forget and that query, then start without --from-start");
+            }
+            throw failure;
+        }
+    }
+
+    private void write(List<WindowMessages> windows, CursorTopic cursors, KafkaProducer<byte[], byte[]> producer) {
+        Map<String, Long> reached = new LinkedHashMap<>();
+        windows.forEach(window -> reached.put(window.query(), window.end()));
+        Stream<ProducerRecord<byte[], byte[]>> places = windows.isEmpty()
+                ? Stream.of(cursors.signOfLife())
+                : reached.entrySet().stream().map(end -> cursors.entry(end.getKey(), end.getValue()));
+        commit(producer, Stream.concat(places, windows.stream().flatMap(this::recordsOf)));
+    }
+
+    /** The key keeps a query's rows in one partition, and so in order. */
+    private Stream<ProducerRecord<byte[], byte[]>> recordsOf(WindowMessages window) {
+        byte[] key = window.query().getBytes(StandardCharsets.UTF_8);
+        return window.values().stream().map(value -> new ProducerRecord<>(topic, key, value));
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // If a send fails, so does the commit.
+    private static void commit(KafkaProducer<byte[], byte[]> producer, Stream<ProducerRecord<byte[], byte[]>> records) {
+        producer.beginTransaction();
+        records.forEachOrdered(record -> producer.send(record));
+        producer.commitTransaction();
+    }
+}

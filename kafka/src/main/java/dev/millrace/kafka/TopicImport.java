@@ -1,0 +1,30 @@
+package dev.millrace.kafka;
+
+import dev.millrace.client.MillraceClient;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+
+/**
+ * Reads every partition of a topic into a stream, exactly once and in each partition's order. Any number of copies may run
+ * at once: each write is taken only if it begins where the last one ended.
+ *
+ * @param fromNow whether the first start passes over what the topic already has
+ * @param skipsLost whether to go on, and not stop, where Kafka no longer has the next message
+ */
+public record TopicImport(String topic, String stream, boolean fromNow, boolean skipsLost) {
+    /** Runs until it meets a failure that waiting cannot mend. The log gets sentences for an operator. */
+    public void run(MillraceClient client, Brokers brokers, Consumer<String> log) {
+        Source.Destination rows = new Source.Destination(client, stream);
+        Source.Destination rejected =
+                new Source.Destination(client, client.rejectedOf(stream).name());
+        Attempts.untilDone(
+                () -> {
+                    try (Admin admin = brokers.admin();
+                            KafkaConsumer<byte[], byte[]> consumer = brokers.consumer()) {
+                        new TopicReader(this, admin, consumer, rows, rejected, log).run(brokers.hasGroup());
+                    }
+                },
+                log);
+    }
+}

@@ -1,0 +1,54 @@
+package dev.millrace.kafka;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.millrace.client.Window;
+import dev.millrace.records.text.JsonValues;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A window as messages of JSON, one for each row, since a whole window may be far larger than Kafka allows. */
+record WindowMessages(String query, long end, List<byte[]> values, long bytes) {
+    /** Roughly what a message holds besides its text. */
+    private static final int OVERHEAD_BYTES = 64;
+
+    static WindowMessages of(Window window) {
+        List<byte[]> values = new ArrayList<>(window.rowCount());
+        long bytes = 0;
+        ByteArrayOutputStream text = new ByteArrayOutputStream();
+        try (JsonGenerator json = JsonValues.newGenerator(text)) {
+            for (int row = 0; row < window.rowCount(); row++) {
+                write(window, row, json);
+                json.flush();
+                values.add(text.toByteArray());
+                bytes += text.size() + OVERHEAD_BYTES;
+                text.reset();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return new WindowMessages(window.query(), window.end(), values, bytes);
+    }
+
+    private static void write(Window window, int row, JsonGenerator json) throws IOException {
+        json.writeStartObject();
+        json.writeStringField("query", window.query());
+        json.writeNumberField("window_start", window.start());
+        json.writeNumberField("window_end", window.end());
+        if (window.partial()) {
+            json.writeBooleanField("partial", true);
+        }
+        if (window.gap()) {
+            json.writeBooleanField("gap", true);
+        }
+        json.writeObjectFieldStart("row");
+        List<String> columns = window.columns();
+        for (int column = 0; column < columns.size(); column++) {
+            json.writeObjectField(columns.get(column), window.get(row, column));
+        }
+        json.writeEndObject();
+        json.writeEndObject();
+    }
+}

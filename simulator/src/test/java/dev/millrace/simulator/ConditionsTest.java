@@ -1,0 +1,115 @@
+package dev.millrace.simulator;
+
+import dev.millrace.simulator.history.Row;
+import dev.millrace.cluster.delivery.ResultLine;
+
+import dev.millrace.records.Ack;
+import dev.millrace.records.Condition;
+import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.ResultValues;
+import dev.millrace.records.encoding.RowsWriter;
+import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.Bytes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Rival connectors copy one source into a stream, and senders repeat bodies, while nodes lose power. */
+class ConditionsTest {
+    private static final int ROWS = 5000;
+    private static final int BODIES = 1000;
+
+    private final Scene scene = new Scene(3, "SELECT id FROM s");
+    private final List<Long> log = new ArrayList<>();
+    private Random random;
+    private int finished;
+    private long requests;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aSourceIsCopiedOnceAndInOrder(int seed) {
+        random = new Random(seed);
+        IntStream.range(0, 3).forEach(rival -> resume());
+        runWithPowerCutsUntil(() -> finished == 3);
+        assertThat(log).isEqualTo(LongStream.range(0, ROWS).boxed().toList());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aBodyCountsOnce(int seed) {
+        random = new Random(seed);
+        IntStream.range(0, 3).forEach(sender -> sendBody(0));
+        runWithPowerCutsUntil(() -> finished == 3);
+        assertThat(log).isEqualTo(LongStream.range(0, BODIES).boxed().toList());
+    }
+
+    private void resume() {
+        send(0, 0, new Condition.Ask("source"), ack -> copyFrom(ack.position()), this::resume);
+    }
+
+    private void copyFrom(String position) {
+        int from = position.isEmpty() ? 0 : Integer.parseInt(position);
+        if (from == ROWS) {
+            finished++;
+            return;
+        }
+        int to = Math.min(ROWS, from + 1 + random.nextInt(9));
+        send(from, to, new Condition.Move("source", position, "" + to), ack -> copyFrom("" + to), this::resume);
+    }
+
+    private void sendBody(int body) {
+        if (body == BODIES) {
+            finished++;
+            return;
+        }
+        Condition unseen = new Condition.Unseen((long) body << 20, body);
+        send(body, body + 1, unseen, ack -> sendBody(body + 1), () -> sendBody(body));
+    }
+
+    private void send(int from, int to, Condition condition, Consumer<Ack> then, Runnable otherwise) {
+        RowsWriter rows = new RowsWriter(Row.TYPES);
+        for (int id = from; id < to; id++) {
+            rows.putLong(0, id);
+            rows.endRow();
+        }
+        Bytes body = rows.finish().bytes();
+        ProducerNumber number = new ProducerNumber("p" + requests++, 0, condition);
+        scene.fleet.call(
+                "ingest",
+                scene.fleet.hosts().get(random.nextInt(3)),
+                node -> node.ingest("s", RecordFormat.BINARY, body, number),
+                then,
+                error -> scene.world.after(random.nextInt(100), otherwise));
+    }
+
+    private void runWithPowerCutsUntil(BooleanSupplier done) {
+        for (int cut = 0; cut < 4; cut++) {
+            scene.world.runFor(50 + random.nextInt(300));
+            assertThat(done.getAsBoolean()).as("the cuts fall among the writes").isFalse();
+            int victim = random.nextInt(5);
+            IntStream.range(0, 3).filter(node -> victim >= 3 || node == victim).forEach(node -> scene.machine(node).cutPower());
+            scene.world.runFor(50);
+            scene.awaitReady();
+        }
+        assertThat(scene.world.runUntil(done, 120_000)).isTrue();
+        scene.subscribe(0);
+        scene.world.runFor(3000);
+        for (var line : scene.lines) {
+            if (line instanceof ResultLine.Window window) {
+                ByteReader values = new ByteReader(window.rows());
+                while (values.remaining() > 0) {
+                    log.add((Long) ResultValues.read(values));
+                }
+            }
+        }
+    }
+}
