@@ -10,8 +10,10 @@ import java.io.UncheckedIOException;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,9 +58,16 @@ final class Json {
                 }
             }
             out.writeEndObject();
-        } else if (value instanceof List<?> list) {
+        } else if (value instanceof Map<?, ?> map) {
+            out.writeStartObject();
+            for (Map.Entry<?, ?> entry : map.entrySet()) {
+                out.writeFieldName(entry.getKey().toString());
+                write(entry.getValue(), out);
+            }
+            out.writeEndObject();
+        } else if (value instanceof Collection<?> elements) {
             out.writeStartArray();
-            for (Object element : list) {
+            for (Object element : elements) {
                 write(element, out);
             }
             out.writeEndArray();

@@ -72,6 +72,14 @@ class StreamingTest extends HttpFixture {
     }
 
     @Test
+    void progressOnSeveralClocksSaysWhereTheOthersBegin() throws Exception {
+        FakeNode.Feed feed = subscribe("{'queries':[{'name':'measured'},{'name':'q'}]}");
+        feed.subscriber()
+                .deliver(List.of(new ResultLine.Progress(5, 90L, List.of(new Cursor("q", 90L))), CUT_OFF), () -> {});
+        assertThat(client.readChunks()).startsWith(json("{'progress':5,'log_progress':90,'after':{'q':90}}"));
+    }
+
+    @Test
     void aClientThatLeavesIsUnsubscribed() throws Exception {
         FakeNode.Feed feed = subscribe("{'queries':[{'name':'q'}]}");
         client.close();
