@@ -13,6 +13,7 @@ import dev.millrace.cluster.alarms.RaisedAlarms;
 import dev.millrace.cluster.consensus.Abdication;
 import dev.millrace.cluster.consensus.Consensus;
 import dev.millrace.cluster.consensus.RaftConsensus;
+import dev.millrace.cluster.definitions.KeptResults;
 import dev.millrace.cluster.definitions.SqlRequests;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.Delivery;
@@ -59,6 +60,7 @@ import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.records.Ack;
+import dev.millrace.records.Name;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
@@ -218,6 +220,11 @@ public final class Node implements Backend {
     @Override
     public CompletableFuture<List<ResultLine>> raised(List<String> names) {
         return onLoop(reply -> alarms.read(names, reply));
+    }
+
+    @Override
+    public CompletableFuture<KeptResults> keptResults(Name query) {
+        return onLoop(reply -> KeptResults.find(query, ticks, reply));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.millrace.cluster;
 
+import dev.millrace.cluster.definitions.KeptResults;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
@@ -13,6 +14,7 @@ import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.records.Ack;
 import dev.millrace.records.MillraceException;
+import dev.millrace.records.Name;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
@@ -44,6 +46,9 @@ public interface NodeApi {
      * ResultLine.Stopped}. It reflects every record that was acknowledged before the call, once its window has ended.
      */
     CompletableFuture<List<ResultLine>> raised(List<String> alarms);
+
+    /** Where a query's results begin and end now. The end covers every record that was acknowledged before the call. */
+    CompletableFuture<KeptResults> keptResults(Name query);
 
     CompletableFuture<ClusterStatus> status();
 

@@ -1,6 +1,7 @@
 package dev.millrace.cluster.access;
 
 import dev.millrace.cluster.NodeApi;
+import dev.millrace.cluster.definitions.KeptResults;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
@@ -85,6 +86,11 @@ final class CheckedSession implements Session {
     @Override
     public CompletableFuture<List<ResultLine>> raised(List<String> alarms) {
         return checked(() -> node.raised(alarms), Role.READ);
+    }
+
+    @Override
+    public CompletableFuture<KeptResults> keptResults(Name query) {
+        return checked(() -> node.keptResults(query), Role.READ);
     }
 
     @Override

@@ -62,6 +62,15 @@ final class OpenSubscription implements Subscription {
     }
 
     @Override
+    public void askForProgress() {
+        loop.execute(() -> {
+            if (started && !closed) {
+                beat();
+            }
+        });
+    }
+
+    @Override
     public void cancel() {
         loop.execute(() -> {
             close();

@@ -45,6 +45,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private boolean streaming;
     private boolean takesRequests = true;
     private long deadlineMs;
+    private @Nullable ScheduledFuture<?> timer;
 
     HttpConnection(Channel channel, Site site) {
         this.channel = channel;
@@ -58,9 +59,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         // The handshake and the first head get no longer than a body would.
         allow(limits.bodyMs());
         long gapMs = limits.bodyMs() / 4;
-        ScheduledFuture<?> timer =
-                channel.eventLoop().scheduleWithFixedDelay(this::checkDeadline, gapMs, gapMs, TimeUnit.MILLISECONDS);
-        channel.closeFuture().addListener(closed -> timer.cancel(false));
+        timer = channel.eventLoop().scheduleWithFixedDelay(this::checkDeadline, gapMs, gapMs, TimeUnit.MILLISECONDS);
+    }
+
+    /** The connection has closed, or speaks another protocol. */
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+        if (timer != null) {
+            timer.cancel(false);
+        }
     }
 
     @Override

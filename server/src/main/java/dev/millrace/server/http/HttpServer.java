@@ -1,6 +1,7 @@
 package dev.millrace.server.http;
 
 import dev.millrace.cluster.access.Gate;
+import dev.millrace.server.postgres.PostgresServer;
 import dev.millrace.server.runtime.Address;
 import dev.millrace.server.runtime.Sockets;
 import dev.millrace.server.security.Tls;
@@ -23,6 +24,7 @@ public final class HttpServer {
     private final @Nullable Tls tls;
     private final Channel listener;
     private volatile @Nullable Site site;
+    private @Nullable PostgresServer postgres;
 
     /** With TLS, the gate that is served must be one that needs tokens. */
     public HttpServer(Address address, EventLoopGroup loops, HttpLimits limits, @Nullable Tls tls) {
@@ -64,5 +66,14 @@ public final class HttpServer {
         if (tls != null) {
             channel.pipeline().addFirst(new TlsOnly(tls));
         }
+        channel.pipeline().addFirst(new ProtocolSwitch(() -> postgres(served).accept(channel)));
+    }
+
+    /** Made on first use, so that a node with no such client loads none of it. */
+    private synchronized PostgresServer postgres(Site served) {
+        if (postgres == null) {
+            postgres = new PostgresServer(served.gate(), tls, limits.bodyBytes(), served.connections()::identify);
+        }
+        return postgres;
     }
 }

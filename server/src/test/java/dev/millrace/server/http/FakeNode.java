@@ -8,6 +8,7 @@ import dev.millrace.cluster.access.Caller;
 import dev.millrace.cluster.access.Gate;
 import dev.millrace.cluster.access.Session;
 import dev.millrace.cluster.access.Token;
+import dev.millrace.cluster.definitions.KeptResults;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
@@ -122,6 +123,11 @@ final class FakeNode implements Session, Gate {
     @Override
     public CompletableFuture<List<ResultLine>> raised(List<String> alarms) {
         return CompletableFuture.completedFuture(List.of());
+    }
+
+    @Override
+    public CompletableFuture<KeptResults> keptResults(Name query) {
+        throw new UnsupportedOperationException();
     }
 
     @Override

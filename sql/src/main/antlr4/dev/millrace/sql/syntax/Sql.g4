@@ -17,6 +17,15 @@ statement
     | inquiry EOF                                                         # ask
     ;
 
+// A SELECT that is answered once, from a query's results. It is no statement of a request.
+read
+    : SELECT item (',' item)*
+      (FROM (function=IDENTIFIER '(' query=name ')' | query=name) (AS? alias=name)??
+       (WHERE where=condition)?
+       (ORDER BY sortKey (',' sortKey)*)?
+       (LIMIT count=(INTEGER | PARAMETER))?)? EOF
+    ;
+
 inquiry
     : SHOW CREATE ALL                                                     # showCreateAll
     | SHOW CREATE subject                                                 # showCreate
@@ -114,6 +123,7 @@ test
 
 value
     : (INTEGER | DECIMAL | STRING | TRUE | FALSE | NULL)              # literal
+    | PARAMETER                                                       # parameter
     | TIMESTAMP STRING                                                # timestampLiteral
     | interval                                                        # intervalLiteral
     | CAST '(' condition AS name ')'                                  # cast
@@ -241,6 +251,7 @@ SEMICOLON : ';' ;
 IDENTIFIER : [A-Z_] [A-Z_0-9]* ;
 QUOTED_NAME : '"' (~'"' | '""')* '"' ;
 STRING : '\'' (~'\'' | '\'\'')* '\'' ;
+PARAMETER : '$' [0-9]+ ;
 INTEGER : [0-9]+ ;
 DECIMAL : ([0-9]+ '.' [0-9]* | '.' [0-9]+) EXPONENT? | [0-9]+ EXPONENT ;
 fragment EXPONENT : 'E' [+-]? [0-9]+ ;

@@ -24,11 +24,11 @@ import org.antlr.v4.runtime.Token;
 
 /** Turns an expression's parse tree into a checked {@link Expr}. */
 final class ExpressionBinder extends SqlBaseVisitor<Expr> {
-    private final Scope scope;
+    private final Resolver scope;
     private Clause clause;
     private int treeDepth;
 
-    ExpressionBinder(Scope scope, Clause clause) {
+    ExpressionBinder(Resolver scope, Clause clause) {
         this.scope = scope;
         this.clause = clause;
     }
@@ -121,6 +121,11 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
     }
 
     @Override
+    public Expr visitParameter(SqlParser.ParameterContext parameter) {
+        return scope.parameter(parameter.start);
+    }
+
+    @Override
     public Expr visitTimestampLiteral(SqlParser.TimestampLiteralContext literal) {
         return Types.parse(Tokens.unquote(literal.stop), ColumnType.TIMESTAMP, literal.stop);
     }
@@ -157,9 +162,7 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
         String function = Tokens.keyword(call.start);
         Aggregates.checkClauses(function, call);
         Aggregate.Kind kind = Aggregates.named(function);
-        return kind != null
-                ? bindAggregate(kind, call)
-                : Functions.call(function, bindAll(call.condition()), call.start);
+        return kind != null ? bindAggregate(kind, call) : scope.call(function, bindAll(call.condition()), call.start);
     }
 
     private Expr bindAggregate(Aggregate.Kind kind, SqlParser.CallContext call) {

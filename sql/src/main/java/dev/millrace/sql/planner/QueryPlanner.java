@@ -135,7 +135,7 @@ final class QueryPlanner {
         outputs.add(new Output(expr, place));
     }
 
-    private static Name impliedName(ConditionContext expression) {
+    static Name impliedName(ConditionContext expression) {
         return expression instanceof TestedContext plain
                         && plain.test() == null
                         && plain.value() instanceof ReferenceContext reference

@@ -26,13 +26,17 @@ final class Rankings {
         if (!isRanked(select)) {
             return null;
         }
+        return plan(select.sortKey(), Types.limit(select.limit()), binder);
+    }
+
+    static Ranking plan(List<SortKeyContext> written, long limit, Function<ConditionContext, Expr> binder) {
         List<Ranking.SortKey> keys = new ArrayList<>();
-        for (SortKeyContext key : select.sortKey()) {
+        for (SortKeyContext key : written) {
             RequestPlanner.checkCount(keys.size() + 1, Limits.SORT_KEYS, "ORDER BY keys", key.start);
             boolean descending = key.DESC() != null;
             keys.add(new Ranking.SortKey(binder.apply(key.condition()), descending, nullsFirst(key, descending)));
         }
-        return new Ranking(List.copyOf(keys), Types.limit(select.limit()));
+        return new Ranking(List.copyOf(keys), limit);
     }
 
     /** NULL is the least value, as it is among GROUP BY keys. */

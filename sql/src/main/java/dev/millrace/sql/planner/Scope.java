@@ -11,7 +11,7 @@ import java.util.Map;
 import org.antlr.v4.runtime.Token;
 
 /** Resolves one query's names and aggregates to columns of the wide row that {@link StreamColumns} describes. */
-final class Scope {
+final class Scope implements Resolver {
     private final Sources sources;
     private final StreamColumns columns;
     private final Grouping grouping;
@@ -30,7 +30,8 @@ final class Scope {
     }
 
     /** A column goes before an alias of the same name, except in ORDER BY, or if it is one that HAVING cannot use. */
-    Expr resolve(ReferenceContext reference, Clause clause) {
+    @Override
+    public Expr resolve(ReferenceContext reference, Clause clause) {
         Token place = reference.start;
         boolean qualified = reference.qualifier != null;
 
@@ -54,7 +55,8 @@ final class Scope {
         return column;
     }
 
-    Expr aggregate(Aggregate aggregate, Token place) {
+    @Override
+    public Expr aggregate(Aggregate aggregate, Token place) {
         budget.charge(aggregate.argument(), place);
         return grouping.addAggregate(aggregate, place);
     }

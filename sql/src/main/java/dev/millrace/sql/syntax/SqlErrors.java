@@ -20,6 +20,10 @@ public final class SqlErrors {
         return at(place, ErrorCode.BAD_SQL, cause);
     }
 
+    public static MillraceException unfitForRead(Token place, String what) {
+        return bad(place, what + " is not supported in reading results; a standing query can group and join");
+    }
+
     public static MillraceException pastLimit(Token place, long limit, String counted) {
         return at(place, ErrorCode.LIMIT_EXCEEDED, "over the limit of " + limit + " " + counted);
     }

@@ -42,6 +42,14 @@ public final class StatementReader {
         return parser.parse(tokens);
     }
 
+    /** The next statement, which must be there and begin with SELECT. */
+    public SqlParser.ReadContext nextRead() {
+        readTokens();
+        checkLength();
+        tokens.stream().skip(1).forEach(SyntaxErrors::checkFitForRead);
+        return parser.parseRead(tokens);
+    }
+
     /** The latest statement as written, without the space and comments around it. */
     public String text() {
         return request.substring(start(), end());

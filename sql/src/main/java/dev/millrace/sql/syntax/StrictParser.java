@@ -26,6 +26,11 @@ final class StrictParser extends SqlParser {
         return statement();
     }
 
+    ReadContext parseRead(List<Token> tokens) {
+        setTokenStream(streamOf(tokens));
+        return read();
+    }
+
     private static TokenStream streamOf(List<Token> tokens) {
         return new CommonTokenStream(new ListTokenSource(tokens));
     }

@@ -34,6 +34,15 @@ final class SyntaxErrors {
                 });
     }
 
+    static void checkFitForRead(Token token) {
+        switch (token.getType()) {
+            case SqlLexer.GROUP, SqlLexer.HAVING, SqlLexer.JOIN, SqlLexer.SELECT ->
+                throw SqlErrors.unfitForRead(
+                        token, token.getType() == SqlLexer.SELECT ? "a second SELECT" : Tokens.keyword(token));
+            default -> {}
+        }
+    }
+
     static MillraceException unexpected(RecognitionException error, TokenStream tokens) {
         Token found = error.getOffendingToken();
         if (found.getTokenIndex() <= 1 && error.getCtx() instanceof SqlParser.StatementContext) {

@@ -1,0 +1,99 @@
+package dev.millrace.cluster.definitions;
+
+import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.Catalog;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.WindowClock;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.Name;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The windows of a query that can be read as one table: those of its newest definition, and of the ones that it replaced
+ * without changing the columns. The bounds are window ends.
+ *
+ * @param query the newest life, which may have been dropped
+ * @param firstId the oldest life that counts
+ * @param beginsAfter that life gave no window at or before this
+ * @param keptAfter windows at or before this may be past their retention
+ * @param through no later window had closed by {@code time}
+ * @param time the log's time
+ * @param changedColumns a definition with other columns came before {@code beginsAfter}
+ */
+public record KeptResults(
+        QueryInfo query,
+        long firstId,
+        long beginsAfter,
+        long keptAfter,
+        long through,
+        long time,
+        boolean changedColumns) {
+
+    /** Answers as of a fresh tick. Call it on the loop. */
+    public static void find(Name name, Ticks ticks, CompletableFuture<KeptResults> reply) {
+        ticks.afterFreshTick(
+                () -> {
+                    List<QueryInfo> lives = ticks.view().catalog().lives(name);
+                    if (lives.isEmpty()) {
+                        reply.completeExceptionally(unknown(name, ticks.view().catalog()));
+                    } else {
+                        reply.complete(of(lives, ticks.view()));
+                    }
+                },
+                reply::completeExceptionally);
+    }
+
+    private static KeptResults of(List<QueryInfo> lives, ClusterView view) {
+        QueryInfo newest = lives.get(lives.size() - 1);
+        int first = lives.size() - 1;
+        while (first > 0 && wasHandedOver(lives.get(first - 1)) && haveSameColumns(lives.get(first - 1), newest)) {
+            first--;
+        }
+        long beginsAfter = Math.max(0, lives.get(first).givesEndsAfter());
+        long keptAfter = beginsAfter;
+        for (QueryInfo life : lives.subList(first, lives.size())) {
+            long expired = Math.min(view.time() - life.retentionMs(), life.endsAt());
+            if (expired > life.givesAfter()) {
+                keptAfter = Math.max(keptAfter, life.clock().endAt(expired, view));
+            }
+        }
+        return new KeptResults(
+                newest,
+                lives.get(first).id(),
+                beginsAfter,
+                keptAfter,
+                newest.clock().endAt(lastClosing(newest, view.time()), view),
+                view.time(),
+                first > 0 && wasHandedOver(lives.get(first - 1)));
+    }
+
+    /** Unless they follow the data, windows close only at an epoch's end, so a reader need not wait for the open one. */
+    private static long lastClosing(QueryInfo life, long now) {
+        long time = Math.min(now, life.endsAt());
+        if (life.clock() instanceof WindowClock.OfData) {
+            return time;
+        }
+        // The life before it may have had shorter epochs.
+        return Math.max(life.registration().lane().epochStart(time), Math.min(time, life.givesAfter()));
+    }
+
+    private static boolean wasHandedOver(QueryInfo life) {
+        return life.ending() != QueryInfo.Ending.DROPPED;
+    }
+
+    private static boolean haveSameColumns(QueryInfo one, QueryInfo other) {
+        return one.columnNames().equals(other.columnNames())
+                && one.registration()
+                        .wholePlan()
+                        .resultTypes()
+                        .equals(other.registration().wholePlan().resultTypes());
+    }
+
+    private static MillraceException unknown(Name name, Catalog catalog) {
+        String hint = catalog.stream(name) == null ? "" : "; that is a stream or a table, and only results can be read";
+        return new MillraceException(ErrorCode.UNKNOWN_QUERY, "there is no query named " + name.written() + hint);
+    }
+}

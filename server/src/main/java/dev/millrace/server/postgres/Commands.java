@@ -1,0 +1,164 @@
+package dev.millrace.server.postgres;
+
+import dev.millrace.cluster.view.Listing;
+import dev.millrace.server.postgres.read.Context;
+import dev.millrace.server.postgres.read.ListingRows;
+import dev.millrace.server.postgres.read.Select;
+import dev.millrace.server.postgres.wire.ClientMessage.Formats;
+import dev.millrace.server.postgres.wire.PgType;
+import dev.millrace.server.postgres.wire.SqlState;
+import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.ReadPlan;
+import dev.millrace.sql.planner.ReadPlanner;
+import dev.millrace.sql.syntax.Outline;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+
+/** Tells what kind a statement is, and makes its portal. Only running that portal changes anything. */
+final class Commands {
+    private static final Set<String> ENDINGS = Set.of("COMMIT", "END", "ROLLBACK", "ABORT");
+    private static final Set<String> NOISE = Set.of("", "WORK", "TRANSACTION");
+
+    /** PostgreSQL's statements that have no counterpart here. */
+    private static final Set<String> UNSUPPORTED = Set.of(
+            "ANALYZE",
+            "CALL",
+            "CLOSE",
+            "COMMENT",
+            "COPY",
+            "DECLARE",
+            "DO",
+            "EXECUTE",
+            "FETCH",
+            "GRANT",
+            "LISTEN",
+            "LOCK",
+            "MERGE",
+            "MOVE",
+            "NOTIFY",
+            "PREPARE",
+            "RELEASE",
+            "REVOKE",
+            "SAVEPOINT",
+            "TABLE",
+            "TRUNCATE",
+            "UNLISTEN",
+            "VACUUM",
+            "VALUES",
+            "WITH");
+
+    private final Context context;
+    private final Settings settings;
+    private final Transaction transaction;
+    private final Holdings held;
+
+    Commands(Context context, Settings settings, Transaction transaction, Holdings held) {
+        this.context = context;
+        this.settings = settings;
+        this.transaction = transaction;
+        this.held = held;
+    }
+
+    /** The binder gives the parameters' values, once their types are known. */
+    Portal open(Prepared statement, Formats formats, Function<List<PgType>, List<Expr>> binder) {
+        Outline outline = statement.outline();
+        String verb = outline.keyword(0);
+        if (!outline.isEmpty() && !ENDINGS.contains(verb)) {
+            transaction.checkNotFailed();
+        }
+        if (outline.namesSystemCatalog()) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.because("PostgreSQL's system catalogs are not supported; use SHOW"
+                    + " STREAMS, SHOW TABLES, SHOW QUERIES and DESCRIBE");
+        } else if (UNSUPPORTED.contains(verb)) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.because(verb + " is not supported");
+        } else if (verb.equals("SELECT")) {
+            return select(statement, formats, binder);
+        }
+        String text = outline.with(binder.apply(statement.types(Map::of)));
+        return switch (verb) {
+            case "" -> Portal.ofAction(() -> "");
+            case "SHOW", "DESCRIBE", "DESC", "EXPLAIN" -> list(statement, text, formats);
+            case "BEGIN", "START", "COMMIT", "END", "ROLLBACK", "ABORT", "SET", "RESET", "DISCARD", "DEALLOCATE" ->
+                Portal.ofAction(() -> control(outline));
+            default -> change(outline, text);
+        };
+    }
+
+    private Portal select(Prepared statement, Formats formats, Function<List<PgType>, List<Expr>> binder) {
+        ReadPlanner planner = new ReadPlanner(statement.outline().text());
+        if (planner.query() != null) {
+            transaction.checkMayRead();
+        }
+        Select select = new Select(planner, context);
+        ReadPlan plan = select.plan(binder.apply(statement.types(select::impliedTypes)), settings.facts());
+        statement.checkColumns(plan.columns());
+        formats.checkFits(plan.outputs().size());
+        return Portal.ofRows(plan.columns(), formats, select.rows(plan));
+    }
+
+    /** Only its answer says what columns it has. It changes nothing, so it is run now. */
+    private Portal list(Prepared statement, String text, Formats formats) {
+        Listing listing = settings.show(statement.outline()).orElseGet(() -> {
+            transaction.checkMayRead();
+            return Objects.requireNonNull(context.interruption()
+                    .await(context.node().sql(text, null))
+                    .get(0)
+                    .listing());
+        });
+        statement.checkColumns(listing.columns());
+        formats.checkFits(listing.columns().size());
+        return Portal.ofRows(listing.columns(), formats, new ListingRows(listing, context.memory()));
+    }
+
+    /** Whether a row was there to update or delete is not known, so those tags have no count. */
+    private Portal change(Outline outline, String text) {
+        int inserted = Outline.insertedRows(text);
+        String tag = switch (outline.keyword(0)) {
+            case "INSERT", "UPSERT" -> "INSERT 0 " + inserted;
+            case "UPDATE", "DELETE" -> outline.keyword(0);
+            default ->
+                outline.keyword(0) + " " + outline.keyword(outline.keyword(1).equals("OR") ? 3 : 1);
+        };
+        return Portal.ofAction(() -> {
+            transaction.add(text);
+            return tag;
+        });
+    }
+
+    private String control(Outline outline) {
+        String verb = outline.keyword(0);
+        if (ENDINGS.contains(verb)) {
+            return end(outline);
+        }
+        switch (verb) {
+            case "BEGIN", "START" ->
+                transaction.begin(Settings.readsOnly(outline, NOISE.contains(outline.keyword(1)) ? 2 : 1));
+            case "SET" -> settings.set(outline);
+            case "RESET" -> settings.reset(outline.keyword(1));
+            default -> {
+                if (!outline.keyword(1).equals("ALL")) {
+                    throw SqlState.FEATURE_NOT_SUPPORTED.because("only " + verb + " ALL is supported");
+                } else if (verb.equals("DISCARD")) {
+                    settings.reset("ALL");
+                }
+                held.closeStatements();
+                return verb + " ALL";
+            }
+        }
+        return verb.equals("START") ? "START TRANSACTION" : verb;
+    }
+
+    private String end(Outline outline) {
+        if (!NOISE.contains(outline.keyword(1)) || outline.words().size() > 2) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.because(
+                    "savepoints, chains and prepared transactions are not supported");
+        } else if (outline.keyword(0).equals("COMMIT") || outline.keyword(0).equals("END")) {
+            return transaction.commit();
+        }
+        transaction.rollback();
+        return "ROLLBACK";
+    }
+}

@@ -1,0 +1,91 @@
+package dev.millrace.server.postgres;
+
+import dev.millrace.records.Column;
+import dev.millrace.server.postgres.read.Rows;
+import dev.millrace.server.postgres.wire.ClientMessage.Formats;
+import dev.millrace.server.postgres.wire.Replies;
+import dev.millrace.server.postgres.wire.Replies.Mark;
+import dev.millrace.server.postgres.wire.SqlState;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A statement with its parameters, ready to run or part of the way through its rows. */
+final class Portal {
+    private static final Rows NO_ROWS = () -> null;
+
+    private final List<Column> columns;
+    private final Formats formats;
+    private Rows rows;
+
+    /** Does what the statement does, and gives its tag. It is null for a statement with rows. */
+    private @Nullable Supplier<String> action;
+
+    private Portal(List<Column> columns, Formats formats, Rows rows, @Nullable Supplier<String> action) {
+        this.columns = columns;
+        this.formats = formats;
+        this.rows = rows;
+        this.action = action;
+    }
+
+    static Portal ofRows(List<Column> columns, Formats formats, Rows rows) {
+        return new Portal(columns, formats, rows, null);
+    }
+
+    /** The tag of an empty statement is empty. */
+    static Portal ofAction(Supplier<String> action) {
+        return new Portal(List.of(), Formats.TEXT, NO_ROWS, action);
+    }
+
+    boolean hasRows() {
+        return !columns.isEmpty();
+    }
+
+    void describe(Replies replies) {
+        if (hasRows()) {
+            replies.columns(columns, formats);
+        } else {
+            replies.mark(Mark.NO_DATA);
+        }
+    }
+
+    /** Stops after {@code mostRows}, if that is positive, and goes on from there when it is run again. */
+    void run(int mostRows, Replies replies, Link link, Runnable beforeTag) {
+        String tag = hasRows() ? send(mostRows, replies, link) : act();
+        beforeTag.run();
+        if (tag == null) {
+            replies.mark(Mark.PORTAL_SUSPENDED);
+        } else if (tag.isEmpty()) {
+            replies.mark(Mark.EMPTY_QUERY);
+        } else {
+            replies.complete(tag);
+        }
+    }
+
+    void close() {
+        rows.close();
+        rows = NO_ROWS;
+    }
+
+    private String act() {
+        Supplier<String> once = action;
+        if (once == null) {
+            throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.because("this portal has been run already");
+        }
+        action = null;
+        return once.get();
+    }
+
+    private @Nullable String send(int mostRows, Replies replies, Link link) {
+        for (long sent = 0; mostRows <= 0 || sent < mostRows; sent++) {
+            @Nullable Object[] row = rows.next();
+            if (row == null) {
+                close();
+                return "SELECT " + sent;
+            }
+            replies.row(row, columns, formats);
+            link.flushIfFull();
+        }
+        return null;
+    }
+}

@@ -1,0 +1,112 @@
+package dev.millrace.server.postgres;
+
+import dev.millrace.cluster.access.Caller;
+import dev.millrace.cluster.access.Gate;
+import dev.millrace.cluster.access.Session;
+import dev.millrace.records.MillraceException;
+import dev.millrace.server.postgres.read.Context;
+import dev.millrace.server.postgres.read.Interruption;
+import dev.millrace.server.postgres.read.MemoryBudget;
+import dev.millrace.server.postgres.wire.Framer;
+import dev.millrace.server.postgres.wire.Opening;
+import dev.millrace.server.postgres.wire.Replies;
+import dev.millrace.server.postgres.wire.SqlState;
+import dev.millrace.server.security.Tls;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** A node's PostgreSQL sessions, and what they share. Safe from any thread. */
+@SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for a close.
+public final class PostgresServer {
+    private static final int FEWEST_SESSIONS = 8;
+    private static final int MOST_SESSIONS = 1000;
+    private static final double USERS_SHARE = 0.75;
+
+    private record Seat(Caller caller, Interruption interruption) {}
+
+    private final Gate gate;
+    private final @Nullable Tls tls;
+    private final BiConsumer<Channel, Caller> identify;
+    private final MemoryBudget memory;
+    private final long mostSessions;
+    private final SecureRandom random = new SecureRandom();
+    private final Map<Opening.Cancel, Seat> seats = new HashMap<>();
+    private int sessionsEver;
+
+    /**
+     * The memory is for sorts, prepared statements and changes that await a commit.
+     *
+     * @param tls null on a node that runs without tokens
+     * @param identify told whose connection one is. It may refuse, with a {@link MillraceException}
+     */
+    public PostgresServer(Gate gate, @Nullable Tls tls, long memoryBytes, BiConsumer<Channel, Caller> identify) {
+        this.gate = gate;
+        this.tls = tls;
+        this.identify = identify;
+        memory = new MemoryBudget(memoryBytes);
+        mostSessions = Math.max(FEWEST_SESSIONS, Math.min(MOST_SESSIONS, memoryBytes / Framer.MOST_BYTES));
+    }
+
+    /** Takes over a channel whose pipeline is empty. Call it on the channel's thread. */
+    public void accept(Channel channel) {
+        channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
+        channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+        channel.pipeline().addLast(new Framer(), new Handshake(channel, this, gate, tls));
+    }
+
+    /** As in PostgreSQL, a wrong key does nothing and gets no answer. */
+    synchronized void cancel(Opening.Cancel key) {
+        Seat seat = seats.get(key);
+        if (seat != null) {
+            seat.interruption().cancel();
+        }
+    }
+
+    /** Starts the session's thread, and gives the handler that feeds it. */
+    Link begin(Channel channel, Session node, Map<String, String> startup) {
+        identify.accept(channel, node.caller());
+        Replies replies = new Replies();
+        Settings settings = new Settings(startup, node.caller(), replies);
+        Interruption interruption = new Interruption();
+        Opening.Cancel key = seat(new Seat(node.caller(), interruption));
+        Link link = new Link(channel, replies, interruption);
+        Context context = new Context(node, memory, interruption, replies::notice);
+        Thread thread = new Thread(
+                () -> {
+                    try {
+                        new Conversation(link, replies, context, settings).run(key);
+                    } finally {
+                        leave(key);
+                        channel.close();
+                    }
+                },
+                "postgres-" + key.processId());
+        thread.setDaemon(true);
+        thread.setUncaughtExceptionHandler((failed, bug) -> Link.reportBug(channel, bug));
+        thread.start();
+        return link;
+    }
+
+    private synchronized Opening.Cancel seat(Seat seat) {
+        String user = seat.caller().user();
+        long own = seats.values().stream()
+                .filter(other -> other.caller().user().equals(user))
+                .count();
+        if (seats.size() >= mostSessions || (seat.caller().isNamed() && own >= USERS_SHARE * mostSessions)) {
+            throw SqlState.TOO_MANY_CONNECTIONS.because("this node serves at most " + mostSessions
+                    + " PostgreSQL sessions, and one user three quarters of them; use another node");
+        }
+        Opening.Cancel key = new Opening.Cancel(++sessionsEver, random.nextInt());
+        seats.put(key, seat);
+        return key;
+    }
+
+    private synchronized void leave(Opening.Cancel key) {
+        seats.remove(key);
+    }
+}

@@ -1,0 +1,116 @@
+package dev.millrace.server.postgres;
+
+import dev.millrace.cluster.access.Role;
+import dev.millrace.cluster.view.StatementResult;
+import dev.millrace.server.postgres.read.Context;
+import dev.millrace.server.postgres.read.Interruption;
+import dev.millrace.server.postgres.read.MemoryBudget;
+import dev.millrace.server.postgres.wire.SqlState;
+
+/**
+ * Holds changes back until the commit, and then sends them as one request, which is applied all or none. So a rollback has
+ * nothing to undo. The price is that a change is checked in full only at the commit, and cannot be read before it.
+ */
+final class Transaction {
+    private enum State {
+        IMPLICIT('I'),
+        OPEN('T'),
+        FAILED('E');
+
+        final char status;
+
+        State(char status) {
+            this.status = status;
+        }
+    }
+
+    private final Context context;
+    private final MemoryBudget.Lease lease;
+    private StringBuilder changes = new StringBuilder();
+    private State state = State.IMPLICIT;
+    private boolean readOnly;
+
+    Transaction(Context context) {
+        this.context = context;
+        lease = context.memory().lease("more changes in one transaction");
+    }
+
+    char status() {
+        return state.status;
+    }
+
+    boolean isIdle() {
+        return state == State.IMPLICIT;
+    }
+
+    void checkNotFailed() {
+        if (state == State.FAILED) {
+            throw SqlState.IN_FAILED_SQL_TRANSACTION.because("this transaction has failed; end it with ROLLBACK");
+        }
+    }
+
+    /** An answer that left out the session's own changes would be stale. */
+    void checkMayRead() {
+        if (!changes.isEmpty()) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.because(
+                    "changes take effect at the commit, so nothing can be read after one in the same transaction or"
+                            + " script. None was applied; send the changes by themselves first");
+        }
+    }
+
+    void begin(boolean onlyReads) {
+        state = State.OPEN;
+        readOnly |= onlyReads;
+    }
+
+    void add(String change) {
+        context.node().caller().require(Role.DEFINE);
+        if (readOnly) {
+            throw SqlState.READ_ONLY_SQL_TRANSACTION.because("this transaction is read-only");
+        } else if (state == State.OPEN && changes.isEmpty()) {
+            context.notices().accept("changes in a transaction are checked and applied at COMMIT");
+        }
+        lease.grow(4L * change.length());
+        changes.append(change).append(";\n");
+    }
+
+    /** Gives the tag. As in PostgreSQL, a transaction that has failed is rolled back instead. */
+    String commit() {
+        String request = changes.toString();
+        String tag = state == State.FAILED ? "ROLLBACK" : "COMMIT";
+        rollback();
+        if (!request.isEmpty()) {
+            Interruption.outcomeOf(context.node().sql(request, null)).forEach(this::tell);
+        }
+        return tag;
+    }
+
+    void commitIfImplicit() {
+        if (isIdle()) {
+            commit();
+        }
+    }
+
+    void rollback() {
+        changes = new StringBuilder();
+        lease.release();
+        state = State.IMPLICIT;
+        readOnly = false;
+    }
+
+    void fail() {
+        State after = isIdle() ? State.IMPLICIT : State.FAILED;
+        rollback();
+        state = after;
+    }
+
+    private void tell(StatementResult result) {
+        if (result.notice() != null) {
+            context.notices().accept(result.name() + ": " + result.notice());
+        }
+        if (result.droppedQueries() != null && !result.droppedQueries().isEmpty()) {
+            context.notices()
+                    .accept("dropped with " + result.name() + ": " + String.join(", ", result.droppedQueries()));
+        }
+    }
+}

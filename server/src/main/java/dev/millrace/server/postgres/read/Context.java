@@ -1,0 +1,7 @@
+package dev.millrace.server.postgres.read;
+
+import dev.millrace.cluster.access.Session;
+import java.util.function.Consumer;
+
+/** What one session's statements work with. */
+public record Context(Session node, MemoryBudget memory, Interruption interruption, Consumer<String> notices) {}

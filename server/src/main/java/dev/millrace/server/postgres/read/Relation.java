@@ -1,0 +1,83 @@
+package dev.millrace.server.postgres.read;
+
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.records.ColumnType;
+import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.QueryPlan;
+import dev.millrace.sql.plan.ReadPlan.Named;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The columns that a SELECT can name. A row of results is {@code window_start}, {@code window_end}, the query's own columns,
+ * {@code partial} and {@code gap}. A row of what is raised is the alarm's own columns and {@code as_of}.
+ *
+ * @param types of the whole row
+ * @param columns without the query's own copies of the window's bounds
+ */
+record Relation(List<ColumnType> types, List<Named> columns) {
+    static final Relation NONE = new Relation(List.of(), List.of());
+    static final Expr.Input WINDOW_START = new Expr.Input(0, ColumnType.TIMESTAMP);
+    static final Expr.Input WINDOW_END = new Expr.Input(1, ColumnType.TIMESTAMP);
+
+    static Relation ofResults(QueryInfo query) {
+        Builder row = new Builder(query);
+        row.addBuiltIn("window_start", ColumnType.TIMESTAMP);
+        row.addBuiltIn("window_end", ColumnType.TIMESTAMP);
+        row.addOwn();
+        row.addBuiltIn("partial", ColumnType.BOOLEAN);
+        row.addBuiltIn("gap", ColumnType.BOOLEAN);
+        return new Relation(row.types, row.columns);
+    }
+
+    static Relation ofRaised(QueryInfo alarm) {
+        Builder row = new Builder(alarm);
+        row.addOwn();
+        row.addBuiltIn("as_of", ColumnType.TIMESTAMP);
+        return new Relation(row.types, row.columns);
+    }
+
+    private static final class Builder {
+        final List<ColumnType> types = new ArrayList<>();
+        final List<Named> columns = new ArrayList<>();
+        private final List<String> names;
+        private final QueryPlan plan;
+
+        Builder(QueryInfo query) {
+            names = query.columnNames();
+            plan = query.registration().wholePlan();
+        }
+
+        void addOwn() {
+            List<ColumnType> own = plan.resultTypes();
+            for (int index = 0; index < own.size(); index++) {
+                if (!repeatsBound(index)) {
+                    columns.add(new Named(names.get(index), new Expr.Input(types.size(), own.get(index))));
+                }
+                types.add(own.get(index));
+            }
+        }
+
+        /** If the query uses the name for something else, it gets an underscore in front. */
+        void addBuiltIn(String name, ColumnType type) {
+            if (IntStream.range(0, names.size())
+                    .anyMatch(own -> names.get(own).equalsIgnoreCase(name) && !repeatsBound(own))) {
+                addBuiltIn("_" + name, type);
+            } else {
+                columns.add(new Named(name, new Expr.Input(types.size(), type)));
+                types.add(type);
+            }
+        }
+
+        /** A group row begins with the bounds too. */
+        private boolean repeatsBound(int own) {
+            String name = names.get(own);
+            return plan instanceof QueryPlan.Windowed
+                    && ((name.equalsIgnoreCase("window_start")
+                                    && plan.outputs().get(own).equals(WINDOW_START))
+                            || (name.equalsIgnoreCase("window_end")
+                                    && plan.outputs().get(own).equals(WINDOW_END)));
+        }
+    }
+}

@@ -1,0 +1,166 @@
+package dev.millrace.server.postgres.read;
+
+import dev.millrace.cluster.definitions.KeptResults;
+import dev.millrace.cluster.delivery.Cursor;
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.delivery.Subscriber;
+import dev.millrace.cluster.delivery.Subscription;
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.records.ColumnBatch;
+import dev.millrace.records.ResultValues;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.server.postgres.wire.PgException;
+import dev.millrace.server.postgres.wire.SqlState;
+import dev.millrace.server.postgres.wire.Values;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of a range of windows, by way of a subscription. It ends only once a later window or a progress line proves that
+ * the range is whole. The subscription bounds what waits here, since a delivery counts as sent only when it has been read.
+ */
+final class WindowScan implements Source, Subscriber {
+    private static final long POLL_MS = 5;
+    private static final long PATIENCE_S = 10;
+
+    private record Delivered(Iterator<ResultLine> lines, Runnable sent) {}
+
+    private final Context context;
+    private final KeptResults kept;
+    private final WindowRange range;
+    private final BlockingQueue<Delivered> deliveries = new LinkedBlockingQueue<>();
+    private @Nullable CompletableFuture<Subscription> subscription;
+    private Delivered delivered = new Delivered(Collections.emptyIterator(), () -> {});
+    private ResultLine.@Nullable Window window;
+    private ByteReader values = new ByteReader(Bytes.EMPTY);
+    private int rowsLeft;
+
+    /** Every window through this has come. */
+    private long reached;
+
+    private long waitedNanos;
+
+    WindowScan(Context context, KeptResults kept, WindowRange range) {
+        this.context = context;
+        this.kept = kept;
+        this.range = range;
+        reached = range.after();
+    }
+
+    @Override
+    public void deliver(List<ResultLine> lines, Runnable sent) {
+        deliveries.add(new Delivered(lines.iterator(), sent));
+    }
+
+    @Override
+    public int fill(ColumnBatch batch) {
+        int count = 0;
+        while (count < batch.capacity()) {
+            if (window != null && rowsLeft > 0) {
+                readRow(window, batch, count++);
+            } else if (reached >= range.through()) {
+                close();
+                break;
+            } else if (delivered.lines().hasNext()) {
+                take(delivered.lines().next());
+            } else if (count > 0) {
+                break;
+            } else {
+                delivered.sent().run();
+                delivered = awaitDelivery();
+            }
+        }
+        return count;
+    }
+
+    @Override
+    public void close() {
+        if (subscription != null) {
+            var unused = subscription.thenAccept(Subscription::cancel);
+        }
+    }
+
+    private void readRow(ResultLine.Window from, ColumnBatch batch, int row) {
+        int partial = batch.columnCount() - 2;
+        batch.column(Relation.WINDOW_START.index()).longs[row] = from.start();
+        batch.column(Relation.WINDOW_END.index()).longs[row] = from.end();
+        for (int column = Relation.WINDOW_END.index() + 1; column < partial; column++) {
+            ResultValues.read(values, batch.column(column), row);
+        }
+        batch.column(partial).longs[row] = from.isPartial() ? 1 : 0;
+        batch.column(partial + 1).longs[row] = from.gap() ? 1 : 0;
+        rowsLeft--;
+    }
+
+    private void take(ResultLine line) {
+        if (line instanceof ResultLine.Window next) {
+            reach(next.end());
+            if (next.end() <= range.through() && counts(next.query())) {
+                window = next;
+                values = new ByteReader(next.rows());
+                rowsLeft = next.rowCount();
+            }
+        } else if (line instanceof ResultLine.Progress progress) {
+            reach(progress.time());
+        } else if (line instanceof ResultLine.Stopped stopped && counts(stopped.query())) {
+            throw Select.stopped(stopped);
+        } else if (line instanceof ResultLine.Failed failed) {
+            throw PgException.of(failed.error());
+        }
+    }
+
+    /** The name may have been another query's before, or have become one's since. */
+    private boolean counts(QueryInfo life) {
+        return life.id() >= kept.firstId() && life.id() <= kept.query().id();
+    }
+
+    private void reach(long end) {
+        if (end > reached) {
+            reached = end;
+            waitedNanos = 0;
+        }
+    }
+
+    private Delivered awaitDelivery() {
+        Subscription open = subscribe();
+        while (waitedNanos < TimeUnit.SECONDS.toNanos(PATIENCE_S)) {
+            context.interruption().check();
+            long began = System.nanoTime();
+            Delivered next = poll();
+            waitedNanos += System.nanoTime() - began;
+            if (next != null) {
+                return next;
+            }
+            open.askForProgress();
+        }
+        throw SqlState.CANNOT_CONNECT_NOW.because(
+                "the results of " + kept.query().name().written() + " have stood at " + Values.time(reached) + " for "
+                        + PATIENCE_S + " s, so the answer would be stale");
+    }
+
+    private Subscription subscribe() {
+        if (subscription != null) {
+            return subscription.join();
+        }
+        subscription =
+                context.node().subscribe(List.of(new Cursor(kept.query().name().key(), range.after())), this);
+        Subscription open = context.interruption().await(subscription);
+        open.start();
+        return open;
+    }
+
+    private @Nullable Delivered poll() {
+        try {
+            return deliveries.poll(POLL_MS, TimeUnit.MILLISECONDS);
+        } catch (InterruptedException e) {
+            throw new IllegalStateException("nothing interrupts a session's thread", e);
+        }
+    }
+}

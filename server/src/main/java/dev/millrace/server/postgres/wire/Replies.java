@@ -1,0 +1,161 @@
+package dev.millrace.server.postgres.wire;
+
+import dev.millrace.records.Column;
+import dev.millrace.server.postgres.wire.ClientMessage.Formats;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Gathers the server's messages. Each is a type byte, a 32-bit length that counts itself, and a body. */
+public final class Replies {
+    /** The messages that have no body. */
+    public enum Mark {
+        PARSE_COMPLETE('1'),
+        BIND_COMPLETE('2'),
+        CLOSE_COMPLETE('3'),
+        EMPTY_QUERY('I'),
+        NO_DATA('n'),
+        PORTAL_SUSPENDED('s');
+
+        private final char type;
+
+        Mark(char type) {
+            this.type = type;
+        }
+    }
+
+    private final Values speller = new Values();
+    private ByteBuf out = Unpooled.buffer();
+
+    public int size() {
+        return out.readableBytes();
+    }
+
+    /** All that has been gathered since the last call. */
+    public ByteBuf take() {
+        ByteBuf taken = out;
+        out = Unpooled.buffer();
+        return taken;
+    }
+
+    public void mark(Mark mark) {
+        message(mark.type, () -> {});
+    }
+
+    /** Says that only version 3.0 is spoken, with none of these extensions. */
+    public void negotiateVersion(List<String> unknownOptions) {
+        message('v', () -> {
+            out.writeInt(3 << 16).writeInt(unknownOptions.size());
+            unknownOptions.forEach(this::text);
+        });
+    }
+
+    public void askForPassword() {
+        message('R', () -> out.writeInt(3));
+    }
+
+    public void admitted() {
+        message('R', () -> out.writeInt(0));
+    }
+
+    public void cancelKey(Opening.Cancel key) {
+        message('K', () -> out.writeInt(key.processId()).writeInt(key.secret()));
+    }
+
+    public void parameterStatus(String name, String value) {
+        message('S', () -> {
+            text(name);
+            text(value);
+        });
+    }
+
+    public void ready(char transactionStatus) {
+        message('Z', () -> out.writeByte(transactionStatus));
+    }
+
+    public void complete(String tag) {
+        message('C', () -> text(tag));
+    }
+
+    public void parameterTypes(List<PgType> types) {
+        message('t', () -> {
+            out.writeShort(types.size());
+            types.forEach(type -> out.writeInt(type.oid()));
+        });
+    }
+
+    /** No column is of a table, or has a type modifier. */
+    public void columns(List<Column> columns, Formats formats) {
+        message('T', () -> {
+            out.writeShort(columns.size());
+            for (int index = 0; index < columns.size(); index++) {
+                PgType type = PgType.of(columns.get(index).type());
+                text(columns.get(index).name().written());
+                out.writeInt(0)
+                        .writeShort(0)
+                        .writeInt(type.oid())
+                        .writeShort(type.bytes())
+                        .writeInt(-1);
+                out.writeShort(formats.isBinary(index) ? 1 : 0);
+            }
+        });
+    }
+
+    /** Values past the last column are left out. */
+    public void row(@Nullable Object[] values, List<Column> columns, Formats formats) {
+        message('D', () -> {
+            out.writeShort(columns.size());
+            for (int index = 0; index < columns.size(); index++) {
+                Object value = values[index];
+                int lengthAt = out.writerIndex();
+                out.writeInt(-1);
+                if (value != null) {
+                    speller.write(value, columns.get(index).type(), formats.isBinary(index), out);
+                    out.setInt(lengthAt, out.writerIndex() - lengthAt - Integer.BYTES);
+                }
+            }
+        });
+    }
+
+    public void notice(String message) {
+        report('N', "NOTICE", SqlState.SUCCESSFUL_COMPLETION, message);
+    }
+
+    public void error(PgException error) {
+        report('E', "ERROR", error.state(), error.getMessage());
+    }
+
+    public void fatal(PgException error) {
+        report('E', "FATAL", error.state(), error.getMessage());
+    }
+
+    private void report(char type, String severity, SqlState state, String message) {
+        message(type, () -> {
+            Stream.of("S" + severity, "V" + severity, "C" + state.code(), "M" + message)
+                    .forEach(this::text);
+            out.writeByte(0);
+        });
+    }
+
+    /** A zero inside it would end it early, and let the rest pass for other fields. */
+    private void text(String text) {
+        out.writeCharSequence(text.replace('\0', '\uFFFD'), StandardCharsets.UTF_8);
+        out.writeByte(0);
+    }
+
+    /** A body that fails leaves no part of its message behind. */
+    private void message(char type, Runnable body) {
+        int start = out.writerIndex();
+        out.writeByte(type).writeInt(0);
+        try {
+            body.run();
+        } catch (PgException unfit) {
+            out.writerIndex(start);
+            throw unfit;
+        }
+        out.setInt(start + 1, out.writerIndex() - start - 1);
+    }
+}

@@ -1,0 +1,93 @@
+package dev.millrace.server.postgres.wire;
+
+import com.fasterxml.jackson.core.io.NumberOutput;
+import dev.millrace.records.ColumnType;
+import io.netty.buffer.ByteBuf;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Writes result values as PostgreSQL would. A value is a Boolean, Long, Double or String. */
+public final class Values {
+    private static final long FIRST_MS = Instant.parse("0001-01-01T00:00:00Z").toEpochMilli();
+    private static final long LAST_MS =
+            Instant.parse("9999-12-31T23:59:59.999Z").toEpochMilli();
+
+    private static final int RECENT_TIMES = 31;
+
+    /** A window's bounds come again in each of its rows, and cost more to spell than all the rest. */
+    private final long[] recentMs = new long[RECENT_TIMES];
+
+    private final @Nullable String[] recentTexts = new String[RECENT_TIMES];
+
+    void write(Object value, ColumnType type, boolean binary, ByteBuf out) {
+        if (!binary || type == ColumnType.VARCHAR) {
+            out.writeCharSequence(text(value, type), StandardCharsets.UTF_8);
+            return;
+        }
+        switch (type) {
+            case BOOLEAN -> out.writeBoolean((Boolean) value);
+            case INT -> out.writeInt(((Long) value).intValue());
+            case DOUBLE -> out.writeDouble((Double) value);
+            case TIMESTAMP -> out.writeLong((inCalendar((Long) value) - PgType.EPOCH_MS) * 1000);
+            default -> out.writeLong((Long) value);
+        }
+    }
+
+    /** As in {@code 2027-01-31 08:30:00.25+00}. */
+    public static String time(long epochMs) {
+        String iso = Instant.ofEpochMilli(inCalendar(epochMs)).toString();
+        int end = iso.length() - "Z".length();
+        while (epochMs % 1000 != 0 && iso.charAt(end - 1) == '0') {
+            end--;
+        }
+        return iso.substring(0, end).replace('T', ' ') + "+00";
+    }
+
+    String text(Object value, ColumnType type) {
+        return switch (type) {
+            case BOOLEAN -> (Boolean) value ? "t" : "f";
+            case DOUBLE -> real((Double) value);
+            case TIMESTAMP -> recentTime((Long) value);
+            default -> value.toString();
+        };
+    }
+
+    private String recentTime(long epochMs) {
+        int slot = Math.floorMod(epochMs, RECENT_TIMES);
+        String text = recentTexts[slot];
+        if (text == null || recentMs[slot] != epochMs) {
+            text = time(epochMs);
+            recentMs[slot] = epochMs;
+            recentTexts[slot] = text;
+        }
+        return text;
+    }
+
+    /** The fewest digits that give the same double back, with an exponent only below 1e-4 or from 1e15. */
+    private static String real(double value) {
+        String shortest = NumberOutput.toString(value, true);
+        int mark = shortest.indexOf('E');
+        if (mark < 0) {
+            return withoutZeroFraction(shortest);
+        }
+        int exponent = Integer.parseInt(shortest.substring(mark + 1));
+        return exponent >= -4 && exponent < 15
+                ? new BigDecimal(shortest).stripTrailingZeros().toPlainString()
+                : String.format(Locale.ROOT, "%se%+03d", withoutZeroFraction(shortest.substring(0, mark)), exponent);
+    }
+
+    private static String withoutZeroFraction(String digits) {
+        return digits.endsWith(".0") ? digits.substring(0, digits.length() - 2) : digits;
+    }
+
+    private static long inCalendar(long epochMs) {
+        if (epochMs < FIRST_MS || epochMs > LAST_MS) {
+            throw SqlState.DATETIME_FIELD_OVERFLOW.because(
+                    "the TIMESTAMP " + epochMs + " is outside the years 1 to 9999; CAST it AS BIGINT");
+        }
+        return epochMs;
+    }
+}

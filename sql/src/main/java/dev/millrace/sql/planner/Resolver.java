@@ -1,0 +1,24 @@
+package dev.millrace.sql.planner;
+
+import dev.millrace.sql.plan.Aggregate;
+import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.syntax.SqlErrors;
+import dev.millrace.sql.syntax.SqlParser.ReferenceContext;
+import java.util.List;
+import org.antlr.v4.runtime.Token;
+
+/** Gives meaning to the parts of an expression that depend on where it stands. */
+interface Resolver {
+    Expr resolve(ReferenceContext reference, Clause clause);
+
+    Expr aggregate(Aggregate aggregate, Token place);
+
+    /** A scalar function, whose name is in capitals. */
+    default Expr call(String function, List<Expr> arguments, Token place) {
+        return Functions.call(function, arguments, place);
+    }
+
+    default Expr parameter(Token place) {
+        throw SqlErrors.bad(place, "there is no parameter " + SqlErrors.quote(place.getText()));
+    }
+}

@@ -1,0 +1,137 @@
+package dev.millrace.sql.syntax;
+
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.Limits;
+import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Literals;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.antlr.v4.runtime.Token;
+
+/**
+ * One statement as the lexer sees it. That is enough to tell what kind it is, even if it is not in the grammar.
+ *
+ * @param words the first few tokens, as written
+ * @param parameters the highest n of any {@code $n}
+ * @param namesSystemCatalog whether it names {@code pg_catalog} or {@code information_schema}
+ */
+public record Outline(String text, List<String> words, int parameters, boolean namesSystemCatalog) {
+    public static final Outline EMPTY = new Outline("", List.of(), 0, false);
+
+    private static final int MOST_WORDS = 16;
+    private static final int MOST_PARAMETERS = 65_535;
+    private static final Set<String> SYSTEM_SCHEMAS = Set.of("PG_CATALOG", "INFORMATION_SCHEMA");
+
+    /** Splits a script at its semicolons, one statement at a time. */
+    public static final class Reader {
+        private final String script;
+        private final SqlLexer lexer;
+
+        public Reader(String script) {
+            this.script = script;
+            lexer = new SqlLexer(new RequestText(script));
+        }
+
+        /** {@link #EMPTY} once there are no more. */
+        public Outline next() {
+            Token first = lexer.nextToken();
+            while (first.getType() == SqlLexer.SEMICOLON) {
+                first = lexer.nextToken();
+            }
+            List<String> words = new ArrayList<>();
+            int parameters = 0;
+            boolean system = false;
+            Token last = first;
+            for (Token token = first; !endsStatement(token); token = lexer.nextToken()) {
+                switch (token.getType()) {
+                    case SqlLexer.UNCLOSED -> throw SyntaxErrors.badToken(token);
+                    case SqlLexer.PARAMETER -> parameters = Math.max(parameters, parameterNumber(token));
+                    case SqlLexer.IDENTIFIER -> system |= SYSTEM_SCHEMAS.contains(Tokens.keyword(token));
+                    default -> {}
+                }
+                if (words.size() < MOST_WORDS) {
+                    words.add(token.getText());
+                }
+                last = token;
+            }
+            return words.isEmpty()
+                    ? EMPTY
+                    : new Outline(
+                            script.substring(first.getStartIndex(), last.getStopIndex() + 1),
+                            List.copyOf(words),
+                            parameters,
+                            system);
+        }
+
+        private static boolean endsStatement(Token token) {
+            return token.getType() == Token.EOF || token.getType() == SqlLexer.SEMICOLON;
+        }
+    }
+
+    public static int parameterNumber(Token parameter) {
+        if (Literals.parse(parameter.getText().substring(1), ColumnType.INT) instanceof Expr.LongLiteral number
+                && number.value() >= 1
+                && number.value() <= MOST_PARAMETERS) {
+            return (int) number.value();
+        }
+        throw SqlErrors.bad(parameter, "parameters go from $1 to $" + MOST_PARAMETERS);
+    }
+
+    public boolean isEmpty() {
+        return words.isEmpty();
+    }
+
+    /** In capitals, or empty past the end. */
+    public String keyword(int position) {
+        return position < words.size() ? words.get(position).toUpperCase(Locale.ROOT) : "";
+    }
+
+    /** The text with each parameter written as its constant. Each stays one value, whatever it holds. */
+    public String with(List<Expr> constants) {
+        if (parameters == 0) {
+            return text;
+        }
+        StringBuilder filled = new StringBuilder();
+        SqlLexer lexer = new SqlLexer(new RequestText(text));
+        int copied = 0;
+        for (Token token = lexer.nextToken(); token.getType() != Token.EOF; token = lexer.nextToken()) {
+            if (token.getType() == SqlLexer.PARAMETER) {
+                filled.append(text, copied, token.getStartIndex());
+                filled.append(' ')
+                        .append(spell(constants.get(parameterNumber(token) - 1)))
+                        .append(' ');
+                copied = token.getStopIndex() + 1;
+                if (filled.length() > Limits.STATEMENT_BYTES) {
+                    throw SqlErrors.pastLimit(
+                            token, Limits.STATEMENT_BYTES, "bytes in a statement with its parameters");
+                }
+            }
+        }
+        return filled.append(text, copied, text.length()).toString();
+    }
+
+    /** Checks a statement's syntax, and gives the number of rows that it inserts. */
+    public static int insertedRows(String statement) {
+        return new StatementReader(statement).next() instanceof SqlParser.WriteRowsContext rows
+                        && rows.write() instanceof SqlParser.UpsertContext upsert
+                ? upsert.tuple().size()
+                : 0;
+    }
+
+    private static String spell(Expr constant) {
+        if (constant instanceof Expr.TextLiteral text) {
+            return "'" + text.value().replace("'", "''") + "'";
+        } else if (constant instanceof Expr.DoubleLiteral real) {
+            return Double.toString(real.value());
+        } else if (constant instanceof Expr.LongLiteral integer) {
+            return switch (integer.type()) {
+                case BOOLEAN -> integer.value() != 0 ? "TRUE" : "FALSE";
+                case TIMESTAMP -> "TIMESTAMP '" + integer.value() + "'";
+                default -> Long.toString(integer.value());
+            };
+        }
+        return "NULL";
+    }
+}
