@@ -8,10 +8,13 @@ ${library.groupId}:${library.artifactId}:${library.version}
 </#list>
 
 A library's own licence text and notices are in its jar, under META-INF, if it has them. LICENSE has the text for the
-others that are under the Apache License 2.0. That of ANTLR and JLine follows.
+others that are under the Apache License 2.0. The BSD licence of these is
+below; for zstd-jni, without its third clause.
 
 ANTLR: Copyright (c) 2012-2017 The ANTLR Project. All rights reserved.
 JLine: Copyright (c) 2002-2025, the original author or authors.
+zstd-jni: Copyright (c) 2014-2015, Yann Collet. Copyright (c) 2015, Luben Karavelov. All rights reserved.
+Zstandard, inside zstd-jni: Copyright (c) 2016-present, Yann Collet, Facebook, Inc.
 
 Redistribution and use in source and binary forms, with or without
 modification, are permitted provided that the following conditions

@@ -6,7 +6,7 @@ The JVM flags are tuned often, and a second start script would drift. The archiv
 when `millrace.jar` is beside it. A single shaded jar was not tried: it would still need the script for its flags, and would merge the
 libraries' notices.
 
-The list of libraries is made from the poms at each build, and a library with no licence fails it. ANTLR's and JLine's jars carry no
+The list of libraries is made from the poms at each build, and a library with no licence fails it. The jars of ANTLR, JLine and zstd-jni carry no
 licence text, so the template has theirs. The module is built only with `-Parchive`, so the first `./millrace` fetches no more plugins.
 
 ## The cookbook
