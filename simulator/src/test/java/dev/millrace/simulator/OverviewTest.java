@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.millrace.cluster.access.Backend;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.overview.Overview;
+import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.Bytes;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -14,9 +17,7 @@ class OverviewTest {
     @Test
     void ratesDelaysAndRankingsFollowTheLoadOnAnyNode() {
         scene.sql(0, "CREATE QUERY busy AS SELECT id FROM s; CREATE ALARM low ON s PER id RAISE WHEN v < 207");
-        Backend node = (Backend) scene.node(2);
-        scene.await(node.subscribe(List.of(new Cursor("q", null)), node.metered((lines, sent) -> sent.run())))
-                .start();
+        follow(2, "q");
 
         Overview overview = watch(8, () -> {
             var unused = scene.ingest(1, 1, 10);
@@ -34,6 +35,24 @@ class OverviewTest {
                         .mapToLong(Long::longValue)
                         .sum())
                 .isBetween(7L, 13L);
+    }
+
+    @Test
+    void theWaitForAWatermarkIsNoDelay() {
+        scene.sql(0, """
+                CREATE STREAM m (ts TIMESTAMP, WATERMARK FOR ts AS accepted_at - INTERVAL '2' SECOND);
+                CREATE QUERY measured AS SELECT COUNT(*) FROM TUMBLE(m, ts, INTERVAL '0.2' SECOND) GROUP BY window_end""");
+        follow(2, "measured");
+
+        Overview overview = watch(6, () -> {
+            byte[] row = ("{\"ts\": " + ask().time() + "}").getBytes(StandardCharsets.UTF_8);
+            scene.await(scene.node(1).ingest("m", RecordFormat.NDJSON, Bytes.of(row), null));
+        });
+
+        List<Long> counts = overview.delays().counts();
+        int firstLate = overview.delays().boundsMs().indexOf(300L) + 1;
+        assertThat(counts.subList(0, firstLate)).anyMatch(count -> count > 0);
+        assertThat(counts.subList(firstLate, counts.size())).containsOnly(0L);
     }
 
     @Test
@@ -61,6 +80,12 @@ class OverviewTest {
 
         assertThat(node.heard()).isFalse();
         assertThat(node.perSecond()).isNull();
+    }
+
+    private void follow(int index, String query) {
+        Backend node = (Backend) scene.node(index);
+        scene.await(node.subscribe(List.of(new Cursor(query, null)), node.metered((lines, sent) -> sent.run())))
+                .start();
     }
 
     /** Asks once a second, and does the other thing ten times as often. */

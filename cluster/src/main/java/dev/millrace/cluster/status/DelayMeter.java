@@ -3,12 +3,14 @@ package dev.millrace.cluster.status;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.view.WindowClock;
 import java.util.Arrays;
 import java.util.List;
 
 /**
  * Counts how long after its end each window is handed to a subscriber of this node. A window that ended before its
  * subscriber came, or while that subscriber was not reading, is late through no fault of the cluster, and is left out.
+ * Nor is the wait for a watermark counted. One that follows the data sets no time, so its windows are left out too.
  */
 public final class DelayMeter {
     /** The upper bounds of the buckets. One more holds the rest. */
@@ -67,8 +69,10 @@ public final class DelayMeter {
             long nowMs = clock.wallMs();
             long sinceMs = readingSinceMs;
             for (ResultLine line : lines) {
-                if (line instanceof ResultLine.Window window && window.end() >= sinceMs) {
-                    count(nowMs - window.end());
+                if (line instanceof ResultLine.Window window
+                        && window.query().clock() instanceof WindowClock.Behind behind
+                        && window.end() + behind.delayMs() >= sinceMs) {
+                    count(nowMs - window.end() - behind.delayMs());
                 }
             }
             subscriber.deliver(lines, () -> {
