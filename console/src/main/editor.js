@@ -10,6 +10,7 @@ import { cell, isNumeric } from "./values.js";
 const MOST_ROWS = 1000;
 const MOST_ANSWERS = 100;
 const GAP = 16;
+const NEAR = 300;
 const NO_ANSWER = "The node did not answer, so these statements may or may not have been applied.";
 
 let isRunning = false;
@@ -74,7 +75,7 @@ function mark(message, place) {
   }
 }
 
-/** Beside the line if there is room, so that it hides no text, and otherwise under it. */
+/** Beside the line if there is room, or under the last if that is near, so that it hides no text. Otherwise under the line. */
 function putMessageBy(line) {
   const message = byId("sql-error");
   const text = new Range();
@@ -83,7 +84,9 @@ function putMessageBy(line) {
   message.style.marginLeft = "0";
   const fits = textWidth + message.offsetWidth <= line.offsetWidth;
   message.style.marginLeft = fits ? `${textWidth}px` : "0";
-  message.style.top = `${line.offsetTop + (fits ? 0 : line.offsetHeight)}px`;
+  const last = line.parentElement.lastElementChild;
+  const above = last.offsetTop - line.offsetTop < NEAR ? last : line;
+  message.style.top = `${fits ? line.offsetTop : above.offsetTop + above.offsetHeight}px`;
   message.scrollIntoView({ block: "nearest" });
 }
 
