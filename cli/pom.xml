@@ -69,6 +69,11 @@
       <artifactId>influxdb-client-java</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.postgresql</groupId>
+      <artifactId>postgresql</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <!-- The launcher runs target/millrace.jar, whose manifest names the jars in target/lib. -->
