@@ -8,6 +8,8 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Tick;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.records.wire.Codec;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -16,6 +18,7 @@ import java.util.function.Predicate;
 
 /** Keeps every tick on this disk, and finds any tick in memory, on this disk or on another node. */
 final class History implements TickHistory {
+    private static final Codec<TickPage> PAGES = Codec.of(TickPage.class);
     private static final long FETCH_TIMEOUT_MS = 1_500;
     private static final int OTHERS_TO_ASK = 3;
     private static final int MAX_WAITING_READS = 64;
@@ -23,6 +26,9 @@ final class History implements TickHistory {
     private static final int MARGIN_TICKS = 12;
 
     record FetchTicks(long fromIndex) {}
+
+    /** A {@link TickPage}, or no bytes for an empty one. It may hold thousands of queries, so neither loop touches it. */
+    record FetchedTicks(Bytes page) {}
 
     private final Environment environment;
     private final Messenger messenger;
@@ -55,13 +61,8 @@ final class History implements TickHistory {
                 stored.latestTime(),
                 view,
                 this::readElsewhere);
-        messenger.answer(FetchTicks.class, TickPage.class, (from, request, reply) -> {
-            if (io.size() < MAX_WAITING_READS) {
-                readHere(request.fromIndex(), found -> reply.accept(new TickPage(found)));
-            } else {
-                reply.accept(new TickPage(List.of()));
-            }
-        });
+        messenger.answer(
+                FetchTicks.class, FetchedTicks.class, (from, request, reply) -> serve(request.fromIndex(), reply));
     }
 
     @Override
@@ -160,6 +161,30 @@ final class History implements TickHistory {
         }
     }
 
+    /** The disk is tried first where it has the tick, since an old one in memory would be decoded on the loop. */
+    private void serve(long fromIndex, Consumer<FetchedTicks> reply) {
+        if (io.size() >= MAX_WAITING_READS) {
+            reply.accept(encode(List.of()));
+            return;
+        }
+        Runnable fromAnywhere = () -> readHere(fromIndex, found -> io.submit(() -> encode(found), reply));
+        if (fromIndex > syncedThrough) {
+            fromAnywhere.run();
+            return;
+        }
+        io.submit(() -> encode(archive.read(fromIndex)), stored -> {
+            if (stored.page().length() > 0) {
+                reply.accept(stored);
+            } else {
+                fromAnywhere.run();
+            }
+        });
+    }
+
+    private static FetchedTicks encode(List<Tick> found) {
+        return new FetchedTicks(found.isEmpty() ? Bytes.EMPTY : PAGES.encode(new TickPage(found)));
+    }
+
     private void readHere(long fromIndex, Consumer<List<Tick>> then) {
         TickPage.Builder page = new TickPage.Builder(fromIndex);
         for (Tick tick = ticks.recent(fromIndex);
@@ -192,12 +217,12 @@ final class History implements TickHistory {
     }
 
     private void readElsewhere(long fromIndex, Consumer<List<Tick>> then) {
-        Predicate<TickPage> isEmpty = page -> page.ticks().isEmpty();
+        Predicate<FetchedTicks> isEmpty = fetched -> fetched.page().length() == 0;
         canvass.ask(
                 peersToAsk(),
                 new Canvass.Question<>(
-                        new FetchTicks(fromIndex), TickPage.class, FETCH_TIMEOUT_MS, isEmpty.negate(), isEmpty),
-                page -> then.accept(page.ticks()),
+                        new FetchTicks(fromIndex), FetchedTicks.class, FETCH_TIMEOUT_MS, isEmpty.negate(), isEmpty),
+                fetched -> io.submit(() -> PAGES.decode(fetched.page()).ticks(), then),
                 allDenied -> then.accept(List.of()));
     }
 }

@@ -160,9 +160,12 @@ public final class Roles {
             owners.addAll(view.replicas(partition));
         }
         turns = shareOutTurns();
+        // Until there are nodes to spare, one without a shard has only just joined, and its code is not yet compiled.
+        boolean roomy = active.size() > ClusterView.PARTITIONS * ClusterView.COPIES;
         List<Member> leastBusyFirst = active.stream()
                 .filter(member -> !view.voters().contains(member.address()))
-                .sorted(Comparator.comparing(view::isStraggler).thenComparing(member -> owners.contains(member.id())))
+                .sorted(Comparator.comparing(view::isStraggler)
+                        .thenComparing(member -> roomy && owners.contains(member.id())))
                 .toList();
         int width = (int) Math.min(Math.sqrt(active.size()), leastBusyFirst.size() / 2.0);
         relays = active.size() > FLAT_TREE_NODES ? leastBusyFirst.subList(0, width) : List.of();
