@@ -240,9 +240,7 @@ public final class FoldStage {
     }
 
     private long closedThrough() {
-        long closed = Math.min(Math.min(view.time(), moreExpectedFrom), queue.earliestAcceptedAt());
-        boolean early = view.roles().sendsPartialsEarly() && Lane.LONG_PANES.epochStart(closed) == closed;
-        return early ? Lane.WHOLE_SECONDS.epochEnd(closed) : closed;
+        return Math.min(Math.min(view.time(), moreExpectedFrom), queue.earliestAcceptedAt());
     }
 
     private void markUnsent(LoadedBatch batch) {

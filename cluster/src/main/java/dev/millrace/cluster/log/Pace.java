@@ -8,7 +8,8 @@ final class Pace {
 
     /** The least time between two rounds of batches that are not full. */
     static long batchGapMs(ClusterView view) {
-        return view.roles().relays().isEmpty() ? 6 : 25;
+        // Where each node gets few requests, waiting seldom finds one company.
+        return view.roles().relays().isEmpty() ? 6 : view.roles().isLarge() ? 10 : 25;
     }
 
     /** How long before another holder is tried too. Among many disks some are always slow, and others always free. */

@@ -25,6 +25,8 @@ public final class Roles {
     private static final int DIRECT_PARTIAL_NODES = 8;
 
     private static final int MOST_OWNERS_TAKING_TURNS = 12;
+    private static final int LARGE_NODES = 64;
+    private static final long LARGE_PATIENCE_MS = 60;
     private static final int QUICK_TICK_NODES = 5;
 
     private static final long SHORTEST_TICK_MS = 20;
@@ -58,6 +60,11 @@ public final class Roles {
     public List<Member> combiners() {
         refresh();
         return combiners;
+    }
+
+    /** Whether so many nodes work that each sees only a few requests in a tick. */
+    public boolean isLarge() {
+        return active().size() > LARGE_NODES;
     }
 
     public Duties duties() {
@@ -94,7 +101,7 @@ public final class Roles {
     /** Each divides 200, so that the long panes close on a tick. Large clusters trade delay for fewer messages. */
     public long tickPeriodMs() {
         int nodes = active().size();
-        return nodes <= FLAT_TREE_NODES ? SHORTEST_TICK_MS : nodes <= 64 ? 25 : nodes <= 400 ? 40 : 50;
+        return nodes <= FLAT_TREE_NODES ? SHORTEST_TICK_MS : nodes <= 400 ? 25 : 50;
     }
 
     /** While records keep coming. Each waits for a tick, and between a few nodes ticks cost little. */
@@ -107,24 +114,16 @@ public final class Roles {
      * hundreds of nodes lose patience together, their repeats cost more than the wait.
      */
     public long extraPatienceMs() {
-        return 4 * (tickPeriodMs() - SHORTEST_TICK_MS);
+        return 4 * (tickPeriodMs() - SHORTEST_TICK_MS) + (isLarge() ? LARGE_PATIENCE_MS : 0);
     }
 
-    /** How long a relay gathers submissions. It holds what the leader gets from all relays to 2,000 messages a second. */
+    /** How long a relay gathers submissions. It holds what the leader gets from all relays to about 4,000 messages a second. */
     public long relayWaitMs() {
-        return Math.max(3, relays().size() / 2);
-    }
-
-    /**
-     * Whether a one-second epoch's partials leave every 200 ms. Each of many nodes sees too few records for its partial
-     * to shrink with waiting, so the combiners and shards would meet a whole second's work just as its windows are due.
-     */
-    public boolean sendsPartialsEarly() {
-        return active().size() > 64;
+        return Math.max(3, relays().size() / 4);
     }
 
     public long reportPeriodMs() {
-        return active().size() <= 64 ? 250 : 500;
+        return isLarge() ? 500 : 250;
     }
 
     /** A reserve may be dozing. */
