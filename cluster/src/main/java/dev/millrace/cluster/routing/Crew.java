@@ -26,6 +26,9 @@ public final class Crew implements Ticks.Listener {
     private static final double SHARE_OF_MEMBER = 0.45;
 
     private static final int FEWEST_MEMBERS = 2;
+    /** Each node sends a job in every tick, and a member whose code is still cold cannot answer hundreds of them. */
+    private static final int MOST_SENDERS_PER_MEMBER = 20;
+
     private static final double LOAD_MEMORY_MS = 150;
 
     /** A tick must hold this many times the usual load before it counts as more than chance. */
@@ -82,7 +85,8 @@ public final class Crew implements Ticks.Listener {
 
     /** How many members the load needs. */
     int size() {
-        return Math.max(FEWEST_MEMBERS, (int) Math.ceil(work.perMsAt(clock.steadyMs()) * msPerRow / SHARE_OF_MEMBER));
+        int fewest = Math.max(FEWEST_MEMBERS, view.roles().active().size() / MOST_SENDERS_PER_MEMBER);
+        return Math.max(fewest, (int) Math.ceil(work.perMsAt(clock.steadyMs()) * msPerRow / SHARE_OF_MEMBER));
     }
 
     /** A job was folded on a node with this load. */

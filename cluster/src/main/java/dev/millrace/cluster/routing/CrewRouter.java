@@ -18,6 +18,8 @@ final class CrewRouter implements Router {
     /** Spares the hop's messages. */
     private static final double WORTH_A_HOP_MS = 4;
 
+    private static final double WORTH_LEAVING_HOME_MS = 15;
+
     private final Router anywhere = new ExpectedDelayRouter(0);
     private final Crew crew;
     private final ClusterView view;
@@ -41,12 +43,14 @@ final class CrewRouter implements Router {
         Choice best = null;
         double bestMs = Double.POSITIVE_INFINITY;
         int members = 0;
+        int home = homeAmong(size);
         for (Member candidate : candidates) {
             Neighbour neighbour = find(candidate, neighbours);
             if (neighbour == null && !candidate.address().equals(self)) {
                 continue;
             }
             double delayMs = neighbour == null ? job.ownDelayMs() - WORTH_A_HOP_MS : neighbour.delayMs(job);
+            delayMs -= members == home ? WORTH_LEAVING_HOME_MS : 0;
             if (delayMs < bestMs) {
                 best = neighbour == null ? Choice.HERE : new Choice.SendTo(neighbour);
                 bestMs = delayMs;
@@ -65,6 +69,12 @@ final class CrewRouter implements Router {
     @Override
     public List<Member> favourites() {
         return view.roles().duties().folders();
+    }
+
+    /** In a large cluster each node has one job out at a time, so its own sends cannot keep it from the others' choice. */
+    private int homeAmong(int size) {
+        Member member = view.member(self);
+        return member != null && view.roles().isLarge() ? member.id() % size : -1;
     }
 
     /** Taking a request into the log leaves no partial, so any node will do, and the crew is better left to fold. */
