@@ -45,6 +45,9 @@ final class ShardRun {
 
     private static final int MOST_EPOCHS_CHASED = 64;
 
+    /** An epoch of a large cluster has hundreds, and all that are chased are gone through on every tick. */
+    private static final int MOST_BATCHES_CHASED = 800;
+
     /**
      * How eagerly a shard asks for reruns.
      *
@@ -193,6 +196,7 @@ final class ShardRun {
         boolean lost = false;
         long rows = 0;
         int count = 0;
+        int batches = 0;
         for (Map.Entry<Long, Epoch> epoch :
                 inbox.epochs().headMap(overdueThrough, true).entrySet()) {
             List<BatchRef> missing = epoch.getValue().settle();
@@ -201,7 +205,8 @@ final class ShardRun {
             }
             lost |= reruns.want(shard, missing);
             rows += BatchRef.rowsIn(missing);
-            if (rows > pace.mostRowsChased() || ++count == MOST_EPOCHS_CHASED) {
+            batches += missing.size();
+            if (rows > pace.mostRowsChased() || batches > MOST_BATCHES_CHASED || ++count == MOST_EPOCHS_CHASED) {
                 break;
             }
         }
