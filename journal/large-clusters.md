@@ -15,8 +15,7 @@ A plain node of 80 took 112 MB with 40,000 queries.
 | The tick with 40,000 queries emptied the ring of recent ticks | One tick weighs at most a quarter of it | Did not rescue 1,000 nodes |
 
 At 1,000 nodes, registering cost each node three full collections, and the box wrote 120 MB/s. With the ring fixed and a 48 MB first
-heap it was no better: the client gave up, with a third of the CPU in the kernel. I did not find out why. I had planned to keep queries
-encoded in the catalog, and did not get to it. That is the next thing to try.
+heap it was no better: the client gave up, with a third of the CPU in the kernel. I did not find out why. [Reserves](reserves.md) solved it later.
 
 ## One-core machines
 
@@ -44,6 +43,31 @@ talking no longer sets off spares; and reruns wait longer where ticks are longer
 
 A long epoch pays when a node sees many records for each group. One of 300 nodes does not, so waiting only moves a second's merging
 to the moment when the windows are due.
+
+## 300 machines again, with the crew
+
+Once few nodes folded, I changed the waits every 18 s within one storm at 10M/s, so that machines and JVMs stayed the same. These are
+rough medians of each second's p99.
+
+| Tick / batch gap / relay wait, ms | Partials early | p99, ms |
+|---|---|---|
+| 40 / 25 / 8 | No | 250 |
+| **25 / 10 / 4** | **No** | 200 |
+| 25 / 10 / 4 | Yes | 215 |
+| 50 / 25 / 4 | No | 260 |
+
+So early partials went. The phase with the old settings was lost, because the cold cluster had stopped for 30 s under its first 2M/s.
+
+I blamed all 300 nodes' sending to the same few cold folders, and gave large clusters a larger crew, with a home member for each sender.
+The next cold start stopped for 35 s, and one partition never recovered while I watched. Its replicas used one to two cores each, and
+gained only half a second in each second, with no load. By the code, each went through 64 epochs of over 200 entry nodes' reruns on every tick.
+A shard now chases at most 800 batches at once. The run that was to test this had only two of its six drivers, since I gave them too little
+time to start, so the fix is unproven for a cold start. It did get through the loss of a rack. The larger crew stayed, with no figure of its own.
+
+## Growing from 10 to 20
+
+Newcomers were at work in 5 s, but results were up to 5 s late meanwhile. Reading the code gave two suspects. Voters decoded and encoded the
+tick of 40,000 queries on their loops for each joiner, and newcomers were the first choice for relays. Both are changed. I did not measure again.
 
 ## Several drivers
 
