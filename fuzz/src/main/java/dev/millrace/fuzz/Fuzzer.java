@@ -40,8 +40,8 @@ public record Fuzzer(Class<? extends Exception> refusal, long spareBytes) {
         return new Fuzzer(refusal, bytes);
     }
 
-    /** Also fails if nearly all inputs are taken, or nearly all refused, since the run then shows little. */
-    public void run(int seeds, Function<SplittableRandom, Case> cases) {
+    /** Gives the share of damaged inputs that were taken. Nearly all or nearly none fails, as the run then shows little. */
+    public double run(int seeds, Function<SplittableRandom, Case> cases) {
         long count = seeds * Long.getLong("fuzz.times", 1);
         long taken = 0;
         for (long seed = 0; seed < count; seed++) {
@@ -56,6 +56,7 @@ public record Fuzzer(Class<? extends Exception> refusal, long spareBytes) {
         if (Math.min(taken, count - taken) < count / 100) {
             throw new AssertionError(taken + " of " + count + " damaged inputs were taken");
         }
+        return (double) taken / count;
     }
 
     private boolean takesFrugally(Parser parser, byte[] input, long seed) {

@@ -1,8 +1,8 @@
 package dev.millrace.simulator;
 
-import dev.millrace.simulator.history.Row;
-import dev.millrace.cluster.delivery.ResultLine;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.records.Ack;
 import dev.millrace.records.Condition;
 import dev.millrace.records.ProducerNumber;
@@ -11,6 +11,7 @@ import dev.millrace.records.encoding.RowsWriter;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
+import dev.millrace.simulator.history.Row;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -18,8 +19,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -96,7 +95,9 @@ class ConditionsTest {
             scene.world.runFor(50 + random.nextInt(300));
             assertThat(done.getAsBoolean()).as("the cuts fall among the writes").isFalse();
             int victim = random.nextInt(5);
-            IntStream.range(0, 3).filter(node -> victim >= 3 || node == victim).forEach(node -> scene.machine(node).cutPower());
+            IntStream.range(0, 3)
+                    .filter(node -> victim >= 3 || node == victim)
+                    .forEach(node -> scene.machine(node).cutPower());
             scene.world.runFor(50);
             scene.awaitReady();
         }

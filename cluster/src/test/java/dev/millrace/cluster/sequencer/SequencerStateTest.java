@@ -126,6 +126,27 @@ class SequencerStateTest {
                 .hasSizeGreaterThan(copy.view().catalog().lives(name).size());
     }
 
+    @Test
+    void aRestoredCopyKnowsWhereForgottenLivesEnded() {
+        for (int life = 0; life <= 1_000; life++) {
+            define(query("q" + life, "text"));
+            define(drop("q" + life));
+        }
+        for (int step = 0; step < 1_000; step++) {
+            decide(new Decision.ShardsSaved(state.view().time()));
+        }
+        Codec<SequencerState.Saved> snapshots = Codec.of(SequencerState.Saved.class);
+        SequencerState copy = new SequencerState();
+
+        copy.restore(snapshots.decode(snapshots.encode(state.snapshot())));
+
+        Name name = Name.unquoted("q0");
+        assertThat(copy.view().catalog().forgottenThrough(name))
+                .isPositive()
+                .isEqualTo(state.view().catalog().forgottenThrough(name));
+        assertThat(snapshots.encode(copy.snapshot())).isEqualTo(snapshots.encode(state.snapshot()));
+    }
+
     private Proposal randomProposal(Random random, int step) {
         String name = "q" + random.nextInt(4);
         Submission submission = random.nextBoolean()

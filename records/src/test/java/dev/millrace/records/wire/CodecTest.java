@@ -62,11 +62,13 @@ class CodecTest {
 
     @Test
     void damagedBytesFailOnlyAsMalformed() {
-        Fuzzer.refusing(MalformedBytesException.class)
+        Fuzzer.Parser parser =
+                input -> assertThat(CODEC.decode(Bytes.of(input))).isNotNull();
+        double shareTaken = Fuzzer.refusing(MalformedBytesException.class)
                 .run(
                         20_000,
-                        random -> new Fuzzer.Case(
-                                CODEC.encode(tree(random, 3)).toArray(), input -> CODEC.decode(Bytes.of(input))));
+                        random -> new Fuzzer.Case(CODEC.encode(tree(random, 3)).toArray(), parser));
+        assertThat(shareTaken).isBetween(0.05, 0.95);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package dev.millrace.simulator.workload;
 
 import dev.millrace.cluster.NodeApi;
+import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
@@ -87,7 +88,8 @@ final class Switcher {
                 },
                 error -> {
                     // A paused node may pass an attempt on so late that its number is rightly too old to check.
-                    if (history.tableWrites.size() - number.sequence() < Limits.REMEMBERED_SEQUENCES) {
+                    boolean isOld = history.tableWrites.size() - number.sequence() >= Limits.REMEMBERED_SEQUENCES;
+                    if (error != null && !(isOld && error.code() == ErrorCode.SEQUENCE_TOO_OLD)) {
                         history.noteFailure(
                                 host.address(),
                                 new History.Asked.Sql(text, true),
