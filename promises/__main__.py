@@ -15,7 +15,7 @@ from .recording import session
 
 
 def run_local(options):
-    with LocalCluster(options.out / "cluster", options.nodes, options.port) as cluster:
+    with LocalCluster(options.out / "cluster", options.nodes, options.port, options.secure) as cluster:
         with closing(history.Recorder(options.out)) as recorder:
             random = Random(options.seed)
             session.record(
@@ -38,7 +38,7 @@ def judge(options):
 
 
 def run_limits(options):
-    with LocalCluster(options.out / "cluster", options.nodes, options.port) as cluster:
+    with LocalCluster(options.out / "cluster", options.nodes, options.port, options.secure) as cluster:
         chosen = [check for check in limits.CHECKS if check.__name__ in (options.only or [check.__name__])]
         return checks.report((check.__name__, check(limits.Target(cluster.urls))) for check in chosen)
 
@@ -49,6 +49,7 @@ def parse_arguments():
     own = argparse.ArgumentParser(add_help=False)
     own.add_argument("--nodes", type=int, default=3)
     own.add_argument("--port", type=int, default=7600, help="the first of the nodes' ports")
+    own.add_argument("--secure", action="store_true", help="with TLS and tokens")
     load = argparse.ArgumentParser(add_help=False)
     load.add_argument("--seconds", type=float, default=90)
     load.add_argument("--seed", type=int, default=1, help="draws the records and the faults")

@@ -1,10 +1,15 @@
 """Millrace's HTTP API, with no retries: one call is one attempt."""
 
 import http.client
+import itertools
 import json
+import os
 import socket
+import ssl
 import time
 from dataclasses import dataclass, field
+from functools import cache
+from pathlib import Path
 from urllib.parse import urlsplit
 
 NO_REPLY = 0
@@ -21,8 +26,30 @@ def now():
     return int((_EPOCH + time.monotonic()) * 1000)
 
 
+@cache
+def tls():
+    return ssl.create_default_context(cafile=os.environ.get("MILLRACE_CA"))
+
+
+@cache
+def token():
+    return Path(os.environ["MILLRACE_TOKEN_FILE"]).read_text().strip()
+
+
+def is_secure(url):
+    return url.startswith("https:")
+
+
+def bearer(secret):
+    return {"Authorization": f"Bearer {secret}"}
+
+
 def numbered(producer, number):
     return {"Producer-Id": producer, "Producer-Seq": str(number)}
+
+
+def numberings(producer):
+    return (numbered(producer, number) for number in itertools.count())
 
 
 @dataclass
@@ -52,6 +79,15 @@ def sql(url, text, headers=None, timeout=3.0):
     return call(url, "POST", "/v1/sql", text.encode(), SQL | (headers or {}), timeout)
 
 
+def read_lines(url, path, timeout=3.0):
+    """A reply whose body is `{"lines": [...]}`. One that was cut short counts as no reply."""
+    with Lines(url, "GET", path, timeout=timeout) as lines:
+        if lines.status != 200:
+            return lines.whole()
+        body = {"lines": [json.loads(text) for text in lines]}
+        return Reply(200 if lines.ending == "complete" else NO_REPLY, lines.sent, now(), body)
+
+
 def subscribe(url, cursors, timeout=3.0):
     """`cursors` maps each query's name to its `after`, or to None for "from now"."""
     queries = [{"name": name} | ({} if after is None else {"after": after}) for name, after in cursors.items()]
@@ -71,9 +107,14 @@ class Lines:
         self.status = NO_REPLY
         self.ending = "left"
         self._response = None
-        self._connection = http.client.HTTPConnection(urlsplit(url).netloc, timeout=timeout)
+        headers = headers or {}
+        if is_secure(url):
+            self._connection = http.client.HTTPSConnection(urlsplit(url).netloc, timeout=timeout, context=tls())
+            headers = bearer(token()) | headers
+        else:
+            self._connection = http.client.HTTPConnection(urlsplit(url).netloc, timeout=timeout)
         try:
-            self._connection.request(method, path, body, headers or {})
+            self._connection.request(method, path, body, headers)
             self._response = self._connection.getresponse()
             self.status = self._response.status
         except _BROKEN:

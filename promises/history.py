@@ -5,8 +5,15 @@
 | `run` | The nodes' URLs and the streams |
 | `request` | An ingest request's rows, stream and purpose, written before it is first sent |
 | `attempt` | One sending of a request, and its reply |
-| `life` | A query's acknowledged CREATE |
+| `life` | The acknowledged CREATE of a query or an alarm |
 | `drop` | Its acknowledged DROP |
+| `replacement` | An acknowledged CREATE OR REPLACE, and when it was seen to have taken over |
+| `table` | The table's rows after a change, and the time from which records must see them |
+| `raised` | What an alarm said was raised |
+| `position` | How far a node said that the source had been read |
+| `tail`, `file` | How a `tail` ended, and what an `ingest` of a file left in its stream |
+| `bad_point` | The mark of a point that was sent to be rejected |
+| `rejected`, `audit` | All the rejected rows, and the whole audit record, as one node gave them |
 | `probe` | A call that only one answer would satisfy, for the check that it names |
 | `line` | A result line, stored once however many subscribers got it |
 | `subscription` | Cursors, and each line with the time at which it came |
@@ -28,6 +35,7 @@ FILE_NAME = "history.ndjson.gz"
 
 class Recorder:
     def __init__(self, folder):
+        self.folder = folder
         self._file = gzip.open(folder / FILE_NAME, "wt", compresslevel=2)
         self._lock = threading.RLock()
         self._lines = {}

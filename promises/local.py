@@ -7,6 +7,7 @@ import subprocess
 import time
 from dataclasses import dataclass
 from pathlib import Path
+from urllib.parse import urlsplit
 
 from . import api
 
@@ -25,7 +26,7 @@ class Node:
 
     @property
     def address(self):
-        return self.url.removeprefix("http://")
+        return urlsplit(self.url).netloc
 
     def is_running(self):
         state = subprocess.run(
@@ -46,11 +47,11 @@ class Node:
 
 
 class LocalCluster:
-    def __init__(self, folder, size, port):
+    def __init__(self, folder, size, port, secure):
         self.folder = folder
         self.nodes = []
-        self._size = size
-        self._port = port
+        self._options = ["--nodes", size, "--port", port] + (["--secure"] if secure else [])
+        self._secure = secure
 
     def __enter__(self):
         try:
@@ -69,7 +70,10 @@ class LocalCluster:
 
     def start(self):
         """Starts each node that is not running, and waits until no data is short of copies."""
-        _millrace("cluster", "start", "--dir", self.folder, "--nodes", self._size, "--port", self._port)
+        _millrace("cluster", "start", "--dir", self.folder, *self._options)
+        if self._secure:
+            keys = self.folder / "security"
+            os.environ.update(MILLRACE_CA=str(keys / "ca.pem"), MILLRACE_TOKEN_FILE=str(keys / "admin.token"))
         described = json.loads((self.folder / "cluster.json").read_text())["nodes"]
         self.nodes = [Node(node["url"], node["pid"], Path(node["data_dir"])) for node in described]
 

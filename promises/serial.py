@@ -1,25 +1,55 @@
 """The serial run: what a query must give for a log, worked out the slow and obvious way."""
 
 import math
+import statistics
 from bisect import bisect_left
 from collections import defaultdict
+from fractions import Fraction
+from operator import itemgetter
+
+_OF_VALUES = {
+    "MIN": min,
+    "MAX": max,
+    "FIRST_VALUE": itemgetter(0),
+    "LAST_VALUE": itemgetter(-1),
+    "MEDIAN": lambda values: float(statistics.median(values)),
+    "VAR_POP": lambda values: float(statistics.pvariance(map(Fraction, values))),
+}
 
 
-def windows(query, log, starts_at, ends_at):
-    """Gives the result lines, less the query's name, by `window_end`. `log` is rows with their `accepted_at`."""
-    rows = [row for row in log if starts_at <= row["accepted_at"] < ends_at and query.where[1](row)]
-    times = [row["accepted_at"] for row in rows]
-    slide = query.slide or 1
+def windows(query, log, after, through, whole_from):
+    """Gives the result lines that end in `(after, through]`, less the query's name, by `window_end`.
+
+    `log` is the rows that the query sees. Each also has `accepted_at`, `offset`, `late` and, if the table had its key,
+    `feeder`. A window that starts before `whole_from` is partial.
+    """
+    rows = sorted(_matching(query, log), key=itemgetter(query.clock))
+    times = [row[query.clock] for row in rows]
     lines = {}
-    for end in range((starts_at // slide + 1) * slide, ends_at + 1, slide):
+    for end in _ends(query, times, after, through):
         start = end - query.size
-        inside = rows[bisect_left(times, start) : bisect_left(times, end)]
+        inside = sorted(rows[bisect_left(times, start) : bisect_left(times, end)], key=itemgetter("offset"))
         result = _grouped(query, inside) if query.slide else [_project(query, row) for row in inside]
         if result:
             lines[end] = {"window_start": start, "window_end": end, "rows": result}
-            if start < starts_at:
+            if start < whole_from:
                 lines[end]["partial"] = True
     return lines
+
+
+def _matching(query, log):
+    for row in log:
+        in_source = row["late"] if query.only_late else query.clock == "accepted_at" or not row["late"]
+        if in_source and (query.join != "JOIN" or "feeder" in row) and query.where[1](row):
+            yield {"feeder": None} | row
+
+
+def _ends(query, times, after, through):
+    if not query.slide or not times:
+        return sorted({time + 1 for time in times if after <= time < through})
+    after = max(after, times[0])
+    first = after + query.slide - (after - query.offset) % query.slide
+    return range(first, min(through, times[-1] + query.size) + 1, query.slide)
 
 
 def _project(query, row):
@@ -34,11 +64,12 @@ def _grouped(query, rows):
     for key in sorted(groups, key=lambda key: [(value is not None, value) for value in key]):
         row = dict(zip(query.terms, key))
         for alias, (function, column) in query.aggregates.items():
-            values = [member.get(column, 1) for member in groups[key]]
+            values = [member.get(column.removeprefix("DISTINCT "), 1) for member in groups[key]]
+            values = set(values) if column.startswith("DISTINCT ") else values
             row[alias] = _aggregate(function, [value for value in values if value is not None])
         if query.having[1](row):
             result.append(row)
-    return result
+    return sorted(result, key=lambda row: -row["n"])[: query.top] if query.top else result
 
 
 def _aggregate(function, values):
@@ -46,8 +77,8 @@ def _aggregate(function, values):
         return len(values)
     if not values:
         return None
-    if function in ("MIN", "MAX"):
-        return min(values) if function == "MIN" else max(values)
+    if function in _OF_VALUES:
+        return _OF_VALUES[function](values)
     total = math.fsum(values) if isinstance(values[0], float) else sum(values)
     if function == "AVG":
         return float(total) / len(values) + 0.0

@@ -3,6 +3,7 @@
 import json
 import unittest
 from collections import defaultdict
+from functools import partial
 from random import Random
 from types import SimpleNamespace
 
@@ -10,29 +11,32 @@ from . import workload
 from .checks import CHECKS, Evidence
 
 _UNAVAILABLE = {"error": {"code": "unavailable", "message": "no leader", "retryable": True}}
-_PROBED = ["no_404_after_create", "repeated_statements", "names_in_use", "all_or_none"]
+_PROBED = ["no_404_after_create", "repeated_statements", "names_in_use", "all_or_none", "tables", "added_columns"]
+_PROBED += ["dropped_streams", "show", "new_tokens", "roles", "revoked_tokens"]
+_RAISE = {"small": 3, "alarm": "raised", "at": 1255, "since": 1005, "request": "b"}
+
+
+def _add(events, kind, **fields):
+    events[kind].append(SimpleNamespace(**json.loads(json.dumps(fields))))
 
 
 def sound_history():
     """Requests a and b are accepted at 1005 and 1025, and c is refused. Query q counts them, and is dropped at 1050."""
     events = defaultdict(list)
-
-    def add(kind, **fields):
-        events[kind].append(SimpleNamespace(**json.loads(json.dumps(fields))))
-
-    add("run", urls=["n"], stream="s", brief_stream="brief", brief_query="q")
-    add("life", name="q", template="fine", starts_at=1000, sent=990, got=1001)
+    add = partial(_add, events)
+    add("run", urls=["n"], stream="s", brief_stream="brief", brief_query="q", replay_stream="replay")
+    add("life", name="q", template="fine", stream="s", starts_at=1000, sent=990, got=1001)
     add("drop", name="q", ends_at=1050, sent=1040, got=1051)
     log = []
     for offset, (name, at) in enumerate([("a", 1005), ("b", 1025)]):
-        row = workload.draw_rows(Random(1), name, 1)[0] | {"small": 3}
+        row = workload.draw_rows(Random(1), name, 1, at)[0] | {"small": 3, "flag": True, "big": 0, "seen": at}
         log.append([offset, at, name, 0, workload.digest(row)])
         add("request", name=name, stream="s", purpose="numbered", rows=[row])
         for duplicate in (False, True):
-            ack = {"accepted": 1, "accepted_at": at, "first_offset": offset, "duplicate": duplicate}
+            ack = {"accepted": 1, "accepted_at": at, "first_offset": offset, "duplicate": duplicate, "late": 0}
             add("attempt", request=name, status=200, body=ack, sent=at - 1, got=at + 1 + duplicate, stale=False)
         add("line", content={"query": "q", "window_start": at - 5, "window_end": at + 5, "rows": [{"n": 1}]})
-    add("request", name="c", stream="s", purpose="unnumbered", rows=workload.draw_rows(Random(1), "c", 2))
+    add("request", name="c", stream="s", purpose="unnumbered", rows=workload.draw_rows(Random(1), "c", 2, 1030))
     add("attempt", request="c", status=503, body=_UNAVAILABLE, sent=1030, got=1031, stale=False, retry_after="1")
     add("line", content={"query": "q", "ends_at": 1050})
     add("line", content={"progress": 1100})
@@ -66,7 +70,33 @@ def sound_history():
         add("probe", check=check, what="", reply={"status": 200, "body": {}}, status=200, code=None, body=None)
     for time in range(1000, 7000, 200):
         add("pulse", node="n", sent=time, got=time + 1, status=200)
+    _add_alarm(add)
     return events
+
+
+def _add_alarm(add):
+    """Requests a and b keep alarm h's condition true, so it is raised in the first tick after its hold."""
+    add("life", name="h", template="held", stream="s", starts_at=1000, sent=990, got=1001)
+    add("clock", sent=1261, got=1262, time=1260)
+    add("line", content={"query": "h", "window_start": 1259, "window_end": 1260, "rows": [_RAISE]})
+    add("raised", name="h", sent=1300, body={"lines": [{"query": "h", "as_of": 1300, "raised": [_RAISE]}]})
+    add("audit", node="n", entries=[{"number": number, "subjects": [name]} for number, name in enumerate("qhq")])
+
+
+def _adding(kind, **fields):
+    return lambda events: _add(events, kind, **fields)
+
+
+def _all(*forgeries):
+    return lambda events: [forge(events) for forge in forgeries]
+
+
+def _outage(start, end):
+    return _set("pulse", 0, sent=start, got=end, status=0)
+
+
+def _set_line(index, **fields):
+    return lambda events: events["line"][index].content.update(fields)
 
 
 def _set(kind, index, **fields):
@@ -130,6 +160,37 @@ FORGERIES = [
     ("progress_keeps_coming", _set("subscription", 0, got=4000)),
     ("progress_comes_about_every_100_ms", _set("subscription", 0, lines=[[500 * beat, 3] for beat in range(60)])),
     ("a_cut_off_node_says_so", _set("subscription", 0, lines=[[1100 + 100 * beat, 3] for beat in range(50)])),
+    ("protected_producers_are_let_in", _all(_set("request", 2, stream="replay"), _set("attempt", 4, status=429))),
+    ("points_count_once", _all(_set("request", 2, purpose="points"), _set("attempt", 4, status=204))),
+    ("bad_points_are_kept_once", _all(_adding("bad_point", mark="x"), _adding("rejected", node="n", body=["x", "x"]))),
+    ("each_position_is_read_once", _all(_set("request", 0, purpose="move"), _set("request", 1, purpose="move"))),
+    ("positions_are_up_to_date", _all(_set("request", 0, purpose="move"), _adding("position", sent=1100, position=0))),
+    ("a_resumed_file_counts_once", _adding("file", stream="f", rows=2, found=[0, 0, 1], code=0, complaints="")),
+    ("tables_show_acknowledged_changes", _wrong_probe("tables")),
+    ("added_columns_work_at_once", _wrong_probe("added_columns")),
+    ("dropped_streams_are_gone", _wrong_probe("dropped_streams")),
+    ("show_is_up_to_date", _wrong_probe("show")),
+    ("results_equal_the_serial_run", _set_line(4, rows=[_RAISE | {"at": 1256}])),
+    ("results_equal_the_serial_run", _set_line(4, window_start=1279, window_end=1280)),
+    ("raised_keys_match_the_changes", _set("raised", 0, body={"lines": [{"as_of": 1300, "raised": []}]})),
+    ("raised_keys_match_the_changes", _set("raised", 0, body={"lines": [{"as_of": 1020, "raised": []}]})),
+    ("late_rows_are_counted", _set_ack(0, late=1)),
+    ("only_gaps_mark_windows", _set_line(0, gap=True)),
+    ("only_gaps_mark_windows", _set_line(4, gap=True, window_end=1270)),
+    ("every_gap_marks_its_windows", _all(_outage(1300, 5000), _set_line(1, window_end=3000))),
+    (
+        "every_copy_has_the_same_mark",
+        _adding(
+            "line", content={"query": "q", "window_start": 1000, "window_end": 1010, "rows": [{"n": 1}], "gap": True}
+        ),
+    ),
+    ("new_tokens_work_everywhere", _wrong_probe("new_tokens")),
+    ("roles_limit_tokens", _wrong_probe("roles")),
+    ("revoked_tokens_stay_revoked", _wrong_probe("revoked_tokens")),
+    ("each_change_is_audited_once", lambda events: events["audit"][0].entries.pop()),
+    ("each_change_is_audited_once", lambda events: events["audit"][0].entries[2].update(number=3)),
+    ("tail_keeps_trying", _adding("tail", code=3, complaints="")),
+    ("progress_comes_about_every_100_ms", _set("subscription", 0, lines=[[20 * beat, 3] for beat in range(60)])),
     ("everything_finishes", _set("run", 0, urls=["n", "silent"])),
 ]
 

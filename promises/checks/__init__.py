@@ -4,12 +4,14 @@ A check is a generator over the `Evidence`. For each case that it examines it yi
 else a sentence that says how it was broken. So a check that had nothing to examine is plain to see.
 """
 
-from . import definitions, ingest, liveness, results, retention
+from . import access, connectors, definitions, ingest, liveness, results, retention, timing
 from .evidence import Evidence
 
 _SHOWN = 5
 
-CHECKS = [*ingest.CHECKS, *definitions.CHECKS, *results.CHECKS, *retention.CHECKS, *liveness.CHECKS]
+_AREAS = (ingest, connectors, definitions, results, timing, retention, access, liveness)
+
+CHECKS = [check for area in _AREAS for check in area.CHECKS]
 
 
 def judge(events):
@@ -24,7 +26,7 @@ def report(named_cases):
         cases = list(cases)
         violations = [case for case in cases if case]
         verdict = f"{len(violations)} VIOLATED" if violations else "kept" if cases else "not exercised"
-        print(f"{name:<34}{len(cases):>9,} cases  {verdict}", flush=True)
+        print(f"{name:<38}{len(cases):>9,} cases  {verdict}", flush=True)
         for violation in violations[:_SHOWN]:
             print(f"    {violation[:1200]}")
         total += len(violations)

@@ -49,6 +49,22 @@ def statements_apply_all_or_none(evidence):
     return evidence.probes("all_or_none")
 
 
+def tables_show_acknowledged_changes(evidence):
+    return evidence.probes("tables")
+
+
+def added_columns_work_at_once(evidence):
+    return evidence.probes("added_columns")
+
+
+def dropped_streams_are_gone(evidence):
+    return evidence.probes("dropped_streams")
+
+
+def show_is_up_to_date(evidence):
+    return evidence.probes("show")
+
+
 CHECKS = [
     queries_see_later_records,
     drops_come_after_earlier_records,
@@ -57,4 +73,8 @@ CHECKS = [
     repeats_get_the_first_result,
     names_in_use_get_409,
     statements_apply_all_or_none,
+    tables_show_acknowledged_changes,
+    added_columns_work_at_once,
+    dropped_streams_are_gone,
+    show_is_up_to_date,
 ]

@@ -1,10 +1,14 @@
 """A history, indexed for the checks."""
 
+import json
 import math
 from collections import defaultdict
 from functools import cache
 
-from .. import serial, workload
+from ..queries import QUERIES
+from ..workload import DELAY_MS
+from .expectations import Expectations
+from .ticks import Ticks
 
 CLOCK_SLACK_MS = 100
 
@@ -12,6 +16,11 @@ CLOCK_SLACK_MS = 100
 def unless(kept, complaint):
     """A check's verdict on one case. `complaint` is called only if the promise was broken."""
     return None if kept else complaint()
+
+
+def exactly(value):
+    """Text that differs whenever a bit or a type does. Python holds 1, 1.0 and True equal."""
+    return json.dumps(value, sort_keys=True)
 
 
 class Evidence:
@@ -29,33 +38,30 @@ class Evidence:
         self.acked = [request for request in self.requests.values() if request.acks]
         self.lives = self._lives()
         self.whole_logs = [read for read in events["log"] if read.limit is None and read.ending == "complete"]
-        # Entries are [offset, accepted_at, request, row_no, digest]. The other nodes' logs are compared with this one.
-        self.log = self.whole_logs[0].records if self.whole_logs else []
+        # Entries are [offset, accepted_at, request, row_no, digest]. Other reads are compared with the first whole one.
+        self.logs = {read.stream: read.records for read in reversed(self.whole_logs)}
+        self.log = self.logs.get(self.run.stream, [])
         self.entries = defaultdict(list)
-        for entry in self.log:
-            self.entries[entry[2]].append(entry)
+        for log in self.logs.values():
+            for entry in log:
+                self.entries[entry[2]].append(entry)
         self.subscriptions = [s for s in events["subscription"] if s.status == 200]
-        self.expected = cache(self._expected)
-        self._rows = [self.requests[name].rows[row] | {"accepted_at": at} for _, at, name, row, _ in self.log]
+        self.ticks = Ticks(events, self.logs)
+        self.expectations = Expectations(self)
+        self.expected = cache(self.expectations.lines)
 
     def _lives(self):
+        """`lag` is how far a life's own clock is behind the log's, and `last_end` is that clock's time at its DROP."""
         lives = defaultdict(list)
         for life in self.events["life"]:
-            life.ends_at = math.inf
+            life.ends_at = life.last_end = math.inf
+            life.lag = DELAY_MS if life.template in QUERIES and QUERIES[life.template].clock == "seen" else 0
             lives[life.name].append(life)
         for drop in self.events["drop"]:
             life = next(life for life in lives[drop.name] if life.ends_at == math.inf)
             life.ends_at = drop.ends_at
+            life.last_end = drop.ends_at - life.lag
         return lives
-
-    def _expected(self, name):
-        """The windows of all a name's lives, by `window_end`, in order, from the rows as they were sent."""
-        horizon = max((line.get("window_end") or line.get("progress", 0) for line in self.lines), default=0)
-        lines = {}
-        for life in self.lives[name]:
-            query = workload.QUERIES[life.template]
-            lines |= serial.windows(query, self._rows, life.starts_at, min(life.ends_at, horizon))
-        return lines
 
     def lines_of(self, subscription):
         return [(time, self.lines[number]) for time, number in subscription.lines]

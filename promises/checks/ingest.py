@@ -18,7 +18,7 @@ def _promised_entries(request):
 def acknowledged_records_are_saved(evidence):
     """Each is in the log once, with the values sent, at the offset and time in its ack."""
     for request in evidence.acked:
-        if request.stream == evidence.run.stream:
+        if request.stream in (evidence.run.stream, evidence.run.replay_stream):
             found = evidence.entries[request.name]
             kept = found == _promised_entries(request) and request.acks[0].body["accepted"] == len(request.rows)
             yield unless(kept, lambda: f"{request.acks[0]} is in the log as {found}")
@@ -127,6 +127,13 @@ def refusals_apply_nothing(evidence):
             yield unless(not found, lambda: f"{attempt} is in the log as {found}")
 
 
+def protected_producers_are_let_in(evidence):
+    """The replay's stream has high priority, and its producer is light. The run fills neither memory nor disks."""
+    for attempt in evidence.events["attempt"]:
+        if evidence.requests[attempt.request].stream == evidence.run.replay_stream:
+            yield unless(attempt.status != 429, lambda: str(attempt))
+
+
 def errors_say_what_to_do(evidence):
     for attempt in evidence.events["attempt"]:
         if attempt.status >= 400:
@@ -140,8 +147,9 @@ def errors_say_what_to_do(evidence):
 def every_node_reads_the_same_log(evidence):
     """During the run, as well as after it."""
     for read in evidence.events["log"]:
-        if read.stream == evidence.run.stream and read.status not in (0, 429, 503):
-            same = read.status == 200 and read.records == evidence.log[read.start : read.start + len(read.records)]
+        if read.stream in evidence.logs and read.status not in (0, 429, 503):
+            log = evidence.logs[read.stream]
+            same = read.status == 200 and read.records == log[read.start : read.start + len(read.records)]
             yield unless(
                 same,
                 lambda: f"{read.node} gave {read.status} {read.error} {read.records[:3]} from {read.start}",
@@ -171,6 +179,7 @@ CHECKS = [
     one_bad_record_refuses_all,
     unknown_outcomes_are_all_or_none,
     refusals_apply_nothing,
+    protected_producers_are_let_in,
     errors_say_what_to_do,
     every_node_reads_the_same_log,
     reads_reach_acknowledged_records,

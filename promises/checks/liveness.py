@@ -28,12 +28,14 @@ def progress_keeps_coming(evidence):
 
 
 def progress_comes_about_every_100_ms(evidence):
+    """Stalls raise the mean gap, and a busy reader takes lines in bursts, which lowers the median."""
     for subscription in _steady(evidence):
         times = [time for time, line in evidence.lines_of(subscription) if "progress" in line]
         gaps = sorted(later - earlier for earlier, later in pairwise(times))
         if len(gaps) >= 50:
-            median = gaps[len(gaps) // 2]
-            yield unless(50 <= median <= 200, lambda: f"{describe(subscription)} had a median gap of {median} ms")
+            median, mean = gaps[len(gaps) // 2], sum(gaps) // len(gaps)
+            kept = 50 <= mean and median <= 200
+            yield unless(kept, lambda: f"{describe(subscription)} had gaps of median {median} and mean {mean} ms")
 
 
 def _standstills(evidence, subscription):
@@ -67,11 +69,23 @@ def a_cut_off_node_says_so(evidence):
                 )
 
 
+def tail_keeps_trying(evidence):
+    for tail in evidence.events["tail"]:
+        yield unless(tail.code < 0, lambda: f"tail exited with {tail.code}: {tail.complaints}")
+
+
 def everything_finishes(evidence):
     """Every numbered request is answered, every node gives all results and records, and none exits by itself."""
     yield from (failure.what for failure in evidence.events["failure"])
     for url in evidence.run.urls:
-        yield unless(any(read.node == url for read in evidence.whole_logs), lambda: f"{url} never gave the whole log")
+        given = any(read.node == url and read.stream == evidence.run.stream for read in evidence.whole_logs)
+        yield unless(given, lambda: f"{url} never gave the whole log")
 
 
-CHECKS = [progress_keeps_coming, progress_comes_about_every_100_ms, a_cut_off_node_says_so, everything_finishes]
+CHECKS = [
+    progress_keeps_coming,
+    progress_comes_about_every_100_ms,
+    a_cut_off_node_says_so,
+    tail_keeps_trying,
+    everything_finishes,
+]

@@ -1,37 +1,35 @@
 """Promise 2: results equal the serial run, and come once each and in order, wherever a subscriber resumes."""
 
-import json
 from bisect import bisect_right
 from functools import cache
 
-from .evidence import describe, unless
-
-
-def _exactly(value):
-    """Text that differs whenever a bit or a type does. Python holds 1, 1.0 and True equal."""
-    return json.dumps(value, sort_keys=True)
+from .. import alarms
+from .evidence import describe, exactly, unless
 
 
 def results_equal_the_serial_run(evidence):
+    """Whether a window may or must have the mark `gap` is for `timing` to say."""
     for line in evidence.lines:
         if "window_end" in line:
             expected = evidence.expected(line["query"]).get(line["window_end"], {}) | {"query": line["query"]}
-            # The log does not show the ticks, so it cannot say which windows a gap touches. It never touches an alert.
-            if line.get("gap") is True and line["window_end"] - line["window_start"] > 1:
+            if line.get("gap") is True:
                 expected["gap"] = True
-            yield unless(_exactly(line) == _exactly(expected), lambda: _difference(line, expected))
+            yield unless(exactly(line) == exactly(expected), lambda: _difference(line, expected))
 
 
 def _difference(line, expected):
     pairs = zip(line["rows"], expected.get("rows", []))
-    got, wanted = next(((a, b) for a, b in pairs if _exactly(a) != _exactly(b)), (line, expected))
+    got, wanted = next(((a, b) for a, b in pairs if exactly(a) != exactly(b)), (line, expected))
     return f"{line['query']} at {line['window_end']}: got {got}, wanted {wanted}"
 
 
 def _cursors(evidence, subscription):
     """Where each query began. "From now" begins at the first line."""
     first = evidence.lines[subscription.lines[0][1]] if subscription.lines else {}
-    return {name: first.get("progress", 0) if after is None else after for name, after in subscription.cursors.items()}
+    return {
+        name: first.get("after", {}).get(name, first.get("progress", 0)) if after is None else after
+        for name, after in subscription.cursors.items()
+    }
 
 
 def resuming_skips_and_repeats_nothing(evidence):
@@ -46,8 +44,10 @@ def resuming_skips_and_repeats_nothing(evidence):
             progress = max(progress, line.get("progress", 0))
             if "window_end" in line:
                 got[line["query"]].append(line["window_end"])
-            if "query" in line:
-                reached[line["query"]] = max(reached[line["query"]], line.get("window_end") or line.get("ends_at", 0))
+                reached[line["query"]] = max(reached[line["query"]], line["window_end"])
+            elif "ends_at" in line:
+                ended = (life.last_end for life in evidence.lives[line["query"]] if life.ends_at == line["ends_at"])
+                reached[line["query"]] = max(reached[line["query"]], next(ended, 0))
         for name, after in cursors.items():
             ends = ends_of(name)
             wanted = ends[bisect_right(ends, after) : bisect_right(ends, max(progress, reached[name]))]
@@ -90,12 +90,25 @@ def dropped_queries_say_so(evidence):
         for name, after in _cursors(evidence, subscription).items():
             got = [line["ends_at"] for line in endings if line["query"] == name]
             drops = [life.ends_at for life in evidence.lives[name]]
-            due = {end for end in drops if after < end < progress}
+            due = {life.ends_at for life in evidence.lives[name] if after < life.last_end and life.ends_at < progress}
             if got or due:
                 kept = got == sorted(got) and all(got.count(end) <= drops.count(end) for end in got) and due <= set(got)
                 yield unless(
                     kept, lambda: f"{describe(subscription)}, {name} after {after}: told {got}, dropped at {drops}"
                 )
+
+
+def raised_keys_match_the_changes(evidence):
+    """What is raised now follows from the changes up to `as_of`, which is past every earlier ack."""
+    acks = [request.acks[0] for request in evidence.acked if request.stream == evidence.run.stream]
+    for answer in evidence.events["raised"]:
+        line = answer.body.get("lines", [{}])[0]
+        as_of = line.get("as_of", 0)
+        alarm = alarms.ALARMS[evidence.lives[answer.name][0].template]
+        wanted = alarms.raised_at(alarm, evidence.expected(answer.name), as_of)
+        newest = max((ack.body["accepted_at"] for ack in acks if ack.got < answer.sent), default=0)
+        kept = exactly(line.get("raised")) == exactly(wanted) and as_of > newest - alarm.size + 1
+        yield unless(kept, lambda: f"after an ack at {newest}, wanted {wanted}, got {answer}")
 
 
 def no_query_stops_by_itself(evidence):
@@ -111,5 +124,6 @@ CHECKS = [
     progress_is_never_overtaken,
     from_now_opens_with_progress,
     dropped_queries_say_so,
+    raised_keys_match_the_changes,
     no_query_stops_by_itself,
 ]

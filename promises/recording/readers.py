@@ -1,6 +1,7 @@
 """Subscribers, readers of the log, and a pulse that tells whether a node answers at all."""
 
 import json
+from dataclasses import asdict
 
 from .. import api, workload
 
@@ -39,7 +40,7 @@ def follow(run, url, cursors, purpose, seconds, until=None):
 def _advance(cursors, line):
     if "progress" in line:
         for name, after in cursors.items():
-            cursors[name] = max(after or 0, line["progress"])
+            cursors[name] = max(after or 0, line["progress"], line.get("after", {}).get(name, 0))
     elif "window_end" in line:
         cursors[line["query"]] = line["window_end"]
 
@@ -50,9 +51,9 @@ def steady_subscriber(run, url):
     return lambda random: follow(run, url, cursors, "steady", 15)
 
 
-def hopping_subscriber(run):
+def hopping_subscriber(run, names):
     """Leaves at any line, and resumes on any node."""
-    cursors = dict.fromkeys(run.standing, 0)
+    cursors = dict.fromkeys(names, 0)
     return lambda random: follow(run, random.choice(run.urls), cursors, "hopping", random.uniform(0, 2))
 
 
@@ -103,6 +104,22 @@ def sample_log(run, random):
     stream = random.choice([run.stream, run.brief_stream])
     newest = run.acked_offsets[stream]
     read_log(run, random.choice(run.urls), stream, random.choice([newest, random.randint(0, newest)]), limit=200)
+
+
+def ask_raised(run, random):
+    name = random.choice(run.alarms)
+    url = random.choice(run.urls)
+    reply = api.read_lines(url, f"/v1/alarms?query={name}", timeout=5)
+    if reply.is_final:
+        run.recorder.write("raised", node=url, name=name, **asdict(reply))
+
+
+def read_all(run, kind, url, path):
+    """Says whether it got a final answer."""
+    reply = api.read_lines(url, path, timeout=15)
+    if reply.is_final:
+        run.recorder.write(kind, node=url, **asdict(reply))
+    return reply.is_final
 
 
 def take_pulse(run, url):

@@ -24,9 +24,15 @@ class Run:
         self.stream = self.prefix + "readings"
         self.brief_stream = self.prefix + "brief"
         self.brief_query = self.prefix + "brief_results"
+        self.replay_stream = self.prefix + "replay"
+        self.replay_query = self.prefix + "replayed"
+        self.replay_watermark = 0
+        self.replaced_query = self.prefix + "replaced"
+        self.alarms = []
         self.standing = []
         self.churned = []
         self.acked_offsets = {self.stream: 0, self.brief_stream: 0}
+        self.acked_through = 0
         self.began = api.now()
         self.stopping = threading.Event()
         self._seed = seed
@@ -83,6 +89,9 @@ class Run:
             return reply if reply.is_final else None
 
         return self.insist(what, attempt)
+
+    def ask_any(self, random, method, path, body=None, headers=None):
+        return api.call(random.choice(self.urls), method, path, body, headers)
 
     def probe(self, check, what, reply, status, code=None, body=None):
         self.recorder.write("probe", check=check, what=what, reply=asdict(reply), status=status, code=code, body=body)

@@ -3,18 +3,23 @@
 from functools import partial
 
 from .. import api
-from . import readers
+from . import readers, tools
+from .connectors import Connector, send_points
 from .definers import Definer
-from .producers import NumberedProducer, send_unnumbered
+from .producers import NumberedProducer, Replayer, send_unnumbered
+from .revisers import Replacer, TableKeeper, Widener
 from .run import PATIENCE_S, Run
+from .tokens import TokenKeeper, read_audit
 
 
 def record(urls, seed, recorder, meanwhile):
     """Loads the cluster while `meanwhile()` runs. When that returns, every node must be on its way back."""
     run = Run(urls, seed, recorder)
-    recorder.write("run", urls=urls, stream=run.stream, brief_stream=run.brief_stream, brief_query=run.brief_query)
+    names = ("urls", "stream", "brief_stream", "brief_query", "replay_stream")
+    recorder.write("run", **{name: getattr(run, name) for name in names})
     Definer(run).set_up(run.random())
     _start_writers(run)
+    _start_definers(run)
     _start_readers(run)
     try:
         meanwhile()
@@ -34,10 +39,27 @@ def _start_writers(run):
             run.repeat(producer.step, 0.15)
     for url in run.urls:
         run.repeat(partial(send_unnumbered, run, url), 0.15)
+    run.repeat(partial(tools.ingest_file, run), 5)
+    run.repeat(Replayer(run).step, 0.15)
+    for _ in range(2):
+        run.repeat(partial(send_points, run), 0.2)
+        run.repeat(Connector(run).step, 0.1)
+
+
+def _start_definers(run):
     for _ in range(2):
         run.repeat(Definer(run).churn_query, 0.5)
     run.repeat(Definer(run).create_stream, 2)
     run.repeat(Definer(run).fail_halfway, 2)
+    run.repeat(Definer(run).renew_stream, 2)
+    run.repeat(TableKeeper(run).step, 0.2)
+    run.repeat(Replacer(run).step, 1)
+    run.repeat(Widener(run).step, 8)
+    if api.is_secure(run.urls[0]):
+        keeper = TokenKeeper(run)
+        run.repeat(keeper.issue_and_revoke, 1)
+        for url in run.urls:
+            run.repeat(partial(keeper.try_revoked, url), 0.1)
 
 
 def _start_readers(run):
@@ -46,8 +68,12 @@ def _start_readers(run):
         run.repeat(lambda random, url=url: readers.take_pulse(run, url), 0.15)
     run.repeat(partial(readers.read_clock, run), 0.3)
     for _ in range(2):
-        run.repeat(readers.hopping_subscriber(run), 0.1)
+        run.repeat(readers.hopping_subscriber(run, run.standing), 0.1)
         run.repeat(partial(readers.visit, run), 0.3)
+    run.repeat(readers.hopping_subscriber(run, [run.replay_query]), 0.1)
+    run.repeat(partial(tools.select, run), 0.3)
+    run.repeat(partial(tools.tail, run), 0.5)
+    run.repeat(partial(readers.ask_raised, run), 0.3)
     run.repeat(partial(readers.visit_brief_results, run), 0.5)
     run.repeat(partial(readers.sample_log, run), 0.3)
 
@@ -55,4 +81,14 @@ def _start_readers(run):
 def _read_back(run, url, end):
     cursors = dict.fromkeys(run.standing + run.churned, 0)
     run.insist(f"all results from {url}", lambda: readers.follow(run, url, cursors, "final", PATIENCE_S, until=end))
-    run.insist(f"the whole log from {url}", lambda: readers.read_log(run, url, run.stream, 0))
+    replayed = {run.replay_query: 0}
+    run.insist(
+        f"the replay's results from {url}",
+        lambda: readers.follow(run, url, replayed, "final", PATIENCE_S, until=run.replay_watermark),
+    )
+    for stream in (run.stream, run.replay_stream):
+        run.insist(f"all of {stream} from {url}", lambda: readers.read_log(run, url, stream, 0))
+    rejected = api.records_path(run.stream + "_rejected")
+    run.insist(f"the rejected rows from {url}", lambda: readers.read_all(run, "rejected", url, rejected))
+    if api.is_secure(url):
+        run.insist(f"the audit record from {url}", lambda: read_audit(run, url))

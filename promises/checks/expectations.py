@@ -1,0 +1,126 @@
+"""The lines that each name must give, from the rows as they were sent and in the order of the log."""
+
+import math
+from bisect import bisect_right
+from collections import defaultdict
+from itertools import groupby, pairwise
+
+from .. import serial
+from ..alarms import ALARMS
+from ..queries import QUERIES
+from ..workload import DELAY_MS, MAX_AHEAD_MS
+
+
+class Expectations:
+    def __init__(self, evidence):
+        self._evidence = evidence
+        self._told = defaultdict(list)
+        for line in evidence.lines:
+            if "window_end" in line:
+                self._told[line["query"]].append(line)
+        self._marked = {(line["window_start"], line["window_end"]) for line in evidence.lines if "gap" in line}
+        self._replay_watermark = 0
+        self.rows = {evidence.run.stream: self._live_rows(), evidence.run.replay_stream: self._replayed_rows()}
+
+    def lines(self, name):
+        """By `window_end`, in order."""
+        lives = self._evidence.lives[name]
+        first = lives[0]
+        if first.template in ALARMS:
+            witness = _Witness(self._evidence.ticks, self._told[name], self._marked)
+            return ALARMS[first.template].lines(self._seen_by(first), first.starts_at, witness)
+        if first.stream == self._evidence.run.replay_stream:
+            return serial.windows(QUERIES[first.template], self._seen_by(first), 0, self._replay_watermark, 0)
+        replacements = [event for event in self._evidence.events["replacement"] if event.name == name]
+        lines = {}
+        for life, after, through in self._reigns([first, *replacements]) if replacements else _spans(lives):
+            lines |= serial.windows(QUERIES[life.template], self._seen_by(life), after, through, life.starts_at)
+        return lines
+
+    def _seen_by(self, life):
+        ends_at = getattr(life, "ends_at", math.inf)
+        return [row for row in self.rows[life.stream] if life.starts_at <= row["accepted_at"] < ends_at]
+
+    def _reigns(self, definitions):
+        after = 0
+        for old, new in pairwise(definitions):
+            handover = self._handover(old, new)
+            yield old, after, handover
+            after = handover
+        yield definitions[-1], after, math.inf
+
+    def _handover(self, old, new):
+        """The first time at which both have just ended a window, and the new one's next is whole.
+
+        An outage may hide that tick, so it is also no earlier than the last window that came with the old columns.
+        """
+        leaving, coming = QUERIES[old.template], QUERIES[new.template]
+        columns = {*leaving.terms, *leaving.aggregates}
+        ends = (line["window_end"] for line in self._told[new.name] if set(line["rows"][0]) == columns)
+        time = max([new.starts_at + coming.size - coming.slide, *(end for end in ends if end <= new.done)])
+        return time + -time % math.lcm(leaving.slide, coming.slide)
+
+    def _rows_of(self, stream):
+        for offset, accepted_at, request, row_no, _ in self._evidence.logs.get(stream, []):
+            yield self._evidence.requests[request].rows[row_no] | {"accepted_at": accepted_at, "offset": offset}
+
+    def _live_rows(self):
+        tables = self._evidence.events["table"]
+        times = [table.starts_at for table in tables]
+        versions = [{}, *(dict(table.rows) for table in tables)]
+        rows = list(self._rows_of(self._evidence.run.stream))
+        for row in rows:
+            row["late"] = _is_late(row, row["accepted_at"] - DELAY_MS)
+            feeders = versions[bisect_right(times, row["accepted_at"])]
+            if row["small"] in feeders:
+                row["feeder"] = feeders[row["small"]]
+        return rows
+
+    def _replayed_rows(self):
+        rows = list(self._rows_of(self._evidence.run.replay_stream))
+        for _, request in groupby(rows, lambda row: row["request"]):
+            before = self._replay_watermark
+            for row in request:
+                row["late"] = _is_late(row, before)
+                self._replay_watermark = max(self._replay_watermark, (row["seen"] or 0) - DELAY_MS)
+        return rows
+
+
+def _is_late(row, watermark):
+    return row["seen"] is None or not watermark <= row["seen"] <= row["accepted_at"] + MAX_AHEAD_MS
+
+
+def _spans(lives):
+    """Gives each life with the range of its windows' ends. They all end after the last life's clock at its start."""
+    after, lag = 0, math.inf
+    for life in lives:
+        after = max(after, life.starts_at - lag)
+        yield life, after, life.last_end
+        lag = life.lag
+
+
+class _Witness:
+    """Takes an alarm's own word for what only the ticks decide, wherever that word is within the bounds."""
+
+    def __init__(self, ticks, told, marked):
+        self._ticks = ticks
+        self._marked = marked
+        self._raises = {
+            (row["small"], row["since"]): (row["at"], line["window_end"])
+            for line in told
+            for row in line["rows"]
+            if row["alarm"] == "raised"
+        }
+
+    def deadline(self, key, since, hold):
+        earliest, latest = self._ticks.deadlines(since, hold)
+        at, _ = self._raises.get((key, since), (latest, None))
+        return at if earliest <= at <= latest else latest
+
+    def line_of(self, key, since, at):
+        latest = self._ticks.next_after(at)
+        _, end = self._raises.get((key, since), (None, latest))
+        return end if at < end <= latest else latest
+
+    def is_marked(self, start, end):
+        return (start, end) in self._marked

@@ -1,0 +1,66 @@
+"""Which rows are late, and which windows are marked `gap`."""
+
+from collections import Counter
+
+from ..queries import QUERIES
+from .evidence import unless
+from .ticks import overlapping
+
+
+def late_rows_are_counted(evidence):
+    """Which rows they are is checked by the queries on measured time, and by the one on the late rows."""
+    late = Counter(row["request"] for rows in evidence.expectations.rows.values() for row in rows if row["late"])
+    for request in evidence.acked:
+        if request.stream in evidence.logs:
+            ack = request.acks[0]
+            yield unless(ack.body.get("late") == late[request.name], lambda: f"{ack} had {late[request.name]} late")
+
+
+def _windows(evidence):
+    """Gives each result line, and whether it is of a kind that a gap marks: a query's window on `accepted_at`."""
+    for line in evidence.lines:
+        if "window_end" in line:
+            columns = set(line["rows"][0])
+            queries = (query for query in QUERIES.values() if columns == {*query.terms, *query.aggregates})
+            yield line, any(query.slide and query.clock == "accepted_at" for query in queries)
+
+
+def _extent(evidence, line):
+    """The part of a window that its query saw."""
+    end = line["window_end"]
+    return (
+        max(line["window_start"], *(life.starts_at for life in evidence.lives[line["query"]] if life.starts_at < end)),
+        end,
+    )
+
+
+def _quiet_stretches(evidence, line):
+    return overlapping(evidence.ticks.quiet, *_extent(evidence, line))
+
+
+def only_gaps_mark_windows(evidence):
+    for line, is_markable in _windows(evidence):
+        if "gap" in line:
+            kept = is_markable and _quiet_stretches(evidence, line)
+            yield unless(kept, lambda: f"{line['query']} at {line['window_end']} is marked, with no gap in it")
+
+
+def every_gap_marks_its_windows(evidence):
+    """A gap is proved by an outage, or by another window's mark that has no other explanation."""
+    windows = [(line, _quiet_stretches(evidence, line)) for line, is_markable in _windows(evidence) if is_markable]
+    proved = {stretches[0] for line, stretches in windows if "gap" in line and len(stretches) == 1}
+    for line, stretches in windows:
+        start, end = _extent(evidence, line)
+        holds_one = any(stretch in proved and start <= stretch[0] and stretch[1] <= end for stretch in stretches)
+        if holds_one or overlapping(evidence.ticks.stopped, start, end):
+            yield unless("gap" in line, lambda: f"{line['query']} at {end} is not marked, for a gap in {stretches}")
+
+
+def every_copy_has_the_same_mark(evidence):
+    marks = {}
+    for line, _ in _windows(evidence):
+        first = marks.setdefault((line["query"], line["window_end"]), "gap" in line)
+        yield unless(first == ("gap" in line), lambda: f"{line['query']} at {line['window_end']} came both ways")
+
+
+CHECKS = [late_rows_are_counted, only_gaps_mark_windows, every_gap_marks_its_windows, every_copy_has_the_same_mark]
