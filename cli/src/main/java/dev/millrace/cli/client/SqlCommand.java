@@ -40,7 +40,7 @@ public final class SqlCommand extends ClientCommand {
         if (statements != null && file != null) {
             throw misuse("give statements or --file, not both");
         }
-        if (statements == null && file == null && Terminal.showsOutput()) {
+        if (statements == null && file == null && Terminal.givesInput() && Terminal.showsOutput()) {
             // Says at once if there is no cluster, and not after a statement has been typed.
             client.sql("SHOW TABLES");
             new SqlShell(text -> execute(text, client), () -> namesIn(client), out(), err()).run();

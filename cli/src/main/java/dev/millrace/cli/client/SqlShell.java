@@ -25,7 +25,8 @@ import org.jline.terminal.TerminalBuilder;
 /** Reads statements from a terminal, with editing, history and completion. Each entry is one request. */
 final class SqlShell {
     private static final String HELP = """
-            End a statement with a semicolon. Tab completes, the arrows and Ctrl-R recall, Ctrl-C discards, and Ctrl-D leaves.
+            End a statement with a semicolon. Tab completes, Up and Ctrl-R recall,
+            Ctrl-C discards, and Ctrl-D leaves.
               SHOW STREAMS;  SHOW QUERIES;  SHOW ALARMS;  DESCRIBE name;  SHOW CREATE ALL;
               CREATE STREAM readings (feeder_id INT, voltage DOUBLE);
               CREATE ALARM sag ON readings PER feeder_id RAISE WHEN voltage < 207;""";

@@ -39,14 +39,21 @@ public final class Terminal {
         return value instanceof Instant time ? TIME.format(time) : value.toString();
     }
 
-    /** Whether standard input and output are both a terminal. */
-    static boolean showsOutput() {
-        return Boolean.getBoolean("millrace.onTerminal");
+    public static boolean givesInput() {
+        return isTerminal('0');
     }
 
-    /** Whether standard error is a terminal. Java cannot tell, so the launcher says. */
+    public static boolean showsOutput() {
+        return isTerminal('1');
+    }
+
     public static boolean showsErrors() {
-        return Boolean.getBoolean("millrace.errorsOnTerminal");
+        return isTerminal('2');
+    }
+
+    /** Java cannot tell, so the launcher lists the descriptors that are. */
+    private static boolean isTerminal(char descriptor) {
+        return System.getProperty("millrace.terminals", "").indexOf(descriptor) >= 0;
     }
 
     /** Lines the cells up in columns, with numbers to the right. */

@@ -90,10 +90,6 @@ final class Upload {
             source = resumption instanceof Resumption.ByName named
                     ? "file-named-" + named.name()
                     : "file-" + read.text() + "-" + part.rowCount();
-            stored = askPosition();
-            if (restarts && stored.parts() > 0) {
-                move(new EncodedRows(Bytes.EMPTY, 0), FilePosition.START);
-            }
         }
         if (read.parts() > stored.parts() && tryToMove(part.content())) {
             return;
@@ -104,7 +100,7 @@ final class Upload {
         sentBefore += part.rowCount();
     }
 
-    /** The last request of a command that was killed may land after this one has asked for the position. */
+    /** Most files are new, so the position is asked for only when it proves not to be the one that was assumed. */
     private boolean tryToMove(EncodedRows rows) {
         try {
             move(rows, read);
@@ -113,8 +109,11 @@ final class Upload {
             if (error.code() != ErrorCode.POSITION_MOVED) {
                 throw error;
             }
-            stored = askPosition();
-            if (!stored.equals(read)) {
+            stored = FilePosition.parse(await(client.position(stream, source)));
+            if (restarts && read.parts() == 1) {
+                move(rows, read);
+                return true;
+            } else if (stored.parts() < read.parts()) {
                 throw new CommandFailure("another command is sending this file to " + stream);
             }
             return false;
@@ -124,10 +123,6 @@ final class Upload {
     private void move(EncodedRows rows, FilePosition to) {
         count(await(producer.send(rows, new Condition.Move(source, stored.text(), to.text()))));
         stored = to;
-    }
-
-    private FilePosition askPosition() {
-        return FilePosition.parse(await(client.position(stream, source)));
     }
 
     private void count(Ack ack) {

@@ -2,6 +2,7 @@ package dev.millrace.cli.input;
 
 import dev.millrace.cli.client.Terminal;
 import java.io.PrintWriter;
+import java.io.Writer;
 import java.util.Locale;
 
 /** Says how far a long job has got: on a terminal in one line that is redrawn, and elsewhere in a line now and then. */
@@ -45,17 +46,37 @@ public final class Progress implements AutoCloseable {
         drawn = redraws;
     }
 
-    /** Makes way for other output. */
-    public void erase() {
+    /** Standard output, which ends the progress with its first text if both are on the terminal. */
+    public PrintWriter yieldingTo(PrintWriter out) {
+        if (!redraws || !Terminal.showsOutput()) {
+            return out;
+        }
+        return new PrintWriter(new Writer() {
+            @Override
+            public void write(char[] text, int offset, int length) {
+                Progress.this.close();
+                out.write(text, offset, length);
+            }
+
+            @Override
+            public void flush() {
+                out.flush();
+            }
+
+            @Override
+            public void close() {
+                out.close();
+            }
+        });
+    }
+
+    @Override
+    public void close() {
+        dueNanos = Long.MAX_VALUE;
         if (drawn) {
             err.print(ERASE_LINE);
             err.flush();
             drawn = false;
         }
-    }
-
-    @Override
-    public void close() {
-        erase();
     }
 }

@@ -119,8 +119,9 @@ public final class RunCommand implements Callable<Integer> {
 
     private int report(Trial trial, List<ResultShape> shapes, Progress progress, CommandLine command)
             throws IOException {
-        PrintWriter out =
-                outputFile == null ? command.getOut() : new PrintWriter(outputFile.toFile(), StandardCharsets.UTF_8);
+        PrintWriter out = outputFile == null
+                ? progress.yieldingTo(command.getOut())
+                : new PrintWriter(outputFile.toFile(), StandardCharsets.UTF_8);
         List<String> notes = new ArrayList<>();
         List<String> stops = trial.run(format().open(shapes, out), out::checkError, progress, notes::add);
         boolean failed = out.checkError();

@@ -71,7 +71,6 @@ final class Trial {
     List<String> run(Output output, BooleanSupplier readerHasGone, Progress progress, Consumer<String> notes)
             throws IOException {
         Replay replay = new Replay(script, shapes, streams, startsAt, endsAt, window -> {
-            progress.erase();
             resultRows += window.rowCount();
             output.write(window);
         });
@@ -91,7 +90,7 @@ final class Trial {
             }
         }
         replay.finish(notes, stops::add);
-        progress.erase();
+        progress.close();
         output.finish();
         noteLateRows(notes);
         notes.accept(String.format(Locale.ROOT, "records: %,d; result rows: %,d", rowCount, resultRows));

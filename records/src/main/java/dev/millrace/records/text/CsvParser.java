@@ -27,6 +27,7 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
     /** These mean NULL in any column but a VARCHAR, where text stays text. */
     private static final Set<String> NULL_WORDS = Set.of("null", "\\n", "na", "n/a");
 
+    private static final int EPOCH_MS_DIGITS = 13;
     private static final char TYPESET_MINUS = '\u2212';
 
     private final Schema schema;
@@ -41,6 +42,9 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
     private final @Nullable String[] halves;
 
     private boolean blank;
+    private int lastTimeColumn;
+    private char[] lastTimeText = {};
+    private long lastTime;
 
     private CsvParser(Schema schema, Dialect dialect, CsvHeader header) {
         this.dialect = dialect;
@@ -180,15 +184,29 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
     private void putTime(int column, char[] text, int offset, int length) {
         String first = column < halves.length ? halves[column] : null;
         if (first == null) {
-            rows.putLong(column, dialect.parseTime(column, text, offset, length));
+            rows.putLong(column, parseTime(column, text, offset, length));
         } else if (first.isEmpty()) {
             halves[column] = new String(text, offset, length);
         } else {
             String second = new String(text, offset, length);
             char[] whole = (first.contains(":") ? second + " " + first : first + " " + second).toCharArray();
-            rows.putLong(column, dialect.parseTime(column, whole, 0, whole.length));
+            rows.putLong(column, parseTime(column, whole, 0, whole.length));
             halves[column] = "";
         }
+    }
+
+    /** Many meters report at each instant, so a time is often the one above it. */
+    private long parseTime(int column, char[] text, int offset, int length) {
+        if (length <= EPOCH_MS_DIGITS) {
+            return dialect.parseTime(column, text, offset, length);
+        }
+        if (column != lastTimeColumn
+                || !Arrays.equals(lastTimeText, 0, lastTimeText.length, text, offset, offset + length)) {
+            lastTime = dialect.parseTime(column, text, offset, length);
+            lastTimeText = Arrays.copyOfRange(text, offset, offset + length);
+            lastTimeColumn = column;
+        }
+        return lastTime;
     }
 
     private void checkTimesAreWhole() {
