@@ -43,6 +43,15 @@ and takes over only when that has been still for 5 s.
 
 One guess was wrong. A test waited for one poll to give both messages that compaction had left, and hung: they lay in two segments, and came one at a time.
 
+## A broker that left a transaction hanging
+
+The kill test first ran broker and controller in one process, and started it again at once. It passed once, and in its next run no result came out again. The broker's log
+showed why. It had become the transaction coordinator under its old registration, and then found no leader for the partitions of a commit that was under way. It logged that they "are likely
+deleted already and hence can be skipped", and counted the commit as complete. Both topics kept an open transaction that nothing would end, which blocks every reader of committed messages.
+
+The connector wrote nothing wrong, but retried for ever with a vague message. It now stops and names the offset. That path has no test, since the race cannot be staged. The test's controller is now a process of its
+own, and the killed broker starts again once the controller has missed it.
+
 ## Line protocol
 
 | Design | Where it fails |

@@ -18,22 +18,41 @@ import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.metadata.storage.Formatter;
 
-/** A real Kafka broker on loopback, in a process of its own. */
+/** A real Kafka broker on loopback, and its controller, each in a process of its own. */
 final class KafkaBroker implements AutoCloseable {
     final String address;
     final ChildJvm process;
+    private final ChildJvm controller;
 
     /** Takes two ports. */
     KafkaBroker(Path dir, int port) throws Exception {
         address = "127.0.0.1:" + port;
-        Path data = dir.resolve("kafka");
-        Path settings = Files.writeString(dir.resolve("kafka.properties"), """
-                process.roles=broker,controller
-                node.id=1
+        String quorum = "127.0.0.1:" + (port + 1);
+        controller = start(dir, "controller", 0, "CONTROLLER://" + quorum, quorum);
+        process = start(dir, "broker", 1, "PLAINTEXT://" + address, quorum);
+    }
+
+    /** A broker that is back before its controller has missed it can leave a transaction hanging. See the journal. */
+    void killAndRestart() throws InterruptedException {
+        int logged = controller.output().length();
+        process.close();
+        while (controller.output().indexOf("Fencing broker 1", logged) < 0) {
+            controller.assertAlive();
+            Thread.sleep(50);
+        }
+        process.start();
+    }
+
+    private static ChildJvm start(Path dir, String role, int id, String listener, String quorum) throws Exception {
+        String data = dir.resolve(role).toString();
+        Path settings =
+                Files.writeString(dir.resolve(role + ".properties"), """
+                process.roles=%s
+                node.id=%d
                 log.dirs=%s
-                listeners=PLAINTEXT://127.0.0.1:%d,CONTROLLER://127.0.0.1:%d
+                listeners=%s
                 controller.listener.names=CONTROLLER
-                controller.quorum.voters=1@127.0.0.1:%<d
+                controller.quorum.voters=0@%s
                 broker.heartbeat.interval.ms=300
                 broker.session.timeout.ms=2000
                 num.partitions=3
@@ -44,16 +63,16 @@ final class KafkaBroker implements AutoCloseable {
                 transaction.state.log.min.isr=1
                 log.cleaner.dedupe.buffer.size=4000000
                 log.cleaner.backoff.ms=100
-                """.formatted(data, port, port + 1));
+                """.formatted(role, id, data, listener, quorum));
         new Formatter()
                 .setPrintStream(new PrintStream(OutputStream.nullOutputStream()))
-                .setNodeId(1)
+                .setNodeId(id)
                 .setClusterId(new Uuid(1, 2).toString())
                 .setControllerListenerName("CONTROLLER")
-                .setMetadataLogDirectory(data.toString())
-                .addDirectory(data.toString())
+                .setMetadataLogDirectory(data)
+                .addDirectory(data)
                 .run();
-        process = new ChildJvm(dir.resolve("kafka.log"), "kafka.Kafka", settings.toString());
+        return new ChildJvm(dir.resolve(role + ".log"), "kafka.Kafka", settings.toString());
     }
 
     String createTopic(String name) throws Exception {
@@ -98,5 +117,6 @@ final class KafkaBroker implements AutoCloseable {
     @Override
     public void close() {
         process.close();
+        controller.close();
     }
 }

@@ -112,7 +112,7 @@ class KafkaTest {
                         .destroyForcibly();
                 awaitFlow.run();
 
-                restart(broker.process);
+                broker.killAndRestart();
                 killNodes();
                 for (ChildJvm first : List.of(in, rivalOut)) {
                     first.close();
@@ -233,7 +233,7 @@ class KafkaTest {
             });
         }
         connector("in", "sites", "--topic=sites");
-        await(() -> Logs.sizeOf(client, "sites") == 1);
+        await(() -> Logs.sizeOf(client, "sites") > 0 && Logs.sizeOf(client, "sites_rejected") > 0);
         assertThat(Logs.column(client, "sites", "name")).containsExactly("new");
         assertThat(Logs.column(client, "sites_rejected", "reason")).containsExactly("no value for the key column id");
     }

@@ -11,11 +11,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
@@ -79,6 +81,7 @@ final class CursorTopic {
         consumer.seekToBeginning(List.of(partition));
         while (consumer.position(partition) < end) {
             if (System.nanoTime() - startedAtNanos > READ_NANOS) {
+                checkNothingHangs(end);
                 throw new TimeoutException(partition.topic() + " could not be read to its end");
             }
             for (ConsumerRecord<byte[], byte[]> entry : consumer.poll(Duration.ofMillis(100))) {
@@ -93,9 +96,7 @@ final class CursorTopic {
 
     /** It counts open transactions too. */
     long endOffset() {
-        return Brokers.await(admin.listOffsets(Map.of(partition, OffsetSpec.latest()))
-                        .partitionResult(partition))
-                .offset();
+        return endOffset(IsolationLevel.READ_UNCOMMITTED);
     }
 
     /** A null cursor forgets the query. */
@@ -106,6 +107,22 @@ final class CursorTopic {
 
     ProducerRecord<byte[], byte[]> signOfLife() {
         return new ProducerRecord<>(partition.topic(), 0, utf8("alive"), new byte[0]);
+    }
+
+    private long endOffset(IsolationLevel level) {
+        return Brokers.await(admin.listOffsets(Map.of(partition, OffsetSpec.latest()), new ListOffsetsOptions(level))
+                        .partitionResult(partition))
+                .offset();
+    }
+
+    /** Fencing should have ended every transaction before this offset, but a broker can fail to write that it did. */
+    private void checkNothingHangs(long end) {
+        long stable = endOffset(IsolationLevel.READ_COMMITTED);
+        if (stable < end) {
+            throw new ConnectorFailure(
+                    "Kafka has left a transaction hanging at offset " + stable + " of " + partition
+                            + ", so what has been written is unknown. Find it in both topics with kafka-transactions.sh find-hanging, abort it, and start again");
+        }
     }
 
     private long cursorIn(ConsumerRecord<byte[], byte[]> entry) {
