@@ -103,6 +103,29 @@ class AccessTest {
     }
 
     @Test
+    void theAuditRecordNamesWhatWasDoneToTablesAndByReplacing() {
+        Session admin = admit(0, FIRST);
+        for (String statement : List.of(
+                "CREATE TABLE t (id BIGINT PRIMARY KEY)",
+                "INSERT INTO t VALUES (1)",
+                "CREATE QUERY j AS SELECT id FROM s JOIN t USING (id)",
+                "CREATE OR REPLACE QUERY j AS SELECT v FROM s JOIN t USING (id)",
+                "DROP QUERY j; DROP TABLE t")) {
+            scene.await(admin.sql(statement, null));
+        }
+
+        assertThat(scene.await(admin.audit(1)))
+                .map(entry -> entry.action() + " " + entry.subjects())
+                .containsExactly(
+                        "create_stream [t]",
+                        "write_rows [t]",
+                        "create_query [j]",
+                        "replace_query [j]",
+                        "drop_query [j]",
+                        "drop_stream [t]");
+    }
+
+    @Test
     void producerIdsAreEachUsersOwnWhicheverTokenIsUsed() {
         Session ana = user("ana", Role.INGEST);
         Session bob = user("bob", Role.INGEST);

@@ -30,6 +30,10 @@ public final class AuditLog {
         }
         Map<String, Set<String>> subjectsByAction = new LinkedHashMap<>();
         for (Change change : changes) {
+            // These come only with the CREATE, REPLACE or DROP that causes them, which has its own entry.
+            if (change instanceof Change.TableChanged || change instanceof Change.QueryHandedOver) {
+                continue;
+            }
             Deed deed = describe(change, view);
             subjectsByAction
                     .computeIfAbsent(deed.action(), action -> new LinkedHashSet<>())
@@ -85,6 +89,10 @@ public final class AuditLog {
             return new Deed(
                     "drop_stream",
                     view.catalog().stream(dropped.streamId()).name().written());
+        } else if (change instanceof Change.RowsWritten written) {
+            return new Deed(
+                    "write_rows",
+                    view.catalog().stream(written.tableId()).name().written());
         } else if (change instanceof Change.QueryCreated created) {
             return new Deed(
                     created.query().isUnderstudy() ? "replace_query" : "create_query",
