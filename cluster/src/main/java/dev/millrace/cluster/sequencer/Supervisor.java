@@ -22,10 +22,6 @@ final class Supervisor {
     private static final long GIVE_UP_AFTER_MS = 5 * 60_000;
 
     private static final long OVERLOADED_LAG_MS = 2000;
-
-    /** What a large cluster's slower batches and ticks take from the time that the shards have. */
-    private static final long LONGER_WAY_IN_MS = 50;
-
     private static final long RECOVERED_LAG_MS = 600;
 
     private final ClusterView view;
@@ -71,8 +67,7 @@ final class Supervisor {
         LongStream overdueMs = Arrays.stream(reports.overdueMs(view));
         List<Member> all = view.roles().active();
         return new Throttle.Reading(
-                reachedBy(ClusterView.PARTITIONS / 2 + 1, overdueMs)
-                        + (view.roles().relays().isEmpty() ? 0 : LONGER_WAY_IN_MS),
+                reachedBy(ClusterView.PARTITIONS / 2 + 1, overdueMs),
                 healthOf(all)
                         .mapToLong(health -> health.strain().heaviestProducerRate())
                         .max()
