@@ -72,3 +72,59 @@ At 8M/s, with the network on another core. The first row's crew was sized to be 
 
 The serial collector's price is a full collection of 200 to 320 ms when the old generation fills. With a 16 MB young generation and
 a heap that was not touched beforehand, collection was 16% of the process's CPU, most of it copying into fresh pages.
+
+## The rivals
+
+All had the fronts, the direct partials and the compiler settings. Ramps of `shifting`:
+
+| Router | Ramp to | Held | Accepted, on average | Worst 5 s p99 |
+|---|---|---|---|---|
+| `default` | 16M/s | 13.3M/s | 6.6M/s | 719 ms |
+| `nearest` | 8M/s | 6.3M/s | 3.3M/s, all of it | 469 ms |
+| `credits` | 8M/s | 3.5M/s | 3.3M/s, all of it | 457 ms |
+| `round-robin` | 8M/s | none | 3.3M/s | 659 ms |
+| `local` | 8M/s | 2.4M/s | 2.7M/s | 867 ms |
+| `static`, as it was | 4M/s | 0.9M/s | 1.6M/s | 707 ms |
+| `static`, tuned | 6M/s | 3.6M/s | 2.4M/s | 303 ms |
+
+`static` was first handicapped without our knowing: its owners were whichever replicas came first, and made a partial for each late job. Given
+the least busy replicas and the crew's 12 ms wait, it held four times as much. With two slow nodes it went from nothing to 1.9M/s, since its
+owners now avoid nodes that are spared. `local` and `round-robin` ran on a build half an hour older. `greedy` ran only in the simulator.
+
+"Held" takes the best 5 s, so it flatters every router on noisy machines. At a steady 11M/s the default's p99 was 565 ms. The last second of each
+of these ramps was also disturbed by our own script, which read logs on the nodes just then.
+
+## Overload
+
+| Build | Offered | Accepted | p50 / p99 | Last refusal after the storm |
+|---|---|---|---|---|
+| Folds could spill to every node | 24M/s | 23.6M/s | 251 / 473 ms | None |
+| The same | 44M/s | 14.5M/s | 925 / 4,683 ms | 3.6 s |
+| No folds on fronts, and the limit grows by the slack | 40M/s | 20.3M/s | 205 / 1,298 ms | 49 ms |
+
+The last two also counted lateness as 50 ms more, for a large cluster's longer way in. With that, `slow-nodes` at a steady 6M/s fell 14 s behind
+while its shards were on time, which pointed to the limit on producers holding it below its load. So it was taken out. That was not the whole cause:
+the same run was then up to 9 s behind for 17 s before it recovered. An earlier build, at 8M/s on nodes that had been warm for longer, had only two bad
+seconds at the onset, so a later change may be to blame. We did not find out.
+
+## Cascade
+
+Letting a late heavy shard ask for work only between whole seconds did not help enough. The others' p99 in the flood was 1,583 ms before it, and
+1,207 and 5,503 ms in two runs after. Seen in those runs: syncs of 100 to 400 ms, full collections of 200 to 320 ms, and up to 2.4M result rows a
+second for one driver to read. On a node of the crew, the loop had 37% of the process's CPU, ordinary folds 25% and heavy work 20%. So a lower
+priority for heavy threads is not enough. The next thing to try is heavy shards, and their subscribers, on nodes of their own.
+
+## One-core machines
+
+With the tunnel on the node's only core, 1,000 producers leave too little. At 1M to 2M/s a typical node spent 15 to 20% of its core in its loop, 15% in
+the tunnel, about 10% lost to the hypervisor and under 10% on folds and windows. The slowest VMs had no idle time, and their producers fell seconds behind.
+
+| Producers | Rate | Build | p50 / p99 |
+|---|---|---|---|
+| 1,000 | 1M/s | Before the crew | 16,863 / 20,463 ms |
+| 1,000 | 1M/s | The crew, quick compiler only | 7,243 / 12,567 ms |
+| 320 | 1M/s | Before the crew | 3,789 / 6,295 ms |
+| 320 | 2M/s | The crew, quick compiler only, 50 ms ticks | 259 / 463 ms |
+
+A last try with the chosen compiler settings gave no figure: in two runs, with 120 and 320 producers, some requests were still unanswered 30 s after the
+load, though all 24 nodes reported in and took new queries. We did not find out whether the fault was in those VMs' links or in the product.

@@ -2,7 +2,7 @@
 
 **Problem.** The storm enters through a few nodes, and moves. A simulation with assumed costs and no window state had recommended
 a rule: run here if quick, else at the best of 64 neighbours by their acks, with hedges. The aim was 3x the rate of static placement
-on 24 one-core nodes. **That was not reached.** The current figures, for every rival, are in `docs/routing.md`.
+on 24 one-core nodes. That rule, now `nearest`, did not reach it. This file is its story; [crew.md](crew.md) tells what replaced it. The current figures, for every rival, are in `docs/routing.md`.
 
 ## What static placement means here
 
@@ -26,8 +26,6 @@ Both were `shifting`, 40,000 queries and a ramp, on a quiet 32-core machine. Nei
 | `default` (a run disturbed by its host) | 2.3M/s | 3,551 ms | 20.3 |
 | `round-robin` | 2.2M/s | 699 ms | 19.3 |
 | `static` | 1.9M/s | 1,151 ms | 15.0 |
-
-They have not been repeated on the present code.
 
 ## Wrong guesses
 
@@ -74,7 +72,6 @@ start with the heaviest producers (`docs/overload.md`).
 
 ## Open
 
-- A node calls itself hot too readily: in an even storm that `local` passed, 42% of ingest was passed on, though at no more CPU.
 - A neighbour's refusal goes back to the producer, even if another node has room. With NDJSON, the default refused some requests
   in seconds whose p99 was well under the bound. Whether this is the cause is not known.
 - Delay often peaks in the two seconds after the storm moves.
