@@ -10,6 +10,7 @@ import dev.millrace.records.Name;
 import dev.millrace.sql.Inquiry;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -29,9 +30,22 @@ record Inventory(NavigableMap<Integer, StreamInfo> streams, long[] nextOffsets, 
         catalog.liveStreams().forEach(stream -> streams.put(stream.id(), stream));
         long[] nextOffsets = new long[catalog.streams().size()];
         Arrays.setAll(nextOffsets, view::nextOffset);
-        List<QueryInfo> queries =
-                catalog.queries().stream().filter(catalog::isNewestDefinition).toList();
+        List<QueryInfo> queries = catalog.queries().stream()
+                .filter(catalog::isNewestDefinition)
+                .map(query -> Map.entry(firstIdOf(query, catalog), query))
+                .sorted(Map.Entry.comparingByKey())
+                .map(Map.Entry::getValue)
+                .toList();
         return new Inventory(streams, nextOffsets, queries);
+    }
+
+    /** A query gets a new id when it moves, which must not change its place in a listing. */
+    private static long firstIdOf(QueryInfo query, Catalog catalog) {
+        return catalog.lives(query.name()).stream()
+                .filter(life -> life.startsAt() == query.startsAt())
+                .mapToLong(QueryInfo::id)
+                .min()
+                .orElse(query.id());
     }
 
     StreamInfo streamOf(QueryInfo query) {

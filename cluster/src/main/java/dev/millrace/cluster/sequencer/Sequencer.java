@@ -10,7 +10,6 @@ import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Root;
 import dev.millrace.cluster.ticks.TickLink;
 import dev.millrace.cluster.view.Member;
-import dev.millrace.cluster.view.Roles;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
@@ -41,6 +40,7 @@ public final class Sequencer implements Root {
     private final Environment environment;
     private final SequencerState state = new SequencerState();
     private final Reports reports;
+    private final TickPace pace;
     private final Staffing staffing;
     private final Supervisor supervisor;
     private final Triage triage;
@@ -57,12 +57,13 @@ public final class Sequencer implements Root {
     private @Nullable String knownLeader;
     private long reviewAtMs;
     private long proposedAtMs;
-    private long busyUntilMs = Long.MIN_VALUE;
+
     private long lastReviewTime;
 
     public Sequencer(Environment environment, Messenger messenger, long shardBudget) {
         this.environment = environment;
         reports = new Reports(environment.clock());
+        pace = new TickPace(environment.clock(), state.view(), reports);
         staffing = new Staffing(state.view(), reports);
         supervisor = new Supervisor(state.view(), reports);
         triage = new Triage(state.view(), state.heavyQueries(), reports, shardBudget);
@@ -170,15 +171,17 @@ public final class Sequencer implements Root {
         if (agreed.isEmpty() || unapplied.size() >= MOST_UNAPPLIED_PROPOSALS) {
             return 2;
         }
-        Roles roles = state.view().roles();
-        boolean busy = !waiting.isEmpty() || environment.clock().steadyMs() < busyUntilMs;
-        long periodMs = busy ? roles.busyTickPeriodMs() : roles.tickPeriodMs();
+        if (!waiting.isEmpty()) {
+            pace.onSubmissions();
+        }
+        long periodMs = pace.periodMs();
         long sinceRoundTimeMs = Math.floorMod(agreed.getAsLong(), periodMs);
         long roundTime = agreed.getAsLong() - sinceRoundTimeMs;
         long lastTime = unapplied.isEmpty() ? state.view().time() : unapplied.lastKey();
         if (roundTime > lastTime) {
             propose(raft, roundTime);
-        } else if (environment.clock().steadyMs() - proposedAtMs >= 2 * roles.tickPeriodMs()) {
+        } else if (environment.clock().steadyMs() - proposedAtMs
+                >= 2 * state.view().roles().tickPeriodMs()) {
             // The clocks have gone back. Time creeps until they catch up, so that records are still taken.
             propose(raft, lastTime + 1);
         }
@@ -190,15 +193,14 @@ public final class Sequencer implements Root {
         waiting.values().removeIf(envelope -> !state.isNew(envelope));
         List<Decision> decisions = new ArrayList<>(admissions.values());
         proposedAtMs = environment.clock().steadyMs();
-        if (!waiting.isEmpty()) {
-            busyUntilMs = proposedAtMs + state.view().roles().tickPeriodMs();
-        }
+
         // A review must see what the previous one decided.
         if (proposedAtMs >= reviewAtMs && state.view().time() >= lastReviewTime) {
             reviewAtMs = proposedAtMs + REVIEW_GAP_MS;
             lastReviewTime = time;
             supervisor.review(raft.voters(), decisions::add);
             triage.review(decisions::add);
+            pace.review();
             callUps.review(decisions::add);
             staffing.review(decisions::add);
             // The cut may rest on the very replica that would be removed, so the two are never decided together.

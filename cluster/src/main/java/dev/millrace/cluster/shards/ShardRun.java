@@ -38,6 +38,9 @@ final class ShardRun {
     /** Where a lane's epochs allow, checkpoints keep away from whole seconds, when most windows close. */
     private static final long CHECKPOINT_PHASE_MS = 600;
 
+    /** Partitions save in turn. All at once, they made every tenth second the slowest. */
+    private static final long CHECKPOINT_STAGGER_MS = 1000;
+
     /** A large state is saved less often, so that saving it stays a small share of the work. */
     private static final long CHECKPOINT_BYTES_PER_GAP = 32 << 20;
 
@@ -352,7 +355,8 @@ final class ShardRun {
             // Only once in a gap, since replicas that answered each other's would never stop.
             scheduledCheckpointTime = time >= checkpointAt ? time : Long.MAX_VALUE;
             checkpointTickIndex = nextTickIndex - openTickTimes.size();
-            checkpointAt = time - Math.floorMod(time - CHECKPOINT_PHASE_MS, CHECKPOINT_GAP_MS) + checkpointGapMs;
+            long phaseMs = CHECKPOINT_PHASE_MS + shard.partition() * CHECKPOINT_STAGGER_MS;
+            checkpointAt = time - Math.floorMod(time - phaseMs, CHECKPOINT_GAP_MS) + checkpointGapMs;
         }
         long from = advancedTo;
         advancedTo = time;

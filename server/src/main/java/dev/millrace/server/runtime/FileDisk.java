@@ -16,14 +16,20 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 
 /** A data folder on the real file system, locked against other nodes until it is closed or the process ends. */
 public final class FileDisk implements Disk, AutoCloseable {
     private static final String LOCK_FILE = ".lock";
+    private static final long LARGE_FILE_BYTES = 8 << 20;
 
     private final Path root;
     private final FileChannel lock;
+    private final Executor freeing = Pools.newPool(
+            "freeing",
+            1,
+            failure -> Thread.getDefaultUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), failure));
 
     /** The folders that this process has synced. An earlier one may have died between a change and its sync. */
     private final Set<Path> durableFolders = new HashSet<>();
@@ -100,7 +106,9 @@ public final class FileDisk implements Disk, AutoCloseable {
     public void delete(String path) {
         Path file = root.resolve(path);
         try {
-            if (Files.deleteIfExists(file)) {
+            if (file.toFile().length() >= LARGE_FILE_BYTES) {
+                deleteLarge(file);
+            } else if (Files.deleteIfExists(file)) {
                 sync(folderOf(file));
             }
         } catch (IOException e) {
@@ -116,6 +124,14 @@ public final class FileDisk implements Disk, AutoCloseable {
     @Override
     public void close() throws IOException {
         lock.close();
+    }
+
+    /** Freeing its pages and blocks takes tens of milliseconds, and falls to whoever closes it last. Syncs must not wait. */
+    private void deleteLarge(Path file) throws IOException {
+        ChannelFile lastUse = new ChannelFile(file, FileChannel.open(file, READ));
+        Files.delete(file);
+        sync(folderOf(file));
+        freeing.execute(lastUse::close);
     }
 
     private synchronized Path durableFolderOf(Path entry) throws IOException {
