@@ -52,13 +52,18 @@ class Expectations:
     def _handover(self, old, new):
         """The first time at which both have just ended a window, and the new one's next is whole.
 
-        An outage may hide that tick, so it is also no earlier than the last window that came with the old columns.
+        An outage may hide such a time. Where no tick is known to have seen it, the columns that came must tell.
         """
         leaving, coming = QUERIES[old.template], QUERIES[new.template]
-        columns = {*leaving.terms, *leaving.aggregates}
+        step = math.lcm(leaving.slide, coming.slide)
+        earliest = new.starts_at + coming.size - coming.slide
+        columns = {*coming.terms, *coming.aggregates}
         ends = (line["window_end"] for line in self._told[new.name] if set(line["rows"][0]) == columns)
-        time = max([new.starts_at + coming.size - coming.slide, *(end for end in ends if end <= new.done)])
-        return time + -time % math.lcm(leaving.slide, coming.slide)
+        first_new = min((end for end in ends if end > new.starts_at), default=new.done)
+        time = earliest + -earliest % step
+        while time + step < first_new and not self._evidence.ticks.any_in(time, time + min(leaving.slide, coming.slide)):
+            time += step
+        return time
 
     def _rows_of(self, stream):
         for offset, accepted_at, request, row_no, _ in self._evidence.logs.get(stream, []):

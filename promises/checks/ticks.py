@@ -29,6 +29,9 @@ class Ticks:
     def next_after(self, time):
         return self._times[bisect_right(self._times, time)] if time < math.inf else time
 
+    def any_in(self, start, end):
+        return self.next_after(start - 1) < end
+
     def deadlines(self, since, hold):
         """The earliest and the latest time at which a timer may run out, given that it stands still in gaps."""
         return _deadline(since, hold, self.stopped), _deadline(since, hold, self.quiet)
