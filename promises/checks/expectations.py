@@ -34,8 +34,11 @@ class Expectations:
         replacements = [event for event in self._evidence.events["replacement"] if event.name == name]
         lines = {}
         for life, after, through in self._reigns([first, *replacements]) if replacements else _spans(lives):
-            lines |= serial.windows(QUERIES[life.template], self._seen_by(life), after, through, life.starts_at)
+            lines |= self._windows(life, after, through)
         return lines
+
+    def _windows(self, life, after, through):
+        return serial.windows(QUERIES[life.template], self._seen_by(life), after, through, life.starts_at)
 
     def _seen_by(self, life):
         ends_at = getattr(life, "ends_at", math.inf)
@@ -52,18 +55,26 @@ class Expectations:
     def _handover(self, old, new):
         """The first time at which both have just ended a window, and the new one's next is whole.
 
-        An outage may hide such a time. Where no tick is known to have seen it, the columns that came must tell.
+        An outage may hide such a time. Of those up to the first that a known tick saw, this takes the one that best fits
+        the windows that came.
         """
         leaving, coming = QUERIES[old.template], QUERIES[new.template]
         step = math.lcm(leaving.slide, coming.slide)
         earliest = new.starts_at + coming.size - coming.slide
-        columns = {*coming.terms, *coming.aggregates}
-        ends = (line["window_end"] for line in self._told[new.name] if set(line["rows"][0]) == columns)
-        first_new = min((end for end in ends if end > new.starts_at), default=new.done)
-        time = earliest + -earliest % step
-        while time + step < first_new and not self._evidence.ticks.any_in(time, time + min(leaving.slide, coming.slide)):
-            time += step
-        return time
+        times = [earliest + -earliest % step]
+        while times[-1] < new.done and not self._evidence.ticks.any_in(
+            times[-1], times[-1] + min(leaving.slide, coming.slide)
+        ):
+            times.append(times[-1] + step)
+        if len(times) == 1:
+            return times[0]
+        told = {(line["window_end"], *line["rows"][0]) for line in self._told[new.name]}
+
+        def misfits(time):
+            lines = self._windows(old, times[0], time) | self._windows(new, time, times[-1])
+            return len(told ^ {(end, *line["rows"][0]) for end, line in lines.items()})
+
+        return min(times, key=misfits)
 
     def _rows_of(self, stream):
         for offset, accepted_at, request, row_no, _ in self._evidence.logs.get(stream, []):
