@@ -15,8 +15,13 @@ import dev.millrace.client.MillraceClient;
 import dev.millrace.client.Subscription;
 import dev.millrace.client.Window;
 import dev.millrace.server.security.NodeFiles;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.File;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -27,6 +32,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -99,6 +106,33 @@ class SecureClusterTest {
     }
 
     @Test
+    void aSubscriberThatEndsItsTlsSessionIsLetGo() throws Exception {
+        succeed(as(keys.adminToken(), "sql", "CREATE QUERY watched AS SELECT k FROM s"));
+        String body = "{\"queries\": [{\"name\": \"watched\"}]}";
+        String request = "POST /v1/subscribe HTTP/1.1\r\n" + bearer() + "\r\nContent-Length: " + body.length()
+                + "\r\n\r\n" + body;
+        SSLContext trusting = ((JdkSslContext) SslContextBuilder.forClient()
+                        .sslProvider(SslProvider.JDK)
+                        .trustManager(keys.authority().toFile())
+                        .build())
+                .context();
+        try (Socket plain = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            plain.setSoTimeout(30_000);
+            SSLSocket tls = (SSLSocket) trusting.getSocketFactory().createSocket(plain, "127.0.0.1", port, false);
+            // This version has no half-close, so nothing can be written to a client that has ended it.
+            tls.setEnabledProtocols(new String[] {"TLSv1.2"});
+            tls.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+            assertThat(tls.getInputStream().readNBytes(12))
+                    .asString(StandardCharsets.UTF_8)
+                    .isEqualTo("HTTP/1.1 200");
+            tls.shutdownOutput();
+
+            plain.getInputStream().readAllBytes();
+            assertThat(plain.getInputStream().read()).isEqualTo(-1);
+        }
+    }
+
+    @Test
     void theNodesPortTakesOnlyThisAuthoritysCertificates() throws Exception {
         Keyring foreign = new Keyring(dir.resolve("foreign"));
         succeed("secure", "--dir=" + foreign.dir(), "--hosts=127.0.0.1");
@@ -131,6 +165,7 @@ class SecureClusterTest {
 
         String[] node = {"node", "--data-dir=" + dir.resolve("unused"), "--address=127.0.0.1:" + port};
         assertFails(run(plus(node, "--security=" + other.folderOf("a"))), 1, "not for the host 127.0.0.1");
+        assertFails(run("secure", "--dir=" + other.dir(), "--hosts=node_1"), 1, "TLS cannot use the host name");
         NodeFiles files = new NodeFiles(other.folderOf("127.0.0.1"));
         Files.setPosixFilePermissions(files.key(), PosixFilePermissions.fromString("rw-r--r--"));
         assertFails(run(plus(node, "--security=" + files.dir())), 1, "chmod 600");

@@ -1,5 +1,6 @@
 package dev.millrace.cli.security;
 
+import dev.millrace.server.security.Identity;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -72,5 +73,6 @@ public final class SecureCommand implements Runnable {
             throw new ParameterException(
                     Objects.requireNonNull(spec).commandLine(), "'" + host + "' is not a host name or IP address");
         }
+        Identity.checkName(host);
     }
 }

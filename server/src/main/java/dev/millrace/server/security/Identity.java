@@ -18,6 +18,7 @@ import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import javax.net.ssl.SNIHostName;
 import org.jspecify.annotations.Nullable;
 
 /** A node's files, checked at its start, since a mistake in them would otherwise show only as a failed handshake. */
@@ -28,6 +29,7 @@ public record Identity(
 
     /** Fails with {@link StartFailure}. */
     public static Identity read(Path dir, Address self) {
+        checkName(self.host());
         NodeFiles files = new NodeFiles(dir);
         try (InputStream pem = Files.newInputStream(files.certificate())) {
             X509Certificate certificate =
@@ -44,6 +46,18 @@ public record Identity(
             throw new StartFailure("cannot read the files of --security " + dir + ": " + IoErrors.reason(e));
         } catch (CertificateException e) {
             throw new StartFailure(files.certificate() + " is not a valid certificate now: " + e.getMessage());
+        }
+    }
+
+    /** Java's TLS will not dial or verify a name that DNS's rules for hosts forbid. Fails with {@link StartFailure}. */
+    public static void checkName(String host) {
+        try {
+            if (!NetUtil.isValidIpV6Address(host)) {
+                var unused = new SNIHostName(host);
+            }
+        } catch (IllegalArgumentException e) {
+            throw new StartFailure("TLS cannot use the host name '" + host
+                    + "': it may have only letters, digits and inner hyphens, between dots");
         }
     }
 

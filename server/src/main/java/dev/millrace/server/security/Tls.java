@@ -63,7 +63,9 @@ public final class Tls {
 
     /** Puts TLS at the head of a client's pipeline, whatever protocol it speaks. Any failure of it closes the channel. */
     public void acceptClient(Channel channel) {
-        channel.pipeline().addFirst(forClients.newHandler(channel.alloc()), clientFailures);
+        SslHandler handler = forClients.newHandler(channel.alloc());
+        handler.setHandshakeTimeoutMillis(0); // Each protocol has its own deadline, which Netty's would cut short.
+        channel.pipeline().addFirst(handler, clientFailures);
     }
 
     /** Call it on the node's loop. Nothing reaches the later handlers unless it comes from a node. */

@@ -1,8 +1,10 @@
 package dev.millrace.server.security;
 
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.NotSslRecordException;
 import java.util.concurrent.TimeUnit;
@@ -13,7 +15,8 @@ import org.slf4j.LoggerFactory;
 
 /** Closes a connection whose TLS has failed. Anyone can cause that, so it is no bug, and is logged only now and then. */
 @ChannelHandler.Sharable
-final class TlsFailures extends ChannelInboundHandlerAdapter {
+@SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for a close.
+final class TlsFailures extends ChannelDuplexHandler {
     private static final Logger LOG = LoggerFactory.getLogger(Tls.class);
     private static final long LOG_GAP_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -24,8 +27,13 @@ final class TlsFailures extends ChannelInboundHandlerAdapter {
         this.farEnd = farEnd;
     }
 
+    /** Once the far end has ended its session, Netty fails each write before the socket sees it, and closes nothing. */
     @Override
-    @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for a close.
+    public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+        context.write(message, promise.unvoid().addListener(ChannelFutureListener.CLOSE_ON_FAILURE));
+    }
+
+    @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         if (!(cause instanceof DecoderException || cause instanceof SSLException)) {
             context.fireExceptionCaught(cause);
