@@ -9,27 +9,32 @@ import java.net.InetAddress;
 
 /**
  * Keeps web pages out. A page on another site shows itself by its {@code Origin}. One that has pointed its own name at
- * the loopback address shows itself by its {@code Host}.
+ * this node's address shows itself by its {@code Host}.
  */
-record BrowserGuard(String ownHost, boolean checksHost, String scheme) {
+record BrowserGuard(String ownHost, boolean onLoopback, boolean hasTls) {
     void check(HttpHeaders headers) {
         String host = headers.get(HttpHeaderNames.HOST);
-        if (checksHost && host != null && !isLocal(withoutPort(host))) {
+        if (host != null && !answersTo(withoutPort(host))) {
             throw new MillraceException(
-                    ErrorCode.FORBIDDEN, "this node listens on loopback, and refuses the Host '" + host + "'");
+                    ErrorCode.FORBIDDEN,
+                    "this node " + (onLoopback ? "listens on loopback" : "has no TLS") + ", and refuses the Host '"
+                            + host + "'");
         }
         String origin = headers.get(HttpHeaderNames.ORIGIN);
-        if (origin != null && !origin.equalsIgnoreCase(scheme + host)) {
+        if (origin != null && !origin.equalsIgnoreCase((hasTls ? "https://" : "http://") + host)) {
             throw new MillraceException(ErrorCode.FORBIDDEN, "this node refuses the foreign Origin '" + origin + "'");
         }
     }
 
-    private boolean isLocal(String name) {
+    /** No site can own an IP address's spelling or a name without a dot. With TLS, the browser checks the name itself. */
+    private boolean answersTo(String name) {
         if (name.equalsIgnoreCase(ownHost) || name.equalsIgnoreCase("localhost")) {
             return true;
         }
         InetAddress numeric = NetUtil.createInetAddressFromIpAddressString(name);
-        return numeric != null && numeric.isLoopbackAddress();
+        return onLoopback
+                ? numeric != null && numeric.isLoopbackAddress()
+                : hasTls || numeric != null || !name.contains(".");
     }
 
     /** Any port will do, since a tunnel may have changed it. */

@@ -31,8 +31,7 @@ public final class HttpServer {
         this.tls = tls;
         InetSocketAddress socket = address.httpSocket();
         this.limits = limits;
-        guard = new BrowserGuard(
-                address.host(), socket.getAddress().isLoopbackAddress(), tls == null ? "http://" : "https://");
+        guard = new BrowserGuard(address.host(), socket.getAddress().isLoopbackAddress(), tls != null);
         listener = Sockets.listen(socket, loops, channel -> accept(channel, Objects.requireNonNull(site)));
     }
 

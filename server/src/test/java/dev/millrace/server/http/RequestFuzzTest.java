@@ -20,7 +20,7 @@ class RequestFuzzTest {
         HttpLimits limits = HttpLimits.forMemory(64 << 20);
         Site site = new Site(
                 new FakeNode(),
-                new BrowserGuard("localhost", true, "http://"),
+                new BrowserGuard("localhost", true, false),
                 limits,
                 new BodyBudget(limits.bodyBytes()),
                 new Connections(false, limits.connections()),
