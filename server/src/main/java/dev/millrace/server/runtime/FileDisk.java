@@ -12,6 +12,9 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -23,6 +26,10 @@ import java.util.stream.Stream;
 public final class FileDisk implements Disk, AutoCloseable {
     private static final String LOCK_FILE = ".lock";
     private static final long LARGE_FILE_BYTES = 8 << 20;
+
+    /** Under the usual umask, every user of the machine could read the records, with no token. */
+    private static final FileAttribute<Set<PosixFilePermission>> OWNER_ONLY =
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
 
     private final Path root;
     private final FileChannel lock;
@@ -149,7 +156,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     private static void createDurably(Path folder) throws IOException {
         if (!Files.isDirectory(folder)) {
             createDurably(folderOf(folder));
-            Files.createDirectories(folder);
+            Files.createDirectories(folder, OWNER_ONLY);
             sync(folderOf(folder));
         }
     }

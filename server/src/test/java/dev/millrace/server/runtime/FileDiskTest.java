@@ -7,7 +7,9 @@ import dev.millrace.cluster.runtime.Disk;
 import dev.millrace.records.wire.Bytes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -34,6 +36,18 @@ class FileDiskTest {
             assertThat(Bytes.of(file.read(3, 1_000_000))).isEqualTo(bytes.slice(3, 1_000_000));
             assertThat(Bytes.of(file.read(0, Integer.MAX_VALUE))).isEqualTo(bytes);
             assertThat(file.read(all.length + 9, 4)).isEmpty();
+        }
+    }
+
+    @Test
+    void theFoldersThatItMakesAreItsOwnersAlone() throws IOException {
+        Path root = folder.resolve("data");
+        try (FileDisk disk = FileDisk.lock(root)) {
+            disk.open("a/log").close();
+        }
+        for (Path made : List.of(root, root.resolve("a"))) {
+            assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(made)))
+                    .isEqualTo("rwx------");
         }
     }
 
