@@ -59,6 +59,7 @@ public final class Brokers {
         all.put(ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, true);
         all.put(ProducerConfig.ACKS_CONFIG, "all");
         all.put(ProducerConfig.PARTITIONER_IGNORE_KEYS_CONFIG, false);
+        all.remove(ProducerConfig.PARTITIONER_CLASS_CONFIG);
         return new KafkaProducer<>(all, new ByteArraySerializer(), new ByteArraySerializer());
     }
 

@@ -38,6 +38,11 @@ import org.jspecify.annotations.Nullable;
 final class CursorTopic {
     private static final String QUERY = "query:";
     private static final long READ_NANOS = TimeUnit.SECONDS.toNanos(60);
+    private static final Map<String, String> COMPACTED = Map.of(
+            TopicConfig.CLEANUP_POLICY_CONFIG,
+            TopicConfig.CLEANUP_POLICY_COMPACT,
+            TopicConfig.SEGMENT_BYTES_CONFIG,
+            Integer.toString(8 << 20));
 
     private final Admin admin;
     private final String resultsTopic;
@@ -57,16 +62,13 @@ final class CursorTopic {
     /** Creates either topic that is missing. */
     void prepare() {
         Set<String> existing = Brokers.await(admin.listTopics().names());
-        if (!existing.contains(resultsTopic)) {
-            create(new NewTopic(resultsTopic, Optional.empty(), Optional.empty()));
+        boolean hasResults = existing.contains(resultsTopic);
+        if (!hasResults) {
+            create(Copies.forNewTopic(brokerCount(), 1).topic(resultsTopic, Optional.empty(), Map.of()));
         }
         if (!existing.contains(partition.topic())) {
-            create(new NewTopic(partition.topic(), Optional.of(1), Optional.empty())
-                    .configs(Map.of(
-                            TopicConfig.CLEANUP_POLICY_CONFIG,
-                            TopicConfig.CLEANUP_POLICY_COMPACT,
-                            TopicConfig.SEGMENT_BYTES_CONFIG,
-                            Integer.toString(8 << 20))));
+            create(Copies.forNewTopic(brokerCount(), hasResults ? copiesOfResults() : 1)
+                    .topic(partition.topic(), Optional.of(1), COMPACTED));
         } else {
             checkKeptForGood();
         }
@@ -131,6 +133,20 @@ final class CursorTopic {
         } catch (NumberFormatException e) {
             throw new ConnectorFailure("offset " + entry.offset() + " of " + partition.topic() + " is not a cursor");
         }
+    }
+
+    private int brokerCount() {
+        return Brokers.await(admin.describeCluster().nodes()).size();
+    }
+
+    private int copiesOfResults() {
+        return Objects.requireNonNull(Brokers.await(
+                                admin.describeTopics(List.of(resultsTopic)).allTopicNames())
+                        .get(resultsTopic))
+                .partitions()
+                .get(0)
+                .replicas()
+                .size();
     }
 
     private void create(NewTopic topic) {
