@@ -5,6 +5,7 @@ import static dev.millrace.cli.PostgresCluster.execute;
 import static dev.millrace.cli.PostgresCluster.rows;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.math.BigDecimal;
 import java.net.InetAddress;
@@ -256,6 +257,30 @@ class PostgresClientsTest {
         }
         jdbc.setReadOnly(true);
         assertRefused("25006", "read-only", () -> execute(jdbc, "DROP STREAM x4"));
+    }
+
+    @Test
+    void aLongBatchIsAllOrNoneOnlyWithoutAutoCommit() throws Exception {
+        execute(jdbc, "CREATE TABLE long_batch (k INT PRIMARY KEY); CREATE STREAM lb (k INT)");
+        execute(jdbc, "CREATE QUERY lb_known AS SELECT k FROM lb JOIN long_batch USING (k)");
+        for (boolean autoCommit : new boolean[] {false, true}) {
+            jdbc.setAutoCommit(autoCommit);
+            try (PreparedStatement insert = jdbc.prepareStatement("INSERT INTO long_batch VALUES (?)")) {
+                for (int k = 0; k <= 1000; k++) {
+                    insert.setObject(1, k < 1000 ? k : null, Types.INTEGER);
+                    insert.addBatch();
+                }
+                assertThatThrownBy(() -> {
+                            insert.executeBatch();
+                            jdbc.setAutoCommit(true);
+                        })
+                        .isInstanceOf(SQLException.class);
+            }
+            jdbc.setAutoCommit(true);
+            cluster.ingest("lb", "k\n0\n");
+            // The driver ends an implicit transaction by itself whenever it stops to read its replies.
+            assertThat(rows(jdbc, "SELECT k FROM lb_known")).hasSize(autoCommit ? 1 : 0);
+        }
     }
 
     @Test
