@@ -51,3 +51,13 @@ sequencer has.
 
 Each file had a version, but a node met it only on reading that file, with a stack trace, and would never look at a new kind of file. So
 the folder has a mark that is read first. It is checksummed, and a damaged one is written again: a flipped bit must not keep a node down.
+
+## A format that depended on the compiler
+
+`KeptDataTest` failed after a change that only moved methods between classes: the sequencer's snapshot no longer decoded. `Codec`
+numbers a sealed type's cases in the order of `getPermittedSubclasses`, and we had taken that to be the order in the source. With no
+`permits` clause, javac 17 lists them as it first meets them, in whichever file. `javap` showed `Change` beginning with `StreamAltered` in
+one build and with `ReplicasChanged` in the other, and `Submission` differed too. No simulated seed could notice, since all its nodes are one build.
+
+Sorting the cases by name would have been stable, but every new case would then renumber the old ones. So each sealed type now has a
+`permits` clause, in the order that the kept folders have, and `ArchitectureTest` refuses one without.

@@ -1,14 +1,20 @@
 package dev.millrace.cli;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The rules that keep the modules apart, and the core fit for the simulator. */
@@ -66,6 +72,22 @@ class ArchitectureTest {
                 .haveNameMatching(
                         "(java.nio.file|java.nio.channels|java.net|io.netty)\\..*|java.io.(RandomAccess)?File.*")
                 .check(PRODUCT);
+    }
+
+    /** A codec numbers the cases in order, and without the clause that order changes from one build to the next. */
+    @Test
+    void sealedTypesThatMayBeStoredListTheirCases() throws IOException {
+        Pattern head = Pattern.compile("sealed interface [^{]*");
+        for (String module : List.of("records", "sql", "engine", "cluster")) {
+            try (Stream<Path> files = Files.walk(Path.of("..", module, "src/main/java"))) {
+                for (Path file : files.filter(Files::isRegularFile).toList()) {
+                    String code = Files.readString(file).replaceAll("(?m)^\\s*/?\\*.*", "");
+                    assertThat(head.matcher(code).results().map(MatchResult::group))
+                            .as("%s", file)
+                            .allMatch(declaration -> declaration.contains("permits"));
+                }
+            }
+        }
     }
 
     private static void forbid(String module, List<String> others) {

@@ -1,7 +1,7 @@
 package dev.millrace.records;
 
 /** What makes a request count once, beyond its producer's number. The sequencer judges it, for the request's stream. */
-public sealed interface Condition {
+public sealed interface Condition permits Condition.Unseen, Condition.Move, Condition.Ask {
     /**
      * The rows are left out if the stream has lately taken a body with this 128-bit fingerprint. It is for senders that
      * have no numbers, so the request's sequence number is ignored.

@@ -5,7 +5,13 @@ import dev.millrace.sql.plan.QueryPlan;
 import org.jspecify.annotations.Nullable;
 
 /** A question about the catalog. It changes nothing, and its answer is a table. */
-public sealed interface Inquiry {
+public sealed interface Inquiry
+        permits Inquiry.Show,
+                Inquiry.ShowCreate,
+                Inquiry.ShowCreateAll,
+                Inquiry.Describe,
+                Inquiry.ExplainQuery,
+                Inquiry.ExplainPlan {
     enum Kind {
         STREAM,
         QUERY,

@@ -11,7 +11,14 @@ import java.util.List;
  * One checked statement. A {@code text} is the statement as written, without the space and comments around it: a
  * repeated CREATE must match it. A {@code line} counts from 1 in the request, for errors that are found later.
  */
-public sealed interface Statement {
+public sealed interface Statement
+        permits Statement.CreateStream,
+                Statement.CreateQuery,
+                Statement.WriteRows,
+                Statement.DropQuery,
+                Statement.DropStream,
+                Statement.AlterStream,
+                Statement.Ask {
 
     int line();
 

@@ -10,7 +10,7 @@ import java.util.List;
 
 /** Asks a replica what some of a shard's alarms have raised, at this time or a later one. */
 public record AskRaised(ShardId shard, long[] queryIds, long notBefore) {
-    public sealed interface Reply {}
+    public sealed interface Reply permits Answer, NotNow, TooLarge {}
 
     /** It leaves out the alarms that the shard is not running. */
     public record Answer(long asOf, List<OfAlarm> alarms, List<QueryStop> stops) implements Reply {}

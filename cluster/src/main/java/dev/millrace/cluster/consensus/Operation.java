@@ -5,7 +5,7 @@ import io.microraft.MembershipChangeMode;
 import java.util.List;
 
 /** What an entry of the log holds. */
-sealed interface Operation {
+sealed interface Operation permits Operation.Command, Operation.NewTerm, Operation.Admit, Operation.RosterChange {
     record Command(Bytes bytes) implements Operation {}
 
     /** A leader's first entry. The starts that it names pass the gate as soon as they hold it. */

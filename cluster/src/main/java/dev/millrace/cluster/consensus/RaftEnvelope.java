@@ -11,7 +11,8 @@ record RaftEnvelope(
         long clusterId, Seat from, long fromStart, long toSeat, long toStart, boolean gated, int term, Body body) {
 
     /** A {@code flow} number pairs a reply with its request. */
-    sealed interface Body {}
+    sealed interface Body
+            permits Vote, SnapshotOffer, Mismatch, Appended, Append, SnapshotWanted, VoteWanted, TakeOver {}
 
     record Append(long previousIndex, int previousTerm, long commitIndex, List<Entry> entries, long flow)
             implements Body {}

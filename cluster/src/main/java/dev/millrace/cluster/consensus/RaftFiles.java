@@ -23,7 +23,7 @@ final class RaftFiles {
     private static final Codec<Writes> WRITES = Codec.of(Writes.class);
     private static final Codec<Snapshot> SNAPSHOTS = Codec.of(Snapshot.class);
 
-    sealed interface Write {}
+    sealed interface Write permits Ballot, Put, Clear, Completeness {}
 
     record Ballot(int term, @Nullable Seat votedFor) implements Write {}
 

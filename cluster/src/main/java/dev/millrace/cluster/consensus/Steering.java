@@ -19,7 +19,7 @@ final class Steering {
 
     private static final int MAX_LEARNERS = 2;
 
-    sealed interface Step {}
+    sealed interface Step permits Add, Promote, Remove, HandOver {}
 
     record Add(String address) implements Step {}
 

@@ -9,7 +9,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One line of a subscription. The HTTP reference gives the meaning of each. */
-public sealed interface ResultLine {
+public sealed interface ResultLine
+        permits ResultLine.Window,
+                ResultLine.Raised,
+                ResultLine.Progress,
+                ResultLine.Ended,
+                ResultLine.Stopped,
+                ResultLine.Failed {
     /** The rows are in the encoding of {@link ResultValues}. */
     record Window(QueryInfo query, long start, long end, boolean gap, int rowCount, Bytes rows) implements ResultLine {
         /** A window of its query's usual size, with no gap. */

@@ -20,7 +20,7 @@ public interface BatchSource {
     /** The members that should hold it now: the named ones, with a stand-in for each that is not active. */
     List<Member> holdersOf(TickBatch batch);
 
-    sealed interface Fetched {
+    sealed interface Fetched permits Fetched.Found, Fetched.Unreachable, Fetched.Gone {
         record Found(Bytes rows) implements Fetched {}
 
         /** Some holder did not answer, so try again later. */

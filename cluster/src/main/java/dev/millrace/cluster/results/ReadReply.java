@@ -5,7 +5,7 @@ import dev.millrace.engine.ResultBlock;
 import java.util.List;
 
 /** The answer to {@link ReadResults}. */
-public sealed interface ReadReply {
+public sealed interface ReadReply permits ReadReply.Page, ReadReply.Missing, ReadReply.NotNow {
     /**
      * Takes at least one query forward. The arrays are parallel to the request's.
      *

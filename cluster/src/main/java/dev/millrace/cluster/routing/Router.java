@@ -69,7 +69,7 @@ public interface Router {
         }
     }
 
-    sealed interface Choice {
+    sealed interface Choice permits Choice.Here, Choice.Later, Choice.SendTo, Choice.Carry {
         Choice HERE = new Here();
         Choice LATER = new Later();
 

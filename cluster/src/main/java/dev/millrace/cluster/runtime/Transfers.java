@@ -18,14 +18,14 @@ public final class Transfers {
 
     record ChunkRequest(long offerId, int offset) {}
 
-    sealed interface ChunkReply {
+    sealed interface ChunkReply permits ChunkReply.Chunk, ChunkReply.None {
         record Chunk(long offerId, int totalBytes, Bytes bytes) implements ChunkReply {}
 
         record None() implements ChunkReply {}
     }
 
     /** What came of asking some nodes. */
-    public sealed interface Search {
+    public sealed interface Search permits Search.Found, Search.NotFound {
         record Found(Bytes value) implements Search {}
 
         record NotFound(boolean allAnswered) implements Search {}

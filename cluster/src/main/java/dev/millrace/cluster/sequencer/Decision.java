@@ -3,7 +3,16 @@ package dev.millrace.cluster.sequencer;
 import dev.millrace.cluster.view.Change;
 
 /** What the leader concludes from reports, which the other voters never see. Stored by position. */
-sealed interface Decision {
+sealed interface Decision
+        permits Decision.Admit,
+                Decision.Presence,
+                Decision.GiveUpOn,
+                Decision.ShardsSaved,
+                Decision.TicksArchived,
+                Decision.Make,
+                Decision.MoveQuery,
+                Decision.SplitOff,
+                Decision.CallUp {
     record Admit(String address, String rack, long startId, boolean reservist) implements Decision {}
 
     record Presence(int memberId, boolean up) implements Decision {}

@@ -27,7 +27,7 @@ final class ProducerTable {
     private static final int WATERMARK = 5;
     private static final int WIDTH = 6;
 
-    sealed interface Lookup {
+    sealed interface Lookup permits Lookup.New, Lookup.Repeat, Lookup.Refusal {
         record New() implements Lookup {}
 
         /** With the watermark that first judged the rows, the entry node can count the same ones as late. */

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public record SealedFile(Disk disk, String path, int version) {
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
-    public sealed interface Content {
+    public sealed interface Content permits Content.Intact, Content.Missing, Content.Corrupt {
         record Intact(Bytes bytes) implements Content {}
 
         record Missing() implements Content {}

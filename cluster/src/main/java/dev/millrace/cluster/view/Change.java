@@ -7,7 +7,29 @@ import dev.millrace.records.wire.Bytes;
 import java.util.List;
 
 /** A change to the {@link ClusterView}. Stored by position, so new kinds go last. */
-public sealed interface Change {
+public sealed interface Change
+        permits Change.StreamAltered,
+                Change.QueryHandedOver,
+                Change.LivesForgotten,
+                Change.Cut,
+                Change.ReplicasChanged,
+                Change.WatermarkMoved,
+                Change.StreamCreated,
+                Change.QueryCreated,
+                Change.QueryDropped,
+                Change.MemberChanged,
+                Change.VotersChanged,
+                Change.OverloadChanged,
+                Change.ProducerLimitChanged,
+                Change.HeavyLaneChanged,
+                Change.TimeSkipped,
+                Change.TokenChanged,
+                Change.LossAccepted,
+                Change.StreamDropped,
+                Change.TableChanged,
+                Change.RowsWritten,
+                Change.WarmingChanged,
+                Change.StragglersChanged {
     record StreamCreated(StreamInfo stream) implements Change {}
 
     record QueryCreated(QueryInfo query) implements Change {}

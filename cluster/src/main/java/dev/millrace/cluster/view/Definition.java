@@ -9,7 +9,15 @@ import dev.millrace.sql.Statement;
 import java.util.List;
 
 /** A checked statement, with the work that needs its plan already done, so that the sequencer only checks names. */
-public sealed interface Definition {
+public sealed interface Definition
+        permits Definition.OfJoin,
+                Definition.OfRows,
+                Definition.OfQuery,
+                Definition.OfStream,
+                Definition.OfDrop,
+                Definition.OfAlteration,
+                Definition.OfStreamDrop,
+                Definition.OfRefusal {
     static int checksumOf(Schema schema) {
         return Codec.of(Schema.class).encode(schema).checksum();
     }

@@ -7,7 +7,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What became of a {@link Submission}. Stored by position, so new kinds go last. */
-public sealed interface Outcome {
+public sealed interface Outcome
+        permits Outcome.Refused, Outcome.Logged, Outcome.Done, Outcome.Unknown, Outcome.Defined {
     record Done() implements Outcome {}
 
     /** No receipt came in time, so it may or may not be applied. Never part of a tick. */

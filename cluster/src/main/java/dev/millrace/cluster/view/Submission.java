@@ -8,7 +8,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a node asks the sequencer to put in a tick. Stored by position, so new kinds go last. */
-public sealed interface Submission {
+public sealed interface Submission
+        permits Submission.DurableBatch,
+                Submission.Definitions,
+                Submission.SetStanding,
+                Submission.Barrier,
+                Submission.CreateToken,
+                Submission.RevokeToken,
+                Submission.AcceptLoss {
     /** Changes nothing. Its receipt is a tick that was committed after it was made. */
     record Barrier() implements Submission {}
 

@@ -6,7 +6,7 @@ import dev.millrace.records.Watermark;
  * What closes a query's windows. Results are stored and sent by their <em>place</em>, the log's time at which they closed,
  * but subscribers count in window ends. A clock turns each into the other. None is ever ahead of the log.
  */
-public sealed interface WindowClock {
+public sealed interface WindowClock permits WindowClock.Behind, WindowClock.OfData {
     static WindowClock of(int streamId, Watermark rule) {
         return rule.followsData() ? new OfData(streamId) : new Behind(rule.delayMs());
     }

@@ -4,7 +4,7 @@ import dev.millrace.sql.plan.AlarmRule;
 import org.jspecify.annotations.Nullable;
 
 /** The time that an alarm's holds follow. */
-sealed interface HoldClock {
+sealed interface HoldClock permits HoldClock.OfLog, HoldClock.OfData {
     /** Stands for a column, where a reading's time is when it was accepted. */
     int ACCEPTED_AT = -1;
 

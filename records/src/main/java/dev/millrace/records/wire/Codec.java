@@ -6,7 +6,8 @@ package dev.millrace.records.wire;
  * <p>It covers records, sealed interfaces of records, enums, lists, {@code @Nullable} components, boolean, int, long,
  * double, String, byte[], int[], long[] and {@link Bytes}. A {@code Bytes} is decoded as a view of the input, and a
  * byte[] as a copy. Components, enum constants and permitted types go by position, so changing their order changes
- * the format.
+ * the format. A sealed interface needs a {@code permits} clause: without one, the order is that in which the compiler
+ * happened to meet the types.
  */
 public interface Codec<T> {
     void write(T value, ByteWriter out);

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * When an alarm raises and clears. Its expressions are over a <em>reading</em>: a result row of the alarm's source, whose
  * first {@link #keyCount} columns are the key.
  */
-public sealed interface AlarmRule {
+public sealed interface AlarmRule permits AlarmRule.OnCondition, AlarmRule.OnSilence {
     int keyCount();
 
     /** The measurement time that the timers follow, or null for the time at which the reading is given. */

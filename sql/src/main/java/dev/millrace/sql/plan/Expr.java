@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * A checked expression over one row. The planner has inserted every cast, so the operands of a call have the types
  * that its operator needs. Equal expressions are equal records, which is how queries come to share work.
  */
-public sealed interface Expr {
+public sealed interface Expr
+        permits Expr.DoubleLiteral, Expr.Input, Expr.LongLiteral, Expr.TextLiteral, Expr.NullLiteral, Expr.Call {
     ColumnType type();
 
     /** A column of the input row. {@link QueryPlan} says what the input is. */

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * A checked query, without its names. A <em>record row</em> is the stream's columns and then {@code accepted_at}.
  * Queries that differ only in their names have equal plans.
  */
-public sealed interface QueryPlan {
+public sealed interface QueryPlan permits QueryPlan.Windowed, QueryPlan.Alert, QueryPlan.Alarm {
     /** Over a record row. A query with no WHERE has the literal TRUE. */
     Expr filter();
 
