@@ -10,7 +10,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** What sessions call once their checks have passed. {@link NodeApi} says how its futures behave. */
+/**
+ * What sessions call once their checks have passed. {@link NodeApi} says how its futures behave. A change that names no
+ * caller is made as {@link Caller#ANYONE}.
+ */
 public interface Backend extends NodeApi {
     CompletableFuture<List<StatementResult>> sql(Caller caller, String statements, @Nullable ProducerNumber number);
 
@@ -24,4 +27,19 @@ public interface Backend extends NodeApi {
     Subscriber metered(Subscriber subscriber);
 
     Administration administration();
+
+    @Override
+    default CompletableFuture<List<StatementResult>> sql(String statements, @Nullable ProducerNumber number) {
+        return sql(Caller.ANYONE, statements, number);
+    }
+
+    @Override
+    default CompletableFuture<Void> setStanding(String address, Member.Standing standing) {
+        return setStanding(Caller.ANYONE, address, standing);
+    }
+
+    @Override
+    default CompletableFuture<Void> acceptLoss() {
+        return acceptLoss(Caller.ANYONE);
+    }
 }

@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The door of the log. It refuses a request before spending anything on it, or else parses it and passes it on. */
 final class Intake {
-    private static final long CUT_OFF_MS = 2_000;
-
     /** Bodies up to these sizes take less time to check than to hand to another thread and back. */
     private static final int BINARY_BYTES_ON_LOOP = 16 << 10;
 
@@ -91,7 +89,7 @@ final class Intake {
     }
 
     private @Nullable MillraceException refusal(Priority priority) {
-        if (ticks.self() != null && ticks.silenceMs() > CUT_OFF_MS) {
+        if (ticks.self() != null && ticks.silenceMs() > Ticks.CUT_OFF_MS) {
             return new MillraceException(
                     ErrorCode.UNAVAILABLE,
                     "this node has not heard from the sequencer for " + ticks.silenceMs() + " ms; nothing was applied");

@@ -29,7 +29,7 @@ public final class Reserve {
     /**
      * What it needs of its node.
      *
-     * @param hasSubscribers they need ticks for as long as they stay
+     * @param needsEveryTick whether it must stay awake, as it must for a subscriber
      */
     public record Host(
             Environment environment,
@@ -38,7 +38,7 @@ public final class Reserve {
             TickLink.Reporter reporter,
             Consensus consensus,
             Entrance entrance,
-            BooleanSupplier hasSubscribers) {}
+            BooleanSupplier needsEveryTick) {}
 
     private enum State {
         DOZING,
@@ -147,7 +147,7 @@ public final class Reserve {
         if (state == State.WORKING) {
             return;
         }
-        if (host.hasSubscribers().getAsBoolean()) {
+        if (host.needsEveryTick().getAsBoolean()) {
             neededAtMs = nowMs();
         } else if (state == State.AWAKE && nowMs() - neededAtMs >= DOZE_AFTER_MS) {
             state = State.DOZING;

@@ -6,19 +6,15 @@ import dev.millrace.cluster.access.Caller;
 import dev.millrace.cluster.ticks.Envelope;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
-import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.ShardId;
-import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.engine.time.Gap;
-import dev.millrace.records.Condition;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.sql.Inquiry;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -45,6 +41,8 @@ final class SequencerState {
     private final Registry registry = new Registry(view);
     private final TickKeeper keeper = new TickKeeper();
     private final AuditLog audit = new AuditLog();
+    private final BatchJudge judge = new BatchJudge(view, registry, producers, conditions);
+    private final Membership membership = new Membership(view, origins, this::make);
 
     /** The changes of the tick that is being made. */
     private List<Change> changes = new ArrayList<>();
@@ -86,10 +84,10 @@ final class SequencerState {
             }
             if (envelope.submission() instanceof Submission.DurableBatch batch
                     && time <= batch.deadline()
-                    && outdated(batch) == null) {
+                    && judge.outdated(batch) == null) {
                 long firstOffset = nextOffsets.computeIfAbsent(batch.streamId(), view::nextOffset);
                 List<Outcome.LeftOut> exceptions = new ArrayList<>();
-                TickBatch logged = log(batch, time, firstOffset, exceptions);
+                TickBatch logged = judge.log(batch, time, firstOffset, exceptions);
                 batches.add(logged);
                 nextOffsets.put(batch.streamId(), firstOffset + logged.rowCount());
                 receipts.add(
@@ -135,69 +133,11 @@ final class SequencerState {
         audit.restore(saved.audit());
     }
 
-    private TickBatch log(
-            Submission.DurableBatch batch, long time, long firstOffset, List<Outcome.LeftOut> exceptions) {
-        IntArrayList skipped = new IntArrayList();
-        int row = 0;
-        int counted = 0;
-        long watermark = registry.watermarks().inForce(batch.streamId(), time - 1);
-        for (int i = 0; i < batch.requests().size(); i++) {
-            Submission.Request request = batch.requests().get(i);
-            Outcome.LeftOut exception = check(request, i, batch.streamId(), time, firstOffset + counted, watermark);
-            if (exception == null) {
-                counted += request.rowCount();
-                registry.watermarks().observe(batch.streamId(), request.stamps());
-            } else {
-                exceptions.add(exception);
-                if (request.rowCount() > 0) {
-                    skipped.add(row);
-                    skipped.add(row + request.rowCount());
-                }
-            }
-            row += request.rowCount();
-        }
-        int laneMask = counted == 0 ? 0 : registry.laneMask(batch.streamId());
-        return new TickBatch(
-                batch.id(),
-                batch.streamId(),
-                batch.holders(),
-                firstOffset,
-                counted,
-                skipped.toIntArray(),
-                laneMask,
-                watermark);
-    }
-
-    private Outcome.@Nullable LeftOut check(
-            Submission.Request request, int index, int streamId, long time, long offset, long watermark) {
-        ProducerNumber number = request.number();
-        if (number == null) {
-            return null;
-        }
-        // The same rows for another stream are other content.
-        long digest = request.digest() + streamId;
-        Condition condition = number.condition();
-        boolean numbered = condition == null || condition instanceof Condition.Move;
-        ProducerTable.Lookup lookup = numbered ? producers.lookUp(number, digest, time) : ProducerTable.NEW;
-        if (condition != null && lookup instanceof ProducerTable.Lookup.New) {
-            lookup = conditions.judge(condition, streamId, time, offset);
-        }
-        if (lookup instanceof ProducerTable.Lookup.Repeat repeat) {
-            return new Outcome.LeftOut(index, repeat.records(), repeat.watermark(), null);
-        } else if (lookup instanceof ProducerTable.Lookup.Refusal refusal) {
-            return new Outcome.LeftOut(index, null, 0, refusal.refused());
-        }
-        if (numbered) {
-            producers.rememberRecords(number, digest, request.rowCount(), time, offset, watermark);
-        }
-        return null;
-    }
-
     private Outcome carryOut(Submission submission) {
         if (submission instanceof Submission.Definitions definitions) {
             return audited(definitions.caller(), () -> define(definitions));
         } else if (submission instanceof Submission.SetStanding set) {
-            return audited(set.caller(), () -> setStanding(set));
+            return audited(set.caller(), () -> membership.setStanding(set));
         } else if (submission instanceof Submission.CreateToken create) {
             return audited(create.caller(), () -> view.tokens().create(create.token(), view.time(), this::make));
         } else if (submission instanceof Submission.RevokeToken revoke) {
@@ -209,7 +149,7 @@ final class SequencerState {
             });
         } else if (submission instanceof Submission.DurableBatch batch) {
             return Objects.requireNonNullElse(
-                    outdated(batch),
+                    judge.outdated(batch),
                     new Outcome.Refused(
                             ErrorCode.UNAVAILABLE,
                             "the records took too long to reach the leader; nothing was applied"));
@@ -222,23 +162,6 @@ final class SequencerState {
         Outcome outcome = request.get();
         audit.add(caller, changes.subList(before, changes.size()), view);
         return outcome;
-    }
-
-    /** Why a batch that was read with an earlier view of its stream cannot be taken, if so. */
-    private Outcome.@Nullable Refused outdated(Submission.DurableBatch batch) {
-        StreamInfo stream = view.catalog().stream(batch.streamId());
-        StreamInfo named = view.catalog().stream(stream.name());
-        if (named == null) {
-            return new Outcome.Refused(
-                    ErrorCode.UNKNOWN_STREAM,
-                    "there is no stream named " + stream.name().written());
-        }
-        boolean mayLackValues = stream.schema().ignoresUnknownFields()
-                && batch.schemaVersion() < stream.schema().version();
-        return named.id() != stream.id() || mayLackValues
-                ? new Outcome.Refused(
-                        ErrorCode.UNAVAILABLE, stream.name().written() + " changed meanwhile; nothing was applied")
-                : null;
     }
 
     private Outcome define(Submission.Definitions request) {
@@ -264,34 +187,15 @@ final class SequencerState {
         return outcome;
     }
 
-    private Outcome setStanding(Submission.SetStanding set) {
-        Member member = view.member(set.address());
-        if (member == null) {
-            return new Outcome.Refused(ErrorCode.UNKNOWN_NODE, "no such node: " + set.address());
-        }
-        if (set.standing() != Member.Standing.ACTIVE && view.roles().active().equals(List.of(member))) {
-            return new Outcome.Refused(ErrorCode.BAD_REQUEST, set.address() + " is the only active node");
-        }
-        make(new Change.MemberChanged(
-                member.with(set.standing(), member.up() && set.standing() != Member.Standing.LOST)));
-        return new Outcome.Done();
-    }
-
     private void carryOut(Decision decision) {
         if (decision instanceof Decision.Admit admit) {
-            admit(admit);
+            membership.admit(admit);
         } else if (decision instanceof Decision.Presence presence) {
-            Member member = view.member(presence.memberId());
-            if (member.standing() != Member.Standing.LOST) {
-                make(new Change.MemberChanged(member.with(member.standing(), presence.up())));
-            }
+            membership.notePresence(presence);
         } else if (decision instanceof Decision.GiveUpOn lost) {
-            make(new Change.MemberChanged(view.member(lost.memberId()).with(Member.Standing.LOST, false)));
+            membership.giveUpOn(lost.memberId());
         } else if (decision instanceof Decision.CallUp callUp) {
-            Member member = view.member(callUp.memberId());
-            if (member.isReserve()) {
-                make(new Change.MemberChanged(member.with(Member.Standing.ACTIVE, member.up())));
-            }
+            membership.callUp(callUp.memberId());
         } else if (decision instanceof Decision.ShardsSaved saved) {
             if (saved.time() > view.cut().time()) {
                 make(keeper.cutAt(saved.time(), view));
@@ -305,34 +209,6 @@ final class SequencerState {
         } else {
             make(((Decision.Make) decision).change());
         }
-    }
-
-    private void admit(Decision.Admit admit) {
-        Member previous = view.member(admit.address());
-        if (previous != null && previous.startId() == admit.startId()) {
-            if (previous.standing() == Member.Standing.LOST) {
-                make(new Change.MemberChanged(previous.with(Member.Standing.ACTIVE, true)));
-            }
-            return;
-        }
-        int id = previous == null ? view.members().size() : previous.id();
-        Member.Standing standing = standingOf(admit, previous);
-        make(new Change.MemberChanged(new Member(
-                id,
-                admit.address(),
-                admit.rack(),
-                admit.startId(),
-                origins.admit(previous),
-                standing,
-                true,
-                admit.reservist())));
-    }
-
-    private static Member.Standing standingOf(Decision.Admit admit, @Nullable Member previous) {
-        if (previous == null || previous.isReserve()) {
-            return admit.reservist() ? Member.Standing.RESERVE : Member.Standing.ACTIVE;
-        }
-        return previous.standing() == Member.Standing.LOST ? Member.Standing.ACTIVE : previous.standing();
     }
 
     private void make(Change change) {

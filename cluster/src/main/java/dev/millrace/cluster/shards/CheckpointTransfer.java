@@ -26,18 +26,15 @@ final class CheckpointTransfer {
                 (request, reply) -> source.freshCheckpoint(
                         request.shard(),
                         request.laterThan(),
-                        encoded -> reply.accept(
-                                encoded == null
-                                                || Checkpoint.CODEC
-                                                                .decode(encoded)
-                                                                .time()
-                                                        <= request.laterThan()
-                                        ? null
-                                        : encoded)));
+                        encoded -> reply.accept(ifLater(encoded, request.laterThan()))));
     }
 
     /** Asks the replicas in turn. What is found is an encoded {@link Checkpoint}. */
     void search(List<String> replicas, CheckpointRequest request, Consumer<Transfers.Search> then) {
         transfers.search(replicas, request, then);
+    }
+
+    private static @Nullable Bytes ifLater(@Nullable Bytes encoded, long time) {
+        return encoded != null && Checkpoint.CODEC.decode(encoded).time() > time ? encoded : null;
     }
 }

@@ -3,12 +3,8 @@ package dev.millrace.cluster.shards;
 import dev.millrace.cluster.coverage.LanePartial;
 import dev.millrace.cluster.coverage.RerunRequests;
 import dev.millrace.cluster.delivery.ShardResults;
-import dev.millrace.cluster.log.TickHistory;
-import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Transfers;
-import dev.millrace.cluster.tables.TableHost;
 import dev.millrace.cluster.ticks.NodeReport;
-import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.ShardId;
@@ -37,46 +33,33 @@ final class Replica {
 
     private static final long FAR_BEHIND_MS = 3000;
     private static final long SEARCH_GAP_MS = 400;
-    private static final long FRESH_CHECKPOINT_WITHIN_MS = 1000;
-
-    /** What all of a node's replicas share. */
-    record Context(
-            Environment environment,
-            Ticks ticks,
-            TickHistory history,
-            TableHost tables,
-            CheckpointTransfer transfer,
-            long inboxBytes,
-            long shardBudget) {}
 
     private final ShardId shard;
-    private final Context context;
+    private final ShardContext context;
     private final ClusterView view;
     private final ShardResults results;
     private final CheckpointFile file;
-    private final List<Runnable> awaitingCheckpoint = new ArrayList<>();
+    private final CheckpointSaver saver;
     private Inbox inbox;
     private @Nullable ShardRun run;
     private @Nullable Checkpoint own;
-    private @Nullable Checkpoint unsaved;
     private @Nullable String problem;
     private boolean searching = true;
-    private boolean saving;
     private boolean closed;
     private long searchAtMs = Long.MIN_VALUE;
-    private long checkpointedThrough;
     private long resultsThrough;
 
-    Replica(ShardId shard, Context context, ShardResults results, CheckpointFile file) {
+    Replica(ShardId shard, ShardContext context, ShardResults results, CheckpointFile file) {
         this.shard = shard;
         this.context = context;
         this.results = results;
         this.file = file;
         view = context.ticks().view();
+        saver = new CheckpointSaver(context.environment().loop(), results, file);
         inbox = new Inbox(shard.partition(), context.inboxBytes());
         file.read(encoded -> {
             own = encoded == null ? null : Checkpoint.CODEC.decode(encoded);
-            checkpointedThrough = own == null ? 0 : own.time();
+            saver.onLoaded(own);
             searching = false;
             onTick();
         });
@@ -109,22 +92,14 @@ final class Replica {
 
     /** Gives the checkpoint on disk, after a short wait for a new one if this replica is past the given time. */
     void freshCheckpoint(long laterThan, Consumer<@Nullable Bytes> then) {
-        if (run == null || run.advancedTo() <= laterThan) {
-            if (run == null) {
-                file.read(then);
-            } else {
-                then.accept(null);
-            }
-            return;
+        if (run == null) {
+            file.read(then);
+        } else if (run.advancedTo() <= laterThan) {
+            then.accept(null);
+        } else {
+            run.checkpointSoon();
+            saver.afterNextSave(() -> file.read(then));
         }
-        Runnable answer = () -> file.read(then);
-        awaitingCheckpoint.add(answer);
-        run.checkpointSoon();
-        context.environment().loop().schedule(FRESH_CHECKPOINT_WITHIN_MS, () -> {
-            if (awaitingCheckpoint.remove(answer)) {
-                answer.run();
-            }
-        });
     }
 
     @Nullable
@@ -142,11 +117,10 @@ final class Replica {
                 : run.arithmeticFaults().entrySet().stream()
                         .map(entry -> new NodeReport.QueryCount(entry.getKey(), entry.getValue()))
                         .toList();
-
         return new NodeReport.ShardProgress(
                 shard,
                 lagMs(),
-                savedThrough(),
+                saver.savedThrough(),
                 faults,
                 run == null ? List.of() : run.costs(),
                 run == null ? List.of() : run.stoppedQueryIds());
@@ -159,14 +133,10 @@ final class Replica {
 
     void discard() {
         closed = true;
+        saver.close();
         stopRun();
         results.discard();
         file.delete();
-    }
-
-    /** From this time on, this disk and the log are enough to make every result. A checkpoint beyond a gap is not. */
-    private long savedThrough() {
-        return results.savedThrough() >= checkpointedThrough ? checkpointedThrough : 0;
     }
 
     /** A lane that has only just opened has no state worth fetching, and a silent replica is slow to ask. */
@@ -186,13 +156,7 @@ final class Replica {
         long laterThan = have >= view.cut().time() && have > 0
                 ? have + worthMs
                 : Math.max(have, view.cut().time() - 1);
-        List<Member> others = new ArrayList<>(view.replicaMembers(shard.partition()));
-        others.removeIf(member ->
-                member.address().equals(context.environment().address()) || member.standing() == Member.Standing.LOST);
-        if (others.size() < ClusterView.COPIES) {
-            Collections.rotate(others, shard.partition());
-        }
-        others.sort(Comparator.comparing(member -> view.warming().contains(member.id())));
+        List<Member> others = otherReplicas();
         List<String> up =
                 others.stream().filter(Member::up).map(Member::address).toList();
         context.transfer().search(up, new CheckpointTransfer.CheckpointRequest(shard, laterThan), outcome -> {
@@ -209,6 +173,18 @@ final class Replica {
                 startOnOwn(nobodyHasOne);
             }
         });
+    }
+
+    /** In the order in which to ask them. */
+    private List<Member> otherReplicas() {
+        List<Member> others = new ArrayList<>(view.replicaMembers(shard.partition()));
+        others.removeIf(member ->
+                member.address().equals(context.environment().address()) || member.standing() == Member.Standing.LOST);
+        if (others.size() < ClusterView.COPIES) {
+            Collections.rotate(others, shard.partition());
+        }
+        others.sort(Comparator.comparing(member -> view.warming().contains(member.id())));
+        return others;
     }
 
     private void startOnOwn(boolean nobodyHasOne) {
@@ -245,7 +221,9 @@ final class Replica {
 
     /** Until the log is cut past a lane's beginning, that takes no checkpoint. */
     private boolean couldCarryOnAlone() {
-        return Math.max(savedThrough(), Checkpoint.beginning(shard.lane(), view).time())
+        return Math.max(
+                        saver.savedThrough(),
+                        Checkpoint.beginning(shard.lane(), view).time())
                 >= view.cut().time();
     }
 
@@ -276,10 +254,9 @@ final class Replica {
             // A heavy lane opens late, and has no earlier results for anyone to wait for.
             output.results(0, start.time(), ResultBlock.EMPTY, List.of());
         }
-        if (checkpointedThrough == 0 && start.state().length() > 0) {
+        if (saver.hasNone() && start.state().length() > 0) {
             // A new replica counts once it has a checkpoint on disk, and its own first may be a second away.
-            unsaved = start;
-            saveIfWaiting();
+            saver.save(start);
         }
         run = new ShardRun(shard, start, inbox, context, output);
         run.run();
@@ -297,31 +274,6 @@ final class Replica {
             LoggerFactory.getLogger(Replica.class).error("Shard {}: {}", shard, problem);
         }
         results.reportDataLost(problem);
-    }
-
-    /** The results come first: a restart goes on from the checkpoint, and could not make earlier ones again. */
-    private void saveIfWaiting() {
-        Checkpoint checkpoint = unsaved;
-        if (saving || checkpoint == null) {
-            return;
-        }
-        saving = true;
-        unsaved = null;
-        results.save(() -> {
-            if (!closed) {
-                file.write(checkpoint, () -> onSaved(checkpoint));
-            }
-        });
-    }
-
-    private void onSaved(Checkpoint checkpoint) {
-        saving = false;
-        checkpointedThrough = checkpoint.time();
-        awaitingCheckpoint.forEach(Runnable::run);
-        awaitingCheckpoint.clear();
-        if (!closed) {
-            saveIfWaiting();
-        }
     }
 
     /** A run is known by its inbox. What a replaced run still had in its queue is dropped. */
@@ -345,8 +297,7 @@ final class Replica {
         public void checkpoint(Checkpoint checkpoint) {
             if (isCurrent()) {
                 Objects.requireNonNull(run).onCheckpointSize(checkpoint.state().length());
-                unsaved = checkpoint;
-                saveIfWaiting();
+                saver.save(checkpoint);
             }
         }
 

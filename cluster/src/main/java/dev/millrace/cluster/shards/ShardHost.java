@@ -34,7 +34,7 @@ public final class ShardHost implements Ticks.Listener {
     private final Ticks ticks;
     private final Delivery delivery;
     private final RerunRequests reruns;
-    private final Replica.Context context;
+    private final ShardContext context;
     private final WorkQueue checkpointIo;
     private final Map<ShardId, Replica> replicas = new LinkedHashMap<>();
     private final CatchUp catchUp = new CatchUp();
@@ -56,8 +56,7 @@ public final class ShardHost implements Ticks.Listener {
         reruns = new RerunRequests(messenger, environment.clock(), ticks.view(), log.batches());
         checkpointIo = environment.newIoQueue();
         CheckpointTransfer transfer = new CheckpointTransfer(transfers, this::freshCheckpoint);
-        context =
-                new Replica.Context(environment, ticks, log.history(), tables, transfer, memoryBytes / 64, shardBudget);
+        context = new ShardContext(environment, ticks, log.history(), tables, transfer, memoryBytes / 64, shardBudget);
         tables.onProgress(() -> replicas.values().stream()
                 .map(Replica::run)
                 .filter(Objects::nonNull)

@@ -11,8 +11,6 @@ import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Change;
-import dev.millrace.cluster.view.Duties;
-import dev.millrace.cluster.view.HeavyLane;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
@@ -29,50 +27,25 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A shard going forward from one checkpoint. It reads ticks to learn which batches each epoch has, closes the epochs in
- * order as their partials come to cover them, and says what is overdue.
+ * A shard going forward from one checkpoint. It reads ticks to learn which batches each epoch has, and closes the epochs in
+ * order as their partials come to cover them.
  */
 final class ShardRun {
-    private static final long CHECKPOINT_GAP_MS = 10_000;
-
-    /** Where a lane's epochs allow, checkpoints keep away from whole seconds, when most windows close. */
-    private static final long CHECKPOINT_PHASE_MS = 600;
-
-    /** Partitions save in turn. All at once, they made every tenth second the slowest. */
-    private static final long CHECKPOINT_STAGGER_MS = 1000;
-
-    /** A large state is saved less often, so that saving it stays a small share of the work. */
-    private static final long CHECKPOINT_BYTES_PER_GAP = 32 << 20;
-
     private static final int MOST_TICKS_AHEAD = 400;
-
-    private static final int MOST_EPOCHS_CHASED = 64;
-
-    /** An epoch of a large cluster has hundreds, and all that are chased are gone through on every tick. */
-    private static final int MOST_BATCHES_CHASED = 800;
-
-    /**
-     * How eagerly a shard asks for reruns.
-     *
-     * @param overdueAfterMs by then a healthy node has long since sent its partials
-     */
-    private record Pace(long overdueAfterMs, long mostRowsChased) {}
-
-    private static final Pace ORDINARY = new Pace(100, 3_000_000);
-    private static final Pace HEAVY = new Pace(400, 500_000);
 
     /** How much later each turn closes an epoch. It is about as long as the first takes to close and deliver it. */
     private static final long TURN_MS = 80;
 
     /** So far into a long epoch, the last one's results are out. Partitions then prepare their windows in turn. */
-    private static final long LULL_MS = 300;
+    static final long LULL_MS = 300;
 
     private static final long PROGRESS_STEP_MS = 200;
 
     private final ShardId shard;
     private final Ticks ticks;
     private final TickHistory history;
-    private final Pace pace;
+    private final Chaser chaser;
+    private final CheckpointSchedule checkpoints;
     private final Inbox inbox;
     private final Windows windows;
     private final ExpectedTables tables;
@@ -83,21 +56,19 @@ final class ShardRun {
     private long nextTickIndex;
     private long sealedThrough;
     private long advancedTo;
-    private long checkpointAt;
-    private long scheduledCheckpointTime;
-    private long checkpointGapMs = CHECKPOINT_GAP_MS;
     private boolean readingHistory;
     private boolean awaitsTable;
     private boolean stopped;
 
     /** The view must have reached the checkpoint's time, and the log must not be cut past it. */
-    ShardRun(ShardId shard, Checkpoint start, Inbox inbox, Replica.Context context, Windows.Output output) {
+    ShardRun(ShardId shard, Checkpoint start, Inbox inbox, ShardContext context, Windows.Output output) {
         this.shard = shard;
         this.inbox = inbox;
         ticks = context.ticks();
         history = context.history();
         tables = new ExpectedTables(ticks.view(), context.tables());
-        pace = shard.lane().isHeavy() ? HEAVY : ORDINARY;
+        checkpoints = new CheckpointSchedule(shard.partition());
+        chaser = new Chaser(shard, ticks, inbox);
         WorkQueue queue = shard.lane().isHeavy()
                 ? context.environment().newBackgroundQueue()
                 : context.environment().newCpuQueue();
@@ -150,11 +121,11 @@ final class ShardRun {
     }
 
     void checkpointSoon() {
-        checkpointAt = 0;
+        checkpoints.hasten();
     }
 
     void onCheckpointSize(int bytes) {
-        checkpointGapMs = CHECKPOINT_GAP_MS * (1 + bytes / CHECKPOINT_BYTES_PER_GAP);
+        checkpoints.onSize(bytes);
     }
 
     void onTableProgress() {
@@ -185,35 +156,9 @@ final class ShardRun {
         }
     }
 
-    /** Asks for the batches that are overdue, oldest first. Returns whether one of them seems lost for good. */
+    /** See {@link Chaser#chase}. */
     boolean chase(RerunRequests reruns) {
-        if (mustYield()) {
-            return false;
-        }
-        long overdueThrough = Math.min(
-                sealedThrough,
-                ticks.view().time()
-                        - pace.overdueAfterMs()
-                        - ticks.view().roles().extraPatienceMs()
-                        - (isBack() ? 2 * Duties.BACK_MAIL_MS : 0));
-        boolean lost = false;
-        long rows = 0;
-        int count = 0;
-        int batches = 0;
-        for (Map.Entry<Long, Epoch> epoch :
-                inbox.epochs().headMap(overdueThrough, true).entrySet()) {
-            List<BatchRef> missing = epoch.getValue().settle();
-            if (!missing.isEmpty() && !inbox.takes(epoch.getKey())) {
-                break;
-            }
-            lost |= reruns.want(shard, missing);
-            rows += BatchRef.rowsIn(missing);
-            batches += missing.size();
-            if (rows > pace.mostRowsChased() || batches > MOST_BATCHES_CHASED || ++count == MOST_EPOCHS_CHASED) {
-                break;
-            }
-        }
-        return lost;
+        return chaser.chase(sealedThrough, reruns);
     }
 
     private void readTicks() {
@@ -317,26 +262,6 @@ final class ShardRun {
         return covered && advanceIfLater(end);
     }
 
-    /** A heavy shard that has fallen behind asks for work only between whole seconds, and not while input is held back. */
-    private boolean mustYield() {
-        HeavyLane heavy = ticks.view().heavyLane(shard.lane());
-        long intoSecondMs = Math.floorMod(ticks.view().time(), 1000);
-        Tick newest = ticks.recent(ticks.view().tickIndex());
-        return heavy != null
-                && heavy.isBehind(shard.partition())
-                && ticks.view().roles().duties().areSharedOut()
-                && newest != null
-                && !newest.batches().isEmpty()
-                && (intoSecondMs < LULL_MS
-                        || intoSecondMs > 2 * LULL_MS
-                        || ticks.view().producerLimit() > 0);
-    }
-
-    private boolean isBack() {
-        Member self = ticks.self();
-        return self != null && ticks.view().roles().duties().isBack(self.address(), shard);
-    }
-
     private boolean isOurTurnFor(long epochEnd) {
         Member self = ticks.self();
         int turn = self == null ? 0 : ticks.view().roles().turnOf(self.address(), shard);
@@ -350,25 +275,13 @@ final class ShardRun {
         while (!openTickTimes.isEmpty() && openTickTimes.element() <= time) {
             openTickTimes.remove();
         }
-        Long checkpointTickIndex = null;
-        if (time >= checkpointAt || isCutPastCheckpoint(time)) {
-            // Only once in a gap, since replicas that answered each other's would never stop.
-            scheduledCheckpointTime = time >= checkpointAt ? time : Long.MAX_VALUE;
-            checkpointTickIndex = nextTickIndex - openTickTimes.size();
-            long phaseMs = CHECKPOINT_PHASE_MS + shard.partition() * CHECKPOINT_STAGGER_MS;
-            checkpointAt = time - Math.floorMod(time - phaseMs, CHECKPOINT_GAP_MS) + checkpointGapMs;
-        }
+        Long checkpointTickIndex =
+                checkpoints.takeIfDue(time, ticks.view().cut().time()) ? nextTickIndex - openTickTimes.size() : null;
         long from = advancedTo;
         advancedTo = time;
         inbox.closeThrough(time);
         windows.advance(from, time, checkpointTickIndex);
         return true;
-    }
-
-    /** The others may have saved out of turn. Until this replica follows, its disk could not carry the shard on. */
-    private boolean isCutPastCheckpoint(long time) {
-        long cutTime = ticks.view().cut().time();
-        return scheduledCheckpointTime < cutTime && cutTime <= time;
     }
 
     private boolean isOurs(RegisteredQuery query) {

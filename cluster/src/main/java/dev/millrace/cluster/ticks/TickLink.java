@@ -1,7 +1,6 @@
 package dev.millrace.cluster.ticks;
 
 import dev.millrace.cluster.runtime.Environment;
-import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.TreeMessages.FollowTicks;
 import dev.millrace.cluster.ticks.TreeMessages.TickRun;
@@ -10,7 +9,6 @@ import dev.millrace.cluster.ticks.TreeMessages.WholeView;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Outcome;
-import dev.millrace.cluster.view.Roles;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.records.ErrorCode;
@@ -19,7 +17,6 @@ import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,58 +24,35 @@ import org.jspecify.annotations.Nullable;
 public final class TickLink implements Ticks {
     private static final Codec<Tick> TICKS = Codec.of(Tick.class);
 
-    /** Besides the gap between two pushes, a parent may be silent for this long. */
-    private static final long PARENT_GRACE_MS = 120;
-
-    private static final int MOST_PATIENCE_DOUBLINGS = 3;
-    private static final long STAY_EAGER_MS = 3000;
-    private static final long EAGER_CHECK_GAP_MS = 40;
-
     /** Makes the report that goes with a heartbeat. */
     public interface Reporter {
         NodeReport report(long startId, boolean joining);
     }
 
     private final Environment environment;
-    private final Messenger messenger;
     private final Root root;
     private final long startId;
     private final ClusterView view = new ClusterView();
     private final RecentTicks recent;
     private final Children children;
-    private final ParentChoice parentChoice;
+    private final ParentLink parent;
     private final Submissions submissions;
     private final Forwarder forwarder;
     private final List<Listener> listeners = new ArrayList<>();
-    private @Nullable Reporter reporter;
-    private Loop.Timer nextCheck = () -> {};
     private @Nullable String hintedLeader;
-    private @Nullable String followedLeader;
-    private String parent;
-    private boolean followingEagerly;
-    private int silentParents;
     private long advancedAtMs;
-    /** A former parent goes on pushing for a while, so that ticks come is no sign that the present one lives. */
-    private long parentServedAtMs;
-
-    private long followedSinceMs;
-    private long heartbeatAtMs;
-    private long rewoundAtMs;
-    private long eagerUntilMs;
     private long nextWholeViewAtMs = Long.MIN_VALUE;
 
     public TickLink(Environment environment, Messenger messenger, Root root, List<String> seeds, long memoryBytes) {
         this.environment = environment;
-        this.messenger = messenger;
         this.root = root;
         startId = environment.random().nextLong();
-        parent = environment.address();
-        advancedAtMs = parentServedAtMs = followedSinceMs = heartbeatAtMs = rewoundAtMs = eagerUntilMs = nowMs();
+        advancedAtMs = nowMs();
         recent = new RecentTicks(memoryBytes / 16);
         children = new Children(environment, messenger, view, recent, this::leader);
-        parentChoice = new ParentChoice(environment.address(), seeds, root, view, environment.clock());
-        submissions =
-                new Submissions(environment.clock(), all -> messenger.send(parent, new Upward(0, all, List.of())));
+        submissions = new Submissions(environment.clock(), this::sendUp);
+        ParentChoice choice = new ParentChoice(environment.address(), seeds, root, view, environment.clock());
+        parent = new ParentLink(environment, messenger, this, choice, children, submissions);
         forwarder = new Forwarder(environment.loop(), messenger, root, view.roles(), this::leader);
         messenger.on(Upward.class, (from, message) -> forwarder.take(message));
         messenger.on(FollowTicks.class, (from, follow) -> {
@@ -92,15 +66,13 @@ public final class TickLink implements Ticks {
     }
 
     /** Begins to follow a parent. Call it once every listener has been added. */
-    public void start(Reporter nodeReporter) {
-        reporter = nodeReporter;
-        checkAgainAndAgain();
+    public void start(Reporter reporter) {
+        parent.start(reporter);
     }
 
     /** Stops following until the next start. The view grows stale, as if this node were cut off. */
     public void stop() {
-        reporter = null;
-        nextCheck.cancel();
+        parent.stop();
     }
 
     /** Drawn at random by this start of the node. */
@@ -116,7 +88,7 @@ public final class TickLink implements Ticks {
     /** For a node that is not following: the leader, and a node to get its first view from. */
     public void hint(@Nullable String leader, String firstParent) {
         hintedLeader = leader;
-        parentChoice.suggest(firstParent);
+        parent.suggest(firstParent);
     }
 
     @Override
@@ -165,10 +137,12 @@ public final class TickLink implements Ticks {
 
     /** Asks for each tick at once for a while, because this node has work that waits on them. */
     public void hurry() {
-        eagerUntilMs = nowMs() + STAY_EAGER_MS;
-        if (!followingEagerly) {
-            heartbeat(false);
-        }
+        parent.hurry();
+    }
+
+    /** Call it when Raft names another leader, so that submissions find their way at once. */
+    public void check() {
+        parent.check();
     }
 
     /** The leader as far as this node knows, which may be out of date. */
@@ -179,9 +153,7 @@ public final class TickLink implements Ticks {
 
     /** Takes a tick from this node's own sequencer, whose view is used if this one has fallen behind it. */
     public void offer(Tick tick, ClusterView sequencerView) {
-        // These ticks show that the leader, which is a voter's natural parent, is in reach.
-        parentChoice.endDetour();
-        parentServedAtMs = nowMs();
+        parent.onLeaderInReach();
         if (tick.index() == view.tickIndex() + 1) {
             advance(List.of(tick), List.of(TICKS.encode(tick)));
         } else if (tick.index() > view.tickIndex()) {
@@ -191,12 +163,12 @@ public final class TickLink implements Ticks {
 
     private void onRun(String from, TickRun run) {
         long known = view.tickIndex() + 1 - run.firstIndex();
-        if (known >= 0 && from.equals(parent)) {
-            parentServedAtMs = nowMs();
+        if (known >= 0 && parent.is(from)) {
+            parent.onServed();
         }
         if (known < 0) {
-            if (from.equals(parent) && nowMs() - rewoundAtMs > EAGER_CHECK_GAP_MS) {
-                heartbeat(true);
+            if (parent.is(from)) {
+                parent.rewind();
             }
         } else if (known < run.ticks().size()) {
             hintedLeader = run.leader();
@@ -208,10 +180,10 @@ public final class TickLink implements Ticks {
     /** While it waited for the first, this node may have asked others too. To decode each would keep it behind. */
     private void onWholeView(String from, WholeView whole) {
         // A former parent may think this node far behind. To jump a tick for that would cost it its open partials.
-        boolean needless = !from.equals(parent) && (nowMs() < nextWholeViewAtMs || silenceMs() <= PARENT_GRACE_MS);
+        boolean needless = !parent.is(from) && (nowMs() < nextWholeViewAtMs || silenceMs() <= ParentLink.GRACE_MS);
         if (whole.tickIndex() > view.tickIndex() && !needless) {
             replaceView(Codec.of(ClusterView.Snapshot.class).decode(whole.snapshot()));
-            parentServedAtMs = nowMs();
+            parent.onServed();
             nextWholeViewAtMs = nowMs() + Children.WHOLE_VIEW_GAP_MS;
         }
     }
@@ -233,7 +205,7 @@ public final class TickLink implements Ticks {
     }
 
     private void replaceView(ClusterView.Snapshot snapshot) {
-        parentServedAtMs = nowMs();
+        parent.onServed();
         view.restore(snapshot);
         recent.restartAt(view.tickIndex() + 1);
         noteProgress();
@@ -244,7 +216,7 @@ public final class TickLink implements Ticks {
 
     private void noteProgress() {
         advancedAtMs = nowMs();
-        silentParents = 0;
+        parent.onProgress();
     }
 
     private void noteIncarnation() {
@@ -252,65 +224,8 @@ public final class TickLink implements Ticks {
         submissions.setIncarnation(self == null ? null : self.incarnation());
     }
 
-    private void checkAgainAndAgain() {
-        check();
-        long gapMs = followingEagerly ? EAGER_CHECK_GAP_MS : Children.IDLE_PUSH_GAP_MS;
-        nextCheck = environment.loop().schedule(gapMs, this::checkAgainAndAgain);
-    }
-
-    /** Also call it when Raft names another leader, so that submissions find their way at once. */
-    public void check() {
-        long nowMs = nowMs();
-        long pushGapMs = view.roles().tickPeriodMs() + (followingEagerly ? 0 : 2 * Children.IDLE_PUSH_GAP_MS);
-        long patienceMs = (pushGapMs + PARENT_GRACE_MS) << Math.min(silentParents, MOST_PATIENCE_DOUBLINGS);
-        boolean silent = nowMs - Math.max(parentServedAtMs, followedSinceMs) > patienceMs;
-        if (silent) {
-            silentParents++;
-            parentChoice.giveUpOnParent();
-        }
-        String leader = leader();
-        String chosen = parentChoice.parent(leader);
-        boolean rerouted = !chosen.equals(parent) || !Objects.equals(leader, followedLeader);
-        parent = chosen;
-        followedLeader = leader;
-        if (silent || rerouted) {
-            followedSinceMs = nowMs;
-            heartbeat(true);
-        } else if (nowMs >= heartbeatAtMs) {
-            heartbeat(false);
-        }
-        submissions.resend(rerouted);
-    }
-
-    private void heartbeat(boolean rewind) {
-        if (reporter == null) {
-            return;
-        }
-        long nowMs = nowMs();
-        boolean eager = wantsEachTickAtOnce(nowMs);
-        if (eager && !followingEagerly) {
-            followedSinceMs = nowMs;
-        }
-        followingEagerly = eager;
-        heartbeatAtMs = nowMs + view.roles().reportPeriodMs() - EAGER_CHECK_GAP_MS;
-        if (rewind) {
-            rewoundAtMs = nowMs;
-        }
-        Member self = self();
-        NodeReport report = reporter.report(startId, self == null || self.standing() == Member.Standing.LOST);
-        messenger.send(parent, new FollowTicks(view.tickIndex() + 1, rewind, eager, report));
-    }
-
-    private boolean wantsEachTickAtOnce(long nowMs) {
-        Member self = self();
-        Roles roles = view.roles();
-        return self == null
-                || nowMs < eagerUntilMs
-                || roles.relays().isEmpty()
-                || roles.isOwner(self)
-                || roles.isRelay(self)
-                || view.voters().contains(self.address())
-                || children.anyIsEager();
+    private void sendUp(List<Envelope> envelopes) {
+        parent.send(new Upward(0, envelopes, List.of()));
     }
 
     private long nowMs() {

@@ -14,20 +14,16 @@ import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.WindowGrid;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.wire.ByteReader;
-import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.QueryPlan;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link WindowShard} for rows that come in order of time. It takes no notice of watermarks. */
@@ -180,69 +176,25 @@ public final class Shard implements WindowShard {
         return results.work.take();
     }
 
-    /** Each fold that has rows is written as the count and ids of its queries, then the length and bytes of its state. */
     @Override
     public Bytes checkpoint() {
         Invariants.check(!results.hasWindows(), "a checkpoint follows an advance");
-        ByteWriter out = new ByteWriter(lastCheckpointBytes + lastCheckpointBytes / 8);
-        ByteWriter state = new ByteWriter();
-        for (FoldState fold : folds.values()) {
-            if (fold.scheduledCount > 0) {
-                out.putUnsigned(fold.queries.size());
-                fold.queries.forEach(query -> out.putUnsigned(query.id));
-                state.truncate(0);
-                fold.write(state);
-                out.putBytes(state.view());
-            }
-        }
-        lastCheckpointBytes = out.size();
-        Map<Long, Long> faults = results.faults();
-        return ShardCheckpoint.CODEC.encode(new ShardCheckpoint(
-                closedThrough,
-                results.gaps.before(closedThrough),
-                results.stops(),
-                unbox(faults.keySet()),
-                unbox(faults.values()),
-                results.alarms.checkpoint(closedThrough),
-                out.view()));
+        Bytes states = ShardCheckpoint.writeFolds(folds.values(), lastCheckpointBytes + lastCheckpointBytes / 8);
+        lastCheckpointBytes = states.length();
+        return ShardCheckpoint.CODEC.encode(ShardCheckpoint.of(closedThrough, results, states));
     }
 
     @Override
     public void restore(Bytes bytes) {
         ShardCheckpoint checkpoint = ShardCheckpoint.CODEC.decode(bytes);
-        checkpoint.gaps().forEach(results.gaps::add);
-        for (QueryStop stop : checkpoint.stops()) {
-            ifKnown(stop.queryId(), query -> results.stop(query, stop.at(), stop.message()));
-        }
-        for (int i = 0; i < checkpoint.faults().length; i++) {
-            long faults = checkpoint.faults()[i];
-            ifKnown(checkpoint.faultedQueryIds()[i], query -> results.addFaults(query, faults));
-        }
-        for (ByteReader in = new ByteReader(checkpoint.folds()); in.remaining() > 0; ) {
-            restoreFold(in, checkpoint.time());
-        }
+        checkpoint.restoreMishaps(results, queries);
+        checkpoint.forEachFold(queries, (fold, state) -> {
+            if (wake(fold, checkpoint.time())) {
+                fold.read(new ByteReader(state));
+            }
+        });
         results.alarms.restore(checkpoint.alarms(), checkpoint.time());
         closeThrough(checkpoint.time());
-    }
-
-    private void restoreFold(ByteReader in, long time) {
-        FoldState fold = null;
-        for (int left = in.getCount(); left > 0; left--) {
-            StandingQuery query = queries.get(in.getUnsigned());
-            fold = query != null ? query.fold : fold;
-        }
-        Bytes state = in.getBytes();
-        if (fold != null && wake(fold, time)) {
-            fold.read(new ByteReader(state));
-        }
-    }
-
-    private void ifKnown(long queryId, Consumer<StandingQuery> action) {
-        Optional.ofNullable(queries.get(queryId)).ifPresent(action);
-    }
-
-    private static long[] unbox(Collection<Long> values) {
-        return values.stream().mapToLong(Long::longValue).toArray();
     }
 
     private void merge(PartialEntry entry, FoldState fold, long time) {

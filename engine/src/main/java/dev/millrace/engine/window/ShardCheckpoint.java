@@ -2,14 +2,21 @@ package dev.millrace.engine.window;
 
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.time.Gap;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
 
 /**
  * A shard's state between two epochs.
  *
  * @param faults the count for each of {@code faultedQueryIds}
+ * @param folds for each fold that has rows: the count and ids of its queries, then the length and bytes of its state
  */
 record ShardCheckpoint(
         long time,
@@ -20,4 +27,67 @@ record ShardCheckpoint(
         Alarms.Saved alarms,
         Bytes folds) {
     static final Codec<ShardCheckpoint> CODEC = Codec.of(ShardCheckpoint.class);
+
+    static ShardCheckpoint of(long time, Results results, Bytes folds) {
+        Map<Long, Long> faults = results.faults();
+        return new ShardCheckpoint(
+                time,
+                results.gaps.before(time),
+                results.stops(),
+                unbox(faults.keySet()),
+                unbox(faults.values()),
+                results.alarms.checkpoint(time),
+                folds);
+    }
+
+    static Bytes writeFolds(Collection<FoldState> folds, int expectedBytes) {
+        ByteWriter out = new ByteWriter(expectedBytes);
+        ByteWriter state = new ByteWriter();
+        for (FoldState fold : folds) {
+            if (fold.scheduledCount > 0) {
+                out.putUnsigned(fold.queries.size());
+                fold.queries.forEach(query -> out.putUnsigned(query.id));
+                state.truncate(0);
+                fold.write(state);
+                out.putBytes(state.view());
+            }
+        }
+        return out.view();
+    }
+
+    /** Restores the gaps, and the stops and faults of the queries that the shard still has. */
+    void restoreMishaps(Results results, Long2ObjectMap<StandingQuery> queries) {
+        gaps.forEach(results.gaps::add);
+        for (QueryStop stop : stops) {
+            StandingQuery query = queries.get(stop.queryId());
+            if (query != null) {
+                results.stop(query, stop.at(), stop.message());
+            }
+        }
+        for (int i = 0; i < faults.length; i++) {
+            StandingQuery query = queries.get(faultedQueryIds[i]);
+            if (query != null) {
+                results.addFaults(query, faults[i]);
+            }
+        }
+    }
+
+    /** Gives each saved state with its fold, unless the shard has none of its queries left. */
+    void forEachFold(Long2ObjectMap<StandingQuery> queries, BiConsumer<FoldState, Bytes> action) {
+        for (ByteReader in = new ByteReader(folds); in.remaining() > 0; ) {
+            FoldState fold = null;
+            for (int left = in.getCount(); left > 0; left--) {
+                StandingQuery query = queries.get(in.getUnsigned());
+                fold = query != null ? query.fold : fold;
+            }
+            Bytes state = in.getBytes();
+            if (fold != null) {
+                action.accept(fold, state);
+            }
+        }
+    }
+
+    private static long[] unbox(Collection<Long> values) {
+        return values.stream().mapToLong(Long::longValue).toArray();
+    }
 }

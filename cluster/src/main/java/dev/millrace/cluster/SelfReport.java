@@ -1,0 +1,89 @@
+package dev.millrace.cluster;
+
+import dev.millrace.cluster.reserve.Reserve;
+import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.cluster.ticks.NodeReport;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** Gathers from a node's parts what it tells the leader about itself, and judges whether it is ready. */
+final class SelfReport {
+    private static final long FRESH_WITHIN_MS = 1000;
+
+    private final Environment environment;
+    private final String rack;
+    private final Parts parts;
+    private NodeReport.Health health = NodeReport.Health.UNKNOWN;
+
+    SelfReport(Environment environment, NodeOptions options, Parts parts) {
+        this.environment = environment;
+        this.parts = parts;
+        rack = Objects.requireNonNullElse(options.rack(), environment.address());
+    }
+
+    NodeReport make(long startId, boolean joining, Reserve reserve) {
+        health = measure(isReady(reserve));
+        parts.chronicle.onHealth(health);
+        return new NodeReport(
+                environment.address(),
+                rack,
+                startId,
+                joining,
+                parts.ticks.self() != null,
+                environment.clock().wallMs(),
+                parts.log.history().syncedThrough(),
+                reserve.service(),
+                environment.cpuCount(),
+                health);
+    }
+
+    /** As of the last report. */
+    NodeReport.Health health() {
+        return health;
+    }
+
+    boolean isReady(Reserve reserve) {
+        return reserve.isReady(this::isCaughtUp);
+    }
+
+    private boolean isCaughtUp() {
+        return parts.ticks.self() != null
+                && parts.ticks.silenceMs() < FRESH_WITHIN_MS
+                && (parts.consensus.isVoting() || !parts.ticks.view().voters().contains(environment.address()))
+                && parts.log.isCaughtUp()
+                && parts.tables.isCaughtUp()
+                && parts.shards.isCaughtUp();
+    }
+
+    private NodeReport.Health measure(boolean ready) {
+        List<ClusterStatus.StepCounts> steps = List.of(
+                parts.entrance.counts(),
+                parts.dispatcher.counts(),
+                new ClusterStatus.StepCounts("rerun", 0, 0, parts.reruns.rowsRun()),
+                parts.partials.counts(parts.combiner));
+        return new NodeReport.Health(
+                ready,
+                parts.log.auditedThrough(),
+                parts.tables.savedThrough(),
+                parts.log.copiesShort(),
+                Math.round(parts.dispatcher.waitMs()),
+                parts.log.recordsEntered(),
+                parts.log.requestsRefused() + parts.admission.requestsRefused(),
+                parts.messenger.framesSent(),
+                environment.clock().cpuMs(),
+                parts.messenger.recentPeers(),
+                parts.strain.strain(parts.admission.heaviestProducerRate(), parts.stalls.typicalMs()),
+                steps,
+                parts.delays.reportedCounts(),
+                parts.shards.progress(),
+                Stream.of(
+                                parts.log.problems(),
+                                parts.tables.problems(),
+                                parts.shards.problems(),
+                                parts.delivery.problems())
+                        .flatMap(List::stream)
+                        .toList());
+    }
+}

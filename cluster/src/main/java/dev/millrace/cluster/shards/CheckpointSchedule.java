@@ -1,0 +1,45 @@
+package dev.millrace.cluster.shards;
+
+/** When a shard takes a checkpoint. All its replicas choose the same times, unless one is asked for a fresh one. */
+final class CheckpointSchedule {
+    private static final long GAP_MS = 10_000;
+
+    /** Where a lane's epochs allow, checkpoints keep away from whole seconds, when most windows close. */
+    private static final long PHASE_MS = 600;
+
+    /** Partitions save in turn. All at once, they made every tenth second the slowest. */
+    private static final long STAGGER_MS = 1000;
+
+    /** A large state is saved less often, so that saving it stays a small share of the work. */
+    private static final long BYTES_PER_GAP = 32 << 20;
+
+    private final long phaseMs;
+    private long dueAt;
+    private long lastScheduledTime;
+    private long gapMs = GAP_MS;
+
+    CheckpointSchedule(int partition) {
+        phaseMs = PHASE_MS + partition * STAGGER_MS;
+    }
+
+    void hasten() {
+        dueAt = 0;
+    }
+
+    void onSize(int bytes) {
+        gapMs = GAP_MS * (1 + bytes / BYTES_PER_GAP);
+    }
+
+    /** Whether a shard that advances to this time must take a checkpoint there. If so, it counts as taken. */
+    boolean takeIfDue(long time, long cutTime) {
+        // The others may have saved out of turn. Until this replica follows, its disk could not carry the shard on.
+        boolean isCutPast = lastScheduledTime < cutTime && cutTime <= time;
+        if (time < dueAt && !isCutPast) {
+            return false;
+        }
+        // Only once in a gap, since replicas that answered each other's would never stop.
+        lastScheduledTime = time >= dueAt ? time : Long.MAX_VALUE;
+        dueAt = time - Math.floorMod(time - phaseMs, GAP_MS) + gapMs;
+        return true;
+    }
+}
