@@ -178,6 +178,31 @@ class AccessTest {
     }
 
     @Test
+    void ticksThatComeLateDoNotKeepARevokedTokenAlive() {
+        Session ana = user("ana", Role.READ);
+        String late = scene.machine(2).address();
+        for (int delayMs = 500; delayMs <= 6000; delayMs += 500) {
+            scene.world.network().setSlowLinks((from, to) -> to.equals(late), delayMs);
+            scene.world.runFor(1000);
+        }
+        scene.await(admit(0, FIRST).revokeToken("ana"));
+        scene.world.runFor(2100);
+
+        assertRefused(ana.stream("s"), ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void tokensWorkWhileTheLogsTimeCreeps() {
+        Session ana = user("ana", Role.READ);
+        scene.world.machines().forEach(machine -> machine.setClockErrorMs(-3_600_000));
+
+        for (int step = 0; step < 40; step++) {
+            scene.world.runFor(250);
+            assertThat(scene.await(ana.stream("s"))).isNotNull();
+        }
+    }
+
+    @Test
     void withNoLeaderARestartedNodeKnowsWhoMayDeclareAnotherLost() {
         Session first = admit(0, FIRST);
         assertRefused(first.revokeToken(first.caller().token()), ErrorCode.BAD_REQUEST);

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * finds no leader has no view, and must still know an administrator from a stranger.
  */
 final class KnownTokens implements Ticks.Listener {
-    /** A node that has had no tick for this long may have missed a revocation. */
+    /** A node whose newest tick is this old may have missed a revocation. */
     private static final long CURRENT_FOR_MS = 2000;
 
     private static final int FORMAT = 1;
@@ -33,6 +33,11 @@ final class KnownTokens implements Ticks.Listener {
     private final WorkQueue disk;
     private long tickIndex;
     private boolean loaded;
+
+    /** The steady clock less the log's time, as the promptest tick showed it. A tick that comes late does not move it. */
+    private long clockOffsetMs = Long.MAX_VALUE;
+
+    private boolean asking;
 
     /** These two are written on the loop. The map is null until the disk has been read. */
     private volatile @Nullable Map<String, Token> byHash;
@@ -74,13 +79,38 @@ final class KnownTokens implements Ticks.Listener {
         }
         // Until a tick admits this start of the node, the ticks may be old ones that are being replayed.
         if (loaded && ticks.self() != null) {
-            currentUntilMs = clock.steadyMs() + CURRENT_FOR_MS;
+            long offsetMs = clock.steadyMs() - tick.time();
+            setClockOffset(Math.min(clockOffsetMs, offsetMs));
+            if (offsetMs - clockOffsetMs > CURRENT_FOR_MS / 2) {
+                askForFreshTick();
+            }
         }
     }
 
     @Override
     public void onViewReplaced() {
         copyFromView();
+    }
+
+    /** Ticks also seem late when the log's time runs slow. One that was asked for is no older than the question. */
+    private void askForFreshTick() {
+        if (asking) {
+            return;
+        }
+        asking = true;
+        long askedAtMs = clock.steadyMs();
+        ticks.afterFreshTick(
+                () -> {
+                    asking = false;
+                    setClockOffset(
+                            Math.max(clockOffsetMs, askedAtMs - ticks.view().time()));
+                },
+                unanswered -> asking = false);
+    }
+
+    private void setClockOffset(long offsetMs) {
+        clockOffsetMs = offsetMs;
+        currentUntilMs = ticks.view().time() + offsetMs + CURRENT_FOR_MS;
     }
 
     private Saved read() {
