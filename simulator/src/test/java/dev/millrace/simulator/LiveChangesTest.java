@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.view.StatementResult;
+import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.records.Ack;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.text.RecordFormat;
@@ -115,6 +116,18 @@ class LiveChangesTest {
 
         assertThat(scene.results()).containsExactly(7L, 9L);
         assertThat(scene.lines).filteredOn(ResultLine.Ended.class::isInstance).hasSize(1);
+    }
+
+    @Test
+    void aNodeThatHasYetToHearOfADropDoesNotReadTheOldRecords() {
+        Scene scene = new Scene(3, "SELECT id FROM s");
+        scene.await(scene.ingest(0, 7, 1));
+        StreamInfo old = scene.await(scene.node(2).stream("s"));
+
+        scene.sql(0, "DROP STREAM s CASCADE");
+        assertThatThrownBy(() -> scene.await(scene.node(2).read(old, 0))).hasMessageContaining("no stream named s");
+        scene.sql(0, "CREATE STREAM s (other INT)");
+        assertThatThrownBy(() -> scene.await(scene.node(2).read(old, 0))).hasMessageContaining("a new stream");
     }
 
     /** A size of 0 gives an alert. */

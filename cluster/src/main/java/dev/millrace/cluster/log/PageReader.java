@@ -70,6 +70,10 @@ final class PageReader {
         }
 
         void start() {
+            if (!view.catalog().isLive(stream)) {
+                fail(dropped());
+                return;
+            }
             endOffset = view.nextOffset(stream.id());
             endTick = view.tickIndex();
             if (nextOffset >= endOffset) {
@@ -82,6 +86,14 @@ final class PageReader {
         void fail(MillraceException error) {
             reads--;
             reply.completeExceptionally(error);
+        }
+
+        /** The stream was looked up in an older view. If its name has been used again, it must not be called unknown. */
+        private MillraceException dropped() {
+            String name = stream.name().written();
+            return view.catalog().stream(stream.name()) == null
+                    ? new MillraceException(ErrorCode.UNKNOWN_STREAM, "there is no stream named " + name)
+                    : new MillraceException(ErrorCode.UNAVAILABLE, name + " was dropped, and now names a new stream");
         }
 
         private void search(long index, int stepsLeft) {
