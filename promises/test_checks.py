@@ -189,7 +189,7 @@ FORGERIES = [
     ("revoked_tokens_stay_revoked", _wrong_probe("revoked_tokens")),
     ("each_change_is_audited_once", lambda events: events["audit"][0].entries.pop()),
     ("each_change_is_audited_once", lambda events: events["audit"][0].entries[2].update(number=3)),
-    ("tail_keeps_trying", _adding("tail", code=3, complaints="")),
+    ("tail_keeps_trying", _adding("tail", code=3, printed=1, complaints="no node could be reached")),
     ("progress_comes_about_every_100_ms", _set("subscription", 0, lines=[[20 * beat, 3] for beat in range(60)])),
     ("everything_finishes", _set("run", 0, urls=["n", "silent"])),
 ]

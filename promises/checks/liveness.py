@@ -70,8 +70,10 @@ def a_cut_off_node_says_so(evidence):
 
 
 def tail_keeps_trying(evidence):
+    """Once any node has answered. Until then it takes its URLs to be wrong."""
     for tail in evidence.events["tail"]:
-        yield unless(tail.code < 0, lambda: f"tail exited with {tail.code}: {tail.complaints}")
+        kept = tail.code < 0 or not tail.printed and "no node could be reached" in tail.complaints
+        yield unless(kept, lambda: f"tail exited with {tail.code}: {tail.complaints}")
 
 
 def everything_finishes(evidence):
