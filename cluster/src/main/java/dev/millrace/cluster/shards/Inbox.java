@@ -18,6 +18,9 @@ final class Inbox {
     private final TreeMap<Long, Epoch> epochsByEnd = new TreeMap<>();
     private long closedThrough;
 
+    /** At least what the epochs hold. Adding up a thousand of them for each question would keep a replica behind. */
+    private long bytesAtMost;
+
     Inbox(int partition, long budgetBytes) {
         this.partition = partition;
         this.budgetBytes = budgetBytes;
@@ -27,13 +30,20 @@ final class Inbox {
     void offer(LanePartial partial) {
         long end = partial.epochEnd();
         if (end > closedThrough && takes(end)) {
-            epoch(end).offer(partial, partition);
+            Epoch epoch = epoch(end);
+            long before = epoch.heldBytes();
+            epoch.offer(partial, partition);
+            bytesAtMost += epoch.heldBytes() - before;
         }
     }
 
     /** Whether a partial would find room in the epoch with this end. */
     boolean takes(long end) {
-        return hasRoomBefore(end) || epochsByEnd.headMap(end).size() < ALWAYS_OPEN_EPOCHS;
+        return hasRoomBefore(end)
+                || epochsByEnd.headMap(end).keySet().stream()
+                                .limit(ALWAYS_OPEN_EPOCHS)
+                                .count()
+                        < ALWAYS_OPEN_EPOCHS;
     }
 
     Epoch epoch(long end) {
@@ -54,6 +64,7 @@ final class Inbox {
     Inbox reopenedAfter(long time) {
         Inbox reopened = new Inbox(partition, budgetBytes);
         epochsByEnd.tailMap(time, false).forEach((end, epoch) -> reopened.epochsByEnd.put(end, epoch.reopened()));
+        reopened.bytesAtMost = bytesAtMost;
         return reopened;
     }
 
@@ -62,10 +73,15 @@ final class Inbox {
      * or their reruns would be dropped and it would never gain on the present.
      */
     private boolean hasRoomBefore(long end) {
+        if (epochsByEnd.size() >= MOST_EPOCHS && !epochsByEnd.containsKey(end)) {
+            return false;
+        }
+        if (bytesAtMost < budgetBytes) {
+            return true;
+        }
         long earlierBytes = bytesIn(epochsByEnd.headMap(end, true));
-        return (epochsByEnd.size() < MOST_EPOCHS || epochsByEnd.containsKey(end))
-                && earlierBytes < budgetBytes
-                && earlierBytes + bytesIn(epochsByEnd.tailMap(end, false)) < 2 * budgetBytes;
+        bytesAtMost = earlierBytes + bytesIn(epochsByEnd.tailMap(end, false));
+        return earlierBytes < budgetBytes && bytesAtMost < 2 * budgetBytes;
     }
 
     private static long bytesIn(NavigableMap<Long, Epoch> epochs) {

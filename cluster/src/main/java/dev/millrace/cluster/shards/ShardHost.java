@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
@@ -30,6 +31,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps a {@link Replica} of each shard that the view gives this node, and feeds them ticks and partials. */
 public final class ShardHost implements Ticks.Listener {
+    /** Chasing gets a fifth of the loop at most. When much is missing, it would otherwise crowd out the reruns. */
+    private static final int REST_PER_CHASE = 4;
+
+    private static final long LONGEST_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private final Environment environment;
     private final Ticks ticks;
     private final Delivery delivery;
@@ -39,6 +45,7 @@ public final class ShardHost implements Ticks.Listener {
     private final Map<ShardId, Replica> replicas = new LinkedHashMap<>();
     private final CatchUp catchUp = new CatchUp();
     private long layoutVersion = -1;
+    private long chaseAtNanos = Long.MIN_VALUE;
 
     public ShardHost(
             Environment environment,
@@ -76,11 +83,8 @@ public final class ShardHost implements Ticks.Listener {
         if (self != null && layoutVersion != ticks.view().layoutVersion()) {
             followPlacement(self);
         }
-        for (Replica replica : replicas.values()) {
-            replica.onTick();
-            replica.chase(reruns);
-        }
-        reruns.askWhereDue();
+        replicas.values().forEach(Replica::onTick);
+        chaseUnlessResting();
     }
 
     public List<NodeReport.ShardProgress> progress() {
@@ -111,6 +115,16 @@ public final class ShardHost implements Ticks.Listener {
                 .filter(Objects::nonNull)
                 .distinct()
                 .toList();
+    }
+
+    private void chaseUnlessResting() {
+        long beganNanos = environment.clock().steadyNanos();
+        if (beganNanos >= chaseAtNanos) {
+            replicas.values().forEach(replica -> replica.chase(reruns));
+            reruns.askWhereDue();
+            long endedNanos = environment.clock().steadyNanos();
+            chaseAtNanos = endedNanos + Math.min(REST_PER_CHASE * (endedNanos - beganNanos), LONGEST_REST_NANOS);
+        }
     }
 
     private void offer(LanePartial partial) {
