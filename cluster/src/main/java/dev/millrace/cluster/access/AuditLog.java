@@ -7,20 +7,33 @@ import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.records.Limits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 
-/** Who changed what: the newest entries, as part of the voters' replicated state. */
+/**
+ * Who changed what, as part of the voters' replicated state. When it is full, the user who has the most loses the oldest, so
+ * a busy user cannot push out what the others did.
+ */
 public final class AuditLog {
     private static final int PAGE_CHARS = 256 << 10;
 
     private record Deed(String action, String subject) {}
 
-    private final ArrayDeque<AuditEntry> entries = new ArrayDeque<>();
+    private static final class Share {
+        final ArrayDeque<AuditEntry> entries = new ArrayDeque<>();
+        long chars;
+    }
+
+    private final NavigableMap<Long, AuditEntry> entries = new TreeMap<>();
+    private final Map<String, Share> sharesByUser = new TreeMap<>();
     private long chars;
 
     /** The view must have taken the changes. */
@@ -47,34 +60,54 @@ public final class AuditLog {
     public List<AuditEntry> page(long from) {
         List<AuditEntry> page = new ArrayList<>();
         long pageChars = 0;
-        for (AuditEntry entry : entries) {
-            if (entry.number() >= from && pageChars < PAGE_CHARS) {
-                page.add(entry);
-                pageChars += entry.chars();
+        for (AuditEntry entry : entries.tailMap(from, true).values()) {
+            if (pageChars >= PAGE_CHARS) {
+                break;
             }
+            page.add(entry);
+            pageChars += entry.chars();
         }
         return page;
     }
 
     public List<AuditEntry> snapshot() {
-        return List.copyOf(entries);
+        return List.copyOf(entries.values());
     }
 
     public void restore(List<AuditEntry> saved) {
         entries.clear();
+        sharesByUser.clear();
         chars = 0;
-        saved.forEach(this::append);
+        saved.forEach(this::keep);
     }
 
     private long nextNumber() {
-        return entries.isEmpty() ? 0 : entries.getLast().number() + 1;
+        return entries.isEmpty() ? 0 : entries.lastKey() + 1;
     }
 
+    /** Room is made first, so the newest entry is always kept, and the numbers go on from it. */
     private void append(AuditEntry entry) {
-        entries.add(entry);
+        while (chars > Limits.AUDIT_CHARS) {
+            forgetOldestOf(Collections.max(sharesByUser.values(), Comparator.comparingLong(share -> share.chars)));
+        }
+        keep(entry);
+    }
+
+    private void keep(AuditEntry entry) {
+        Share share = sharesByUser.computeIfAbsent(entry.user(), user -> new Share());
+        share.entries.add(entry);
+        share.chars += entry.chars();
+        entries.put(entry.number(), entry);
         chars += entry.chars();
-        while (chars > Limits.AUDIT_CHARS && entries.size() > 1) {
-            chars -= entries.remove().chars();
+    }
+
+    private void forgetOldestOf(Share share) {
+        AuditEntry oldest = share.entries.remove();
+        share.chars -= oldest.chars();
+        entries.remove(oldest.number());
+        chars -= oldest.chars();
+        if (share.entries.isEmpty()) {
+            sharesByUser.remove(oldest.user());
         }
     }
 
