@@ -30,6 +30,12 @@ public interface WindowShard {
     void gap(Gap gap);
 
     /**
+     * Some of the stream's records that were accepted at this time are in no partial. Every window that they could have been in is
+     * treated as if it had a gap. Every earlier epoch with records has been advanced past, and theirs has not.
+     */
+    void markLoss(int streamId, long acceptedAt);
+
+    /**
      * The tick with this time moved a watermark that follows the data. Like any change, it comes in the log's order. Such
      * queries are in {@link Lane#LONG_PANES}, and such alarms on records in {@link Lane#ALERTS}.
      */

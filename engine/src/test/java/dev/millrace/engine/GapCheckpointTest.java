@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.engine.time.Gap;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -12,6 +13,23 @@ final class GapCheckpointTest {
 
     @Test
     void aRestoredShardStillMarksTheWindowsOfAnEarlierGap() {
+        assertFirstTwoWindowsMarked(shard -> shard.gap(new Gap(START + 500, START + 2500)));
+    }
+
+    @Test
+    void aLossMarksTheWindowsThatHoldItsInstant() {
+        assertFirstTwoWindowsMarked(shard -> shard.markLoss(0, START + 2999));
+    }
+
+    @Test
+    void aLossAtTheStartOfAGapDoesNotShortenIt() {
+        assertFirstTwoWindowsMarked(shard -> {
+            shard.gap(new Gap(START + 500, START + 2500));
+            shard.markLoss(0, START + 500);
+        });
+    }
+
+    private static void assertFirstTwoWindowsMarked(Consumer<WindowShard> mishap) {
         TestStream stream = TestStream.of(0, "n BIGINT");
         RegisteredQuery query =
                 stream.query(0, START, 1, "SELECT COUNT(*)" + TestStream.hop(1000, 4000) + "GROUP BY window_end");
@@ -29,7 +47,7 @@ final class GapCheckpointTest {
                 List.of(fold));
         WindowShard first = Engine.newShard(query.lane());
         first.add(query);
-        first.gap(new Gap(START + 500, START + 2500));
+        mishap.accept(first);
         first.merge(START + 4000, fold.finish().get(0));
         first.advanceTo(START + 4000);
 

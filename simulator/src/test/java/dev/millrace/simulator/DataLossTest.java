@@ -8,8 +8,11 @@ import dev.millrace.cluster.view.Member;
 import dev.millrace.records.Ack;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
+import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.world.FakeDisk;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -42,10 +45,7 @@ class DataLossTest {
         scene.world.runFor(11_000);
         Ack lost = scene.await(scene.ingest(0, 2, 1));
         scene.world.runFor(100);
-        for (Host host : scene.fleet.hosts()) {
-            host.machine().kill();
-            host.machine().disk().deleteAll("batches/");
-        }
+        killAllAndDeleteBatches();
         scene.world.runFor(2000);
 
         scene.subscribe(1);
@@ -71,6 +71,49 @@ class DataLossTest {
 
         assertThat(scene.results()).containsExactly(1L, 3L);
         assertThat(scene.await(scene.node(0).status()).ready()).isTrue();
+    }
+
+    @Test
+    void theWindowsThatAnAcceptedLossMayHaveTouchedAreMarked() {
+        // On measured time, the outage itself marks nothing.
+        scene.sql(0, """
+                CREATE STREAM m (ts TIMESTAMP, WATERMARK FOR ts AS accepted_at - INTERVAL '40' SECOND) WITH (max_ahead = '2 seconds');
+                CREATE QUERY counts AS SELECT COUNT(*) AS n FROM TUMBLE(m, ts, INTERVAL '1' SECOND) GROUP BY window_end""");
+        scene.world.runFor(11_000);
+        long lostAt = scene.await(scene.ingest(0, 1, 1)).acceptedAt();
+        sendStamp(lostAt);
+        scene.world.runFor(100);
+        killAllAndDeleteBatches();
+        scene.world.runFor(10_000);
+
+        scene.await(scene.node(2).acceptLoss());
+        scene.world.runFor(3000);
+        sendStamp(lostAt);
+        sendStamp(lostAt + 5000);
+        // The mark must outlast a checkpoint and a restart.
+        scene.world.runFor(11_000);
+        scene.fleet.hosts().forEach(host -> host.machine().kill());
+        scene.world.runFor(25_000);
+        scene.subscribe(1, "counts");
+        scene.world.runFor(1000);
+
+        assertThat(scene.results()).containsExactly(1L, 1L);
+        assertThat(scene.lines)
+                .filteredOn(ResultLine.Window.class::isInstance)
+                .extracting(line -> ((ResultLine.Window) line).gap())
+                .containsExactly(true, false);
+    }
+
+    private void sendStamp(long stamp) {
+        Bytes body = Bytes.of(("ts\n" + stamp).getBytes(StandardCharsets.UTF_8));
+        scene.await(scene.node(0).ingest("m", RecordFormat.CSV, body, null));
+    }
+
+    private void killAllAndDeleteBatches() {
+        for (Host host : scene.fleet.hosts()) {
+            host.machine().kill();
+            host.machine().disk().deleteAll("batches/");
+        }
     }
 
     @Test

@@ -2,6 +2,8 @@ package dev.millrace.cluster.coverage;
 
 import dev.millrace.records.Invariants;
 import dev.millrace.records.wire.Bytes;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -15,10 +17,11 @@ public final class Epoch {
     /** Spares beyond this many for each batch add nothing but memory. */
     private static final int SPARES_PER_BATCH = 4;
 
-    private record Piece(long[] covered, Bytes bytes, long newestTickIndex) {}
+    private record Piece(long[] covered, long[] lost, Bytes bytes, long newestTickIndex) {}
 
     private final List<BatchRef> expected = new ArrayList<>();
     private final LongSet covered = new LongOpenHashSet();
+    private final LongList lost = new LongArrayList();
     private final List<Piece> unmerged = new ArrayList<>();
     private final List<Piece> spares = new ArrayList<>();
     private long heldBytes;
@@ -29,7 +32,8 @@ public final class Epoch {
 
     /** Takes the partial whole, or not at all if it overlaps what has been taken. */
     public void offer(LanePartial partial, int partition) {
-        Piece piece = new Piece(partial.covered(), partial.pieces().get(partition), partial.newestTickIndex());
+        Piece piece = new Piece(
+                partial.covered(), partial.lost(), partial.pieces().get(partition), partial.newestTickIndex());
         if (overlaps(piece, covered)) {
             return;
         }
@@ -90,6 +94,13 @@ public final class Epoch {
         });
     }
 
+    /** The batches that the accepted partials cover without their records. */
+    public List<BatchRef> lost() {
+        return lost.isEmpty()
+                ? List.of()
+                : expected.stream().filter(batch -> lost.contains(batch.key())).toList();
+    }
+
     /** A new account with only the partials that have not been handed over. */
     public Epoch reopened() {
         Epoch reopened = new Epoch();
@@ -107,6 +118,7 @@ public final class Epoch {
         for (long key : piece.covered()) {
             covered.add(key);
         }
+        lost.addElements(lost.size(), piece.lost());
         unmerged.add(piece);
     }
 

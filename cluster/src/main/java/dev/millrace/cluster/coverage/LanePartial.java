@@ -11,12 +11,13 @@ import java.util.List;
  * What some batches of one epoch add to a lane's windows.
  *
  * @param covered the keys of those batches
+ * @param lost the keys of those among them whose loss was accepted, and which so added nothing
  * @param spare it is a rerun or a hedge, which a shard keeps aside in case the first run arrives after all
  * @param partitionMask a bit for each partition that it speaks for
  * @param pieces by partition; one is empty if nothing matched, or if its bit is not set
  */
 public record LanePartial(
-        Lane lane, long epochEnd, long[] covered, boolean spare, int partitionMask, List<Bytes> pieces) {
+        Lane lane, long epochEnd, long[] covered, long[] lost, boolean spare, int partitionMask, List<Bytes> pieces) {
     public static final int ALL_PARTITIONS = (1 << ClusterView.PARTITIONS) - 1;
 
     public boolean speaksFor(int partition) {
@@ -28,11 +29,11 @@ public record LanePartial(
         for (int partition = 0; partition < pieces.size(); partition++) {
             wanted.add((wantedMask & 1 << partition) != 0 ? pieces.get(partition) : Bytes.EMPTY);
         }
-        return new LanePartial(lane, epochEnd, covered, spare, partitionMask & wantedMask, wanted);
+        return new LanePartial(lane, epochEnd, covered, lost, spare, partitionMask & wantedMask, wanted);
     }
 
     public LanePartial asSpare() {
-        return new LanePartial(lane, epochEnd, covered, true, partitionMask, pieces);
+        return new LanePartial(lane, epochEnd, covered, lost, true, partitionMask, pieces);
     }
 
     public long byteCount() {

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,7 @@ final class Folder {
         final Lane lane;
         final long epochEnd;
         final LongArrayList covered = new LongArrayList();
+        final LongArrayList lost = new LongArrayList();
         private MegaGraph.@Nullable Fold fold;
 
         OpenPartial(Lane lane, long epochEnd) {
@@ -50,6 +52,7 @@ final class Folder {
                     lane,
                     epochEnd,
                     covered.toLongArray(),
+                    lost.toLongArray(),
                     spare,
                     LanePartial.ALL_PARTITIONS,
                     in(graph).finish());
@@ -145,13 +148,20 @@ final class Folder {
                     for (int partition = 0; partition < ClusterView.PARTITIONS; partition++) {
                         pieces.add(combine(partials, partition));
                     }
-                    long[] covered = partials.stream()
-                            .flatMapToLong(partial -> Arrays.stream(partial.covered()))
-                            .toArray();
                     return new LanePartial(
-                            first.lane(), first.epochEnd(), covered, false, LanePartial.ALL_PARTITIONS, pieces);
+                            first.lane(),
+                            first.epochEnd(),
+                            keysIn(partials, LanePartial::covered),
+                            keysIn(partials, LanePartial::lost),
+                            false,
+                            LanePartial.ALL_PARTITIONS,
+                            pieces);
                 },
                 then);
+    }
+
+    private static long[] keysIn(List<LanePartial> partials, Function<LanePartial, long[]> keys) {
+        return partials.stream().map(keys).flatMapToLong(Arrays::stream).toArray();
     }
 
     private Bytes combine(List<LanePartial> partials, int partition) {
@@ -178,7 +188,9 @@ final class Folder {
                     into.add(partial);
                 }
             }
-            if (!batch.isWrittenOff()) {
+            if (batch.isWrittenOff()) {
+                into.forEach(partial -> partial.lost.add(batch.ref().key()));
+            } else {
                 steps.add(new Step(
                         batch.toLoggedRows(catalog),
                         Objects.requireNonNull(remit.tables().joinedTo(batch.ref())),

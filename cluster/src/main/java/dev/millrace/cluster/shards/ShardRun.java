@@ -259,6 +259,9 @@ final class ShardRun {
         if (covered || shard.lane().hasWindows()) {
             epoch.drainAccepted(nextTickIndex, partial -> windows.merge(end, partial));
         }
+        if (covered && shard.lane().hasWindows()) {
+            epoch.lost().forEach(windows::markLoss);
+        }
         return covered && advanceIfLater(end);
     }
 

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.shards;
 
+import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.overview.QueryTally;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.WorkQueue;
@@ -72,6 +73,10 @@ final class Windows {
 
     void gap(Gap gap) {
         step(() -> shard.gap(gap));
+    }
+
+    void markLoss(BatchRef batch) {
+        step(() -> shard.markLoss(batch.batch().streamId(), batch.acceptedAt()));
     }
 
     void moveWatermark(Change.WatermarkMoved moved) {

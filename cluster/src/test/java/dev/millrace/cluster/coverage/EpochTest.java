@@ -87,7 +87,13 @@ class EpochTest {
         long[] covered =
                 ticks.chars().mapToLong(digit -> batch(digit - '0').key()).toArray();
         return new LanePartial(
-                Lane.ALERTS, 0, covered, false, 1, List.of(Bytes.of(ticks.getBytes(StandardCharsets.UTF_8))));
+                Lane.ALERTS,
+                0,
+                covered,
+                new long[0],
+                false,
+                1,
+                List.of(Bytes.of(ticks.getBytes(StandardCharsets.UTF_8))));
     }
 
     private static BatchRef batch(int tick) {

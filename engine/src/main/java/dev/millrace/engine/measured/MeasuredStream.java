@@ -8,6 +8,7 @@ import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.ResultBlock;
 import dev.millrace.engine.WindowNote;
 import dev.millrace.engine.sharing.PartialEntry;
+import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.window.Shard;
 import dev.millrace.engine.window.WindowLimits;
 import dev.millrace.records.Watermark;
@@ -104,6 +105,14 @@ final class MeasuredStream {
 
     void moveWatermark(long time, long to) {
         moves.put(time, to);
+    }
+
+    /** The lost stamps are unknown, so this marks every open window that a row which was not late could have reached. */
+    void markLoss(long acceptedAt, BlockBuilder out) {
+        // A checkpoint keeps only the gaps that began before the inner shard's time, which it lacks until its first
+        // advance.
+        release(watermark, acceptedAt, out);
+        inner.markWindows(new Gap(Long.MIN_VALUE, acceptedAt + rule.maxAheadMs() + 1));
     }
 
     boolean isEmpty() {

@@ -75,6 +75,16 @@ public final class TwoClockShard implements WindowShard {
     }
 
     @Override
+    public void markLoss(int streamId, long acceptedAt) {
+        onArrival.markLoss(streamId, acceptedAt);
+        advanceMeasured(lane.epochStart(acceptedAt));
+        MeasuredStream stream = streams.get(streamId);
+        if (stream != null) {
+            stream.markLoss(acceptedAt, placed);
+        }
+    }
+
+    @Override
     public void moveWatermark(int streamId, long time, long watermark) {
         onArrival.moveWatermark(streamId, time, watermark);
         MeasuredStream stream = streams.get(streamId);

@@ -3,15 +3,21 @@ package dev.millrace.engine.time;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** The gaps that can still touch a window. Windows close in order, so of those that have begun only the last matters. */
 public final class Gaps {
     private final NavigableMap<Long, Gap> byStart = new TreeMap<>();
 
-    /** A gap may be added again. */
+    /** A gap may be added again. Those that overlap become one. */
     public void add(Gap gap) {
-        byStart.put(gap.from(), gap);
+        Gap whole = gap;
+        while (overlap(whole.from(), whole.to())) {
+            Gap other = Objects.requireNonNull(byStart.remove(byStart.lowerKey(whole.to())));
+            whole = new Gap(Math.min(whole.from(), other.from()), Math.max(whole.to(), other.to()));
+        }
+        byStart.put(whole.from(), whole);
     }
 
     /** Whether a gap shares an instant with {@code [start, end)}. */

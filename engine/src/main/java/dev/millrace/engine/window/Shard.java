@@ -94,6 +94,16 @@ public final class Shard implements WindowShard {
     }
 
     @Override
+    public void markLoss(int streamId, long acceptedAt) {
+        markWindows(new Gap(acceptedAt, acceptedAt + 1));
+    }
+
+    /** Unlike {@link #gap}, this does not stop the alarms' clock. */
+    public void markWindows(Gap gap) {
+        results.gaps.add(gap);
+    }
+
+    @Override
     public void moveWatermark(int streamId, long time, long watermark) {
         results.alarms.moveWatermark(streamId, time, watermark, closedThrough);
     }
