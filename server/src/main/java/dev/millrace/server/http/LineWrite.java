@@ -2,6 +2,7 @@ package dev.millrace.server.http;
 
 import dev.millrace.cluster.access.Session;
 import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.records.ColumnType;
 import dev.millrace.records.Condition;
 import dev.millrace.records.EncodedRows;
 import dev.millrace.records.ErrorCode;
@@ -37,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 final class LineWrite {
     private static final String SOURCE = "line protocol";
 
+    /** A clock that is this near to the log's is not worth reading a body again for. */
+    private static final long CLOCK_TOLERANCE_MS = 250;
+
     /** Up to this size, a body takes less time to read than to hand to another thread. */
     private static final int BYTES_ON_CONNECTION_THREAD = 8 << 10;
 
@@ -48,6 +52,7 @@ final class LineWrite {
     private final Bytes body;
     private final Precision precision;
     private final Executor thread;
+    private final long arrivedAt = System.currentTimeMillis();
     private final Map<String, StreamInfo> streams = new ConcurrentHashMap<>();
     private Set<String> measurements = Set.of();
     private volatile boolean partlyApplied;
@@ -63,7 +68,7 @@ final class LineWrite {
     CompletableFuture<Integer> run() {
         return CompletableFuture.runAsync(() -> measurements = LineProtocol.measurementsIn(body), thread)
                 .thenCompose(found -> lookUpStreams())
-                .thenApplyAsync(found -> sort(), thread)
+                .thenApplyAsync(found -> sort(arrivedAt), thread)
                 .thenCompose(this::confirmed)
                 .thenComposeAsync(this::send, thread);
     }
@@ -81,21 +86,31 @@ final class LineWrite {
                         })));
     }
 
-    private Sorted sort() {
+    private Sorted sort(long nowMs) {
         Map<String, Target> targets = new HashMap<>();
         streams.forEach((name, stream) -> targets.put(name, new Target(stream.name(), stream.schema())));
-        return LineProtocol.sort(body, targets, precision, System.currentTimeMillis(), SOURCE);
+        return LineProtocol.sort(body, targets, precision, nowMs, SOURCE);
     }
 
-    /** A row may be bad only because this node has yet to hear of a new column. By its next tick, it has. */
+    /**
+     * A row may be bad only because this node has yet to hear of a new column, and a point may have got its time from a wrong
+     * clock. The next tick shows both.
+     */
     private CompletableFuture<Sorted> confirmed(Sorted sorted) {
-        if (sorted.rejected().isEmpty() || streams.isEmpty()) {
+        boolean usedClock = !sorted.stamped()
+                && streams.values().stream()
+                        .anyMatch(stream -> stream.schema().types().contains(ColumnType.TIMESTAMP));
+        if (streams.isEmpty() || (sorted.rejected().isEmpty() && !usedClock)) {
             return CompletableFuture.completedFuture(sorted);
         }
         Map<String, StreamInfo> before = Map.copyOf(streams);
         return SourceEndpoints.ask(node, streams.keySet().iterator().next(), SOURCE)
-                .thenCompose(tick -> lookUpStreams())
-                .thenApplyAsync(found -> streams.equals(before) ? sorted : sort(), thread);
+                .thenCompose(tick -> lookUpStreams().thenApply(found -> tick.acceptedAt()))
+                .thenApplyAsync(
+                        logTime -> streams.equals(before) && Math.abs(logTime - arrivedAt) <= CLOCK_TOLERANCE_MS
+                                ? sorted
+                                : sort(logTime),
+                        thread);
     }
 
     /** The rejected rows go first. Otherwise a resend could find them good after an ALTER, in a part that counts as sent. */

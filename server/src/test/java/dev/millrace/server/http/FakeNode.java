@@ -74,6 +74,7 @@ final class FakeNode implements Session, Gate {
 
     final Queue<Token> tokens = new ConcurrentLinkedQueue<>();
 
+    volatile Schema schema = SCHEMA;
     volatile boolean ready = true;
     volatile Caller caller = Caller.ANYONE;
     volatile CompletableFuture<Session> admission = completedFuture(this);
@@ -90,7 +91,7 @@ final class FakeNode implements Session, Gate {
     @Override
     public CompletableFuture<StreamInfo> stream(String name) {
         return name.equals("s")
-                ? completedFuture(new StreamInfo(1, Name.unquoted("S"), SCHEMA, 0, 1000))
+                ? completedFuture(new StreamInfo(1, Name.unquoted("S"), schema, 0, 1000))
                 : failedFuture(new MillraceException(ErrorCode.UNKNOWN_STREAM, "no stream " + name));
     }
 
