@@ -93,7 +93,7 @@ def bad_requests_are_refused(target):
     for parameters in ["from=-1", "from=x", "from=99999999999999999999", "limit=-1", "form=1"]:
         yield refused(parameters, target.call("GET", f"{path}?{parameters}"), 400)
     for method, unknown in [
-        ("GET", "/"),
+        ("GET", "/nowhere"),
         ("DELETE", path),
         ("GET", "/v1/streams/nope"),
         ("POST", "/v1/nodes/nope:1/drain"),
