@@ -20,9 +20,11 @@ medians moved by a third with it. So only large differences mean anything. Curre
 | Finding | Change | Effect |
 |---|---|---|
 | A node saw a request at most 40 ms before it was accepted, but the driver saw 71. Netty runs queued tasks for up to a second before it reads a socket, so requests lay unread while results were written | Event loops read after 1 ms of tasks | The table above. We had fixed this for the node's loop and the client, and forgotten the HTTP threads |
-| A record waited up to 20 ms for its tick | Ticks every 10 ms, while records flow and there are at most five nodes | 7 ms, for about 0.3 core. An idle cluster pays nothing |
+| A record waited up to 20 ms for its tick | Ticks every 10 ms, while records flow through at most five nodes, none with a backlog or only one core | 7 ms, for about 0.3 core. An idle cluster pays nothing |
 | At 20M/s, pauses of 240 to 360 ms. G1 grew the heap after each marking cycle, and touched the new pages inside the pause | `MinHeapFreeRatio=10`; batches leave the cache after 150 ms and not 400, so fewer are promoted | Those pauses fell to 5 to 28 ms, and a node from 2.7 to 1.8 GB |
 | On busy cores every folder joined, since jobs looked slow and a folder idled until the loop had heard of its last job. Twelve partials a second then made the cores busier | A folder holds up to 8 jobs, and another joins only for CPU time that one cannot give | At 12M/s: 3 partials and not 10, merging 190 and not 330 ms a second, the worst 5 s 321 ms and not 3,503 |
+| At 20M/s one second in ten was far worse. We blamed the storm's move to a new region, which has the same period. It was the checkpoints: all 24 at once, and then the cut had the log's writer unlink 1.4 GB while syncs waited 300 ms | Partitions save a second apart, and a large file's last close is left to another thread | The worst 5 s at 20M/s from 4,799 to 237 ms |
+| In about one second of five, finishing partials took twice the CPU. A query that joined any ladder closed the entries of all 40, and the new ones hashed their groups | Only entries whose links have changed are closed | 21 to 34 ms in every second, where it had been up to 64 |
 | Each request woke the loop: 0.09 core a node | While requests keep coming, the loop looks for them each millisecond | 0.04 core |
 
 ## What did not
@@ -36,7 +38,8 @@ medians moved by a third with it. So only large differences mean anything. Curre
 | G1 on JDK 25 | 76 + 38 | 3.6 | the same |
 | Generational ZGC on JDK 25 | 86 + 44 | 4.0 | the same |
 
-A niceness of 0, 10 or 12 for computing threads, in place of 5, made no difference that the noise did not hide.
+Keeping a range of keys until it is 32 times too sparse, and not 8, changed nothing. Adding folders sooner, at half a core each, made one run at 25M/s
+far worse, though the box was busier too. A niceness of 0, 10 or 12 for computing threads, in place of 5, made no difference that the noise did not hide.
 
 We guessed that pauses made the tail, and so expected ZGC to win. They add 5 to 10 ms. A trace of every task showed the real cause: a
 close that needs 5 to 8 ms of CPU took 10 to 30 ms, waiting for a core.

@@ -41,9 +41,6 @@ abstract class FoldTable {
 
     private long[] filterFaults = LongArrays.EMPTY_ARRAY;
 
-    /** The entries before this one take no more rows. */
-    private int firstOpenEntry;
-
     FoldTable(Template template) {
         this.template = template;
     }
@@ -94,17 +91,19 @@ abstract class FoldTable {
 
     /** The fold's later matches go to a new entry. */
     final void closeEntry(int slot) {
-        if (entriesOfSlots()[slot] != NO_ENTRY && template.isOnLadder(slot)) {
-            closeEveryEntry();
-        }
+        boolean isFed = entriesOfSlots()[slot] != NO_ENTRY && template.isOnLadder(slot);
         entryOfSlot[slot] = NO_ENTRY;
+        if (isFed) {
+            closeMislinkedEntries();
+        }
     }
 
     /** Writes each entry to its partition's partial, and is then as new. */
     final void drainTo(ByteWriter[] partials, FoldWorkspace work) {
-        closeEveryEntry();
+
         // An entry is opened after the looser one that it feeds.
         for (int entry = entryCount - 1; entry >= 0; entry--) {
+            entryOfSlot[slots[entry]] = NO_ENTRY;
             Bytes body = drain(entry, looserEntries[entry], work);
             if (looserEntries[entry] != NO_ENTRY) {
                 rowFaults[looserEntries[entry]] += rowFaults[entry];
@@ -116,7 +115,6 @@ abstract class FoldTable {
         }
         clear();
         entryCount = 0;
-        firstOpenEntry = 0;
     }
 
     /** The keys or outputs of the rows. */
@@ -134,21 +132,29 @@ abstract class FoldTable {
         return work.evaluator.evaluate(expr, block.batch, rows, count, (at, found) -> rowFaults[entries[at]] += found);
     }
 
-    private void closeEveryEntry() {
-        for (; firstOpenEntry < entryCount; firstOpenEntry++) {
-            entryOfSlot[slots[firstOpenEntry]] = NO_ENTRY;
+    /** Closes those that would feed a closed entry, or one of another rung. Looser ones come first, so one pass does. */
+    private void closeMislinkedEntries() {
+        for (int entry = 0; entry < entryCount; entry++) {
+            int looser = template.looserThan(slots[entry]);
+            boolean linked = looser == MatchSink.NO_SLOT
+                    ? looserEntries[entry] == NO_ENTRY
+                    : looserEntries[entry] != NO_ENTRY && looserEntries[entry] == entryOfSlot[looser];
+            if (!linked && entryOfSlot[slots[entry]] == entry) {
+                entryOfSlot[slots[entry]] = NO_ENTRY;
+            }
         }
     }
 
     private int[] entriesOfSlots() {
-        if (ladderVersion != template.ladderVersion()) {
-            ladderVersion = template.ladderVersion();
-            closeEveryEntry();
-        }
+
         int known = entryOfSlot.length;
         if (known < template.folds.limit()) {
             entryOfSlot = IntArrays.grow(entryOfSlot, template.folds.limit());
             Arrays.fill(entryOfSlot, known, entryOfSlot.length, NO_ENTRY);
+        }
+        if (ladderVersion != template.ladderVersion()) {
+            ladderVersion = template.ladderVersion();
+            closeMislinkedEntries();
         }
         return entryOfSlot;
     }
