@@ -116,3 +116,25 @@ and 10,000 seeds have not been run on it.
 
 One check changed. A task that began during "no idle time" could run on for seconds after the faults ended, and was judged as healthy time.
 The calm now begins once such tasks have ended.
+
+### Rings in the tick tree
+
+At f3f4a27, 2 of seeds 1 to 10,000 failed, both on `Prompt`. They looked unrelated, but a trace of every message showed one cause.
+
+While ticks were stopped or slow, nodes went down their lists of parents, past the voters to the `--join` addresses, and came to follow each
+other in a ring. A former parent pushes for up to 1.5 s more, so ticks still entered the ring, each member was served by its own parent, and
+the cluster said that it was ready. When that push ended, the ring starved in a healthy cluster. Its members went further down their lists,
+where they found each other and drained nodes, and waited twice as long at each step.
+
+| Seed | Seen as | The ring | Without ticks | Worst window with the fix |
+|---|---|---|---|---|
+| 1332 | An alert 356 ms late | n6 and n8, fed by n5, with n7, n9 and n10 below them | The entry node n9, for 488 ms and then again | 16 ms |
+| 4778 | A heavy lane's window 760 ms late | n5, n9 and n8, fed by n11, with n12 and n13 below them | The subscriber's node n12, for 1,079 ms | 1 ms |
+
+The fix: when a stand-in that had been serving falls silent, the node asks its natural parent once, and only then goes on down the list. To
+keep each seed's course, it was put on f3f4a27 and switched on only when the calm began. The messages were the same until the ring starved,
+and then the starved nodes asked the leader. Both seeds also pass with the fix on from the start.
+
+**Not mended:** a ring can still form, and its members then go without ticks for one wait of about 160 ms. A depth in each run of ticks would
+expose a ring before it starves. That was not built, since it changes the wire format to save a wait that is within the promise.
+Seeds 1 to 400 pass on 3ab1252 with the fix. 10,000 have not been run on it.

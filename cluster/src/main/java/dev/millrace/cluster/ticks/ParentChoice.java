@@ -28,6 +28,7 @@ final class ParentChoice {
     private long candidatesVersion = -1;
     private @Nullable String sponsor;
     private int detours;
+    private boolean retryingNatural;
     private long detourEndsAtMs;
 
     ParentChoice(String self, List<String> seeds, Root root, ClusterView view, Clock clock) {
@@ -49,13 +50,13 @@ final class ParentChoice {
             candidatesVersion = view.layoutVersion();
             candidatesLeader = leader;
             if (previous.isEmpty() || !previous.get(0).equals(candidates.get(0))) {
-                detours = 0;
+                endDetour();
             }
         }
         if (detours > 0 && clock.steadyMs() >= detourEndsAtMs) {
-            detours = 0;
+            endDetour();
         }
-        return candidates.get(detours % candidates.size());
+        return candidates.get(retryingNatural ? 0 : detours % candidates.size());
     }
 
     /** A node that is worth asking first while the view is empty. */
@@ -66,10 +67,22 @@ final class ParentChoice {
 
     void endDetour() {
         detours = 0;
+        retryingNatural = false;
     }
 
-    void giveUpOnParent() {
-        detours++;
+    /**
+     * When a stand-in that had been serving falls silent, the natural parent is asked once before the next stand-in.
+     * Nodes on detours can follow each other in a ring, which works only while a former parent still pushes to one of
+     * them. They then starve together, and further down the list would mostly find each other.
+     */
+    void giveUpOnParent(boolean hadServed) {
+        if (retryingNatural) {
+            retryingNatural = false;
+            detours = hadServed ? 1 : detours;
+        } else {
+            retryingNatural = hadServed && detours > 0;
+            detours++;
+        }
         detourEndsAtMs = clock.steadyMs() + DETOUR_MS;
     }
 

@@ -117,7 +117,7 @@ final class ParentLink {
         boolean silent = nowMs - Math.max(servedAtMs, followedSinceMs) > patienceMs;
         if (silent) {
             silentParents++;
-            choice.giveUpOnParent();
+            choice.giveUpOnParent(servedAtMs > followedSinceMs);
         }
         String leader = ticks.leader();
         String chosen = choice.parent(leader);
