@@ -40,7 +40,15 @@ def judge(options):
 def run_limits(options):
     with LocalCluster(options.out / "cluster", options.nodes, options.port, options.secure) as cluster:
         chosen = [check for check in limits.CHECKS if check.__name__ in (options.only or [check.__name__])]
-        return checks.report((check.__name__, check(limits.Target(cluster.urls))) for check in chosen)
+        return checks.report((check.__name__, _cases(check, limits.Target(cluster.urls))) for check in chosen)
+
+
+def _cases(check, target):
+    """A check that cannot be set up is violated, and the others still run."""
+    try:
+        yield from check(target)
+    except AssertionError as complaint:
+        yield str(complaint)
 
 
 def parse_arguments():

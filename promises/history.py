@@ -47,6 +47,8 @@ class Recorder:
 
     def intern(self, text):
         """Gives a result line's number, and its content less the rows."""
+        if known := self._lines.get(text):  # Subscribers must not queue behind a long write.
+            return known
         with self._lock:
             if text not in self._lines:
                 content = json.loads(text)
