@@ -3,6 +3,7 @@ package dev.millrace.kafka;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.millrace.client.Window;
 import dev.millrace.records.text.JsonValues;
+import dev.millrace.records.text.WindowJson;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -33,16 +34,7 @@ record WindowMessages(String query, long end, List<byte[]> values, long bytes) {
     }
 
     private static void write(Window window, int row, JsonGenerator json) throws IOException {
-        json.writeStartObject();
-        json.writeStringField("query", window.query());
-        json.writeNumberField("window_start", window.start());
-        json.writeNumberField("window_end", window.end());
-        if (window.partial()) {
-            json.writeBooleanField("partial", true);
-        }
-        if (window.gap()) {
-            json.writeBooleanField("gap", true);
-        }
+        WindowJson.startWindow(window.query(), window.start(), window.end(), window.partial(), window.gap(), json);
         json.writeObjectFieldStart("row");
         List<String> columns = window.columns();
         for (int column = 0; column < columns.size(); column++) {

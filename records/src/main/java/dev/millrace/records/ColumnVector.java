@@ -36,4 +36,11 @@ public final class ColumnVector {
         }
         nulls[row] = true;
     }
+
+    /** Makes the first {@code count} of these rows NULL. */
+    public void setNulls(int[] rows, int count) {
+        for (int i = 0; i < count; i++) {
+            setNull(rows[i]);
+        }
+    }
 }

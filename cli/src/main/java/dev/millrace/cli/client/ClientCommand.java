@@ -1,6 +1,7 @@
 package dev.millrace.cli.client;
 
 import dev.millrace.cli.local.LocalCluster;
+import dev.millrace.cli.output.Terminal;
 import dev.millrace.cli.security.CredentialFlags;
 import dev.millrace.client.ClientOptions;
 import dev.millrace.client.MillraceClient;

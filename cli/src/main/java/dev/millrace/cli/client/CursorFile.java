@@ -1,6 +1,7 @@
 package dev.millrace.cli.client;
 
 import dev.millrace.cli.CommandFailure;
+import dev.millrace.cli.output.JsonText;
 import dev.millrace.client.Cursor;
 import dev.millrace.client.transport.Json;
 import dev.millrace.records.MillraceException;

@@ -1,6 +1,7 @@
 package dev.millrace.cli.client;
 
 import dev.millrace.cli.CommandFailure;
+import dev.millrace.cli.output.Terminal;
 import dev.millrace.client.MillraceClient;
 import dev.millrace.client.StatementResult;
 import picocli.CommandLine;

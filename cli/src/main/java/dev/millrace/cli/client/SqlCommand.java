@@ -1,6 +1,7 @@
 package dev.millrace.cli.client;
 
 import dev.millrace.cli.input.SqlText;
+import dev.millrace.cli.output.Terminal;
 import dev.millrace.client.MillraceClient;
 import java.io.IOException;
 import java.nio.file.Path;

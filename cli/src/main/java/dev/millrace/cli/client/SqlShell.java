@@ -1,5 +1,6 @@
 package dev.millrace.cli.client;
 
+import dev.millrace.cli.output.Terminal;
 import dev.millrace.records.MillraceException;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -1,5 +1,6 @@
 package dev.millrace.cli.client;
 
+import dev.millrace.cli.output.Terminal;
 import dev.millrace.client.Listing;
 import dev.millrace.client.StatementResult;
 import dev.millrace.records.ColumnType;

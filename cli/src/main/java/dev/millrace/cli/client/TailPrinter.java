@@ -1,5 +1,6 @@
 package dev.millrace.cli.client;
 
+import dev.millrace.cli.output.Terminal;
 import dev.millrace.client.Raised;
 import dev.millrace.client.Subscription;
 import dev.millrace.client.SubscriptionListener;

@@ -1,5 +1,6 @@
 package dev.millrace.cli.client;
 
+import dev.millrace.cli.output.Terminal;
 import dev.millrace.client.MillraceClient;
 import dev.millrace.client.transport.Json;
 import dev.millrace.cluster.access.Role;

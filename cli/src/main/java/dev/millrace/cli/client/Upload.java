@@ -8,11 +8,10 @@ import dev.millrace.records.Ack;
 import dev.millrace.records.Condition;
 import dev.millrace.records.EncodedRows;
 import dev.millrace.records.ErrorCode;
+import dev.millrace.records.Futures;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.wire.Bytes;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 
 /** Sends one file's parts to a stream. One request at a time keeps their order, and leaves only the last in doubt. */
 final class Upload {
@@ -50,7 +49,7 @@ final class Upload {
 
     void send(RecordFile.Part<EncodedRows> part) {
         if (resumption instanceof Resumption.None) {
-            count(await(producer.send(part.content())));
+            count(Futures.join(producer.send(part.content())));
         } else {
             sendUnlessTaken(part);
         }
@@ -109,7 +108,7 @@ final class Upload {
             if (error.code() != ErrorCode.POSITION_MOVED) {
                 throw error;
             }
-            stored = FilePosition.parse(await(client.position(stream, source)));
+            stored = FilePosition.parse(Futures.join(client.position(stream, source)));
             if (restarts && read.parts() == 1) {
                 move(rows, read);
                 return true;
@@ -121,7 +120,7 @@ final class Upload {
     }
 
     private void move(EncodedRows rows, FilePosition to) {
-        count(await(producer.send(rows, new Condition.Move(source, stored.text(), to.text()))));
+        count(Futures.join(producer.send(rows, new Condition.Move(source, stored.text(), to.text()))));
         stored = to;
     }
 
@@ -133,13 +132,5 @@ final class Upload {
         return new CommandFailure(
                 "this file has been sent before, in whole or part, and that part is now different. Nothing more was sent."
                         + " Give --restart to send it all");
-    }
-
-    private static <T> T await(CompletableFuture<T> reply) {
-        try {
-            return reply.join();
-        } catch (CompletionException failure) {
-            throw failure.getCause() instanceof MillraceException error ? error : failure;
-        }
     }
 }

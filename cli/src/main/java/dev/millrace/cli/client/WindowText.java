@@ -1,15 +1,18 @@
 package dev.millrace.cli.client;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.millrace.cli.output.JsonText;
+import dev.millrace.cli.output.Terminal;
 import dev.millrace.client.Raised;
 import dev.millrace.client.Window;
+import dev.millrace.records.text.WindowJson;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A window as {@code tail} prints it. */
-public final class WindowText {
+final class WindowText {
     private WindowText() {}
 
     /** One line for each row. Values are spelt as in JSON, so that the text "null" is not taken for NULL. */
@@ -37,30 +40,14 @@ public final class WindowText {
     /** The line that the HTTP API gives. */
     static String asJson(Window window) {
         return JsonText.of(out -> {
-            startWindow(window.query(), window.start(), window.end(), window.partial(), out);
-            if (window.gap()) {
-                out.writeBooleanField("gap", true);
-            }
+            WindowJson.startWindow(window.query(), window.start(), window.end(), window.partial(), window.gap(), out);
             endWithRows("rows", window.rows(), out);
         });
     }
 
-    public static void startWindow(String query, long start, long end, boolean partial, JsonGenerator out)
-            throws IOException {
-        out.writeStartObject();
-        out.writeStringField("query", query);
-        out.writeNumberField("window_start", start);
-        out.writeNumberField("window_end", end);
-        if (partial) {
-            out.writeBooleanField("partial", true);
-        }
-    }
-
     static String asJson(Raised raised) {
         return JsonText.of(out -> {
-            out.writeStartObject();
-            out.writeStringField("query", raised.query());
-            out.writeNumberField("as_of", raised.asOf());
+            WindowJson.startRaised(raised.query(), raised.asOf(), out);
             endWithRows("raised", raised.rows(), out);
         });
     }

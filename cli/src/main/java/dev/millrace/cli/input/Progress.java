@@ -1,6 +1,6 @@
 package dev.millrace.cli.input;
 
-import dev.millrace.cli.client.Terminal;
+import dev.millrace.cli.output.Terminal;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.util.Locale;

@@ -2,6 +2,7 @@ package dev.millrace.cli.input;
 
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.EncodedRows;
+import dev.millrace.records.Futures;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Schema;
 import dev.millrace.records.text.DateOrder;
@@ -20,7 +21,6 @@ import java.util.Deque;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
@@ -93,11 +93,7 @@ public final class RecordFile<T> implements AutoCloseable {
             return null;
         }
         line = ahead.element().firstLine;
-        try {
-            return ahead.remove().part.join();
-        } catch (CompletionException failure) {
-            throw failure.getCause() instanceof MillraceException error ? error : failure;
-        }
+        return Futures.join(ahead.remove().part);
     }
 
     /** The first line of the part that was last given, or refused. */

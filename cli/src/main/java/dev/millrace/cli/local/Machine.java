@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What this machine can spare. Where it does not say, as outside Linux, it is taken to have enough. */
-final class Machine {
+public final class Machine {
     /** A node that was just killed keeps its ports until its last thread has left the kernel. */
     private static final Duration PORT_PATIENCE = Duration.ofSeconds(2);
 
@@ -85,7 +85,7 @@ final class Machine {
         }
     }
 
-    static boolean isFree(InetSocketAddress socket) {
+    public static boolean isFree(InetSocketAddress socket) {
         try (ServerSocket probe = new ServerSocket()) {
             probe.setReuseAddress(true);
             probe.bind(socket);

@@ -1,9 +1,9 @@
 package dev.millrace.cli.run;
 
 import com.fasterxml.jackson.core.SerializableString;
-import dev.millrace.cli.client.JsonText;
-import dev.millrace.cli.client.WindowText;
+import dev.millrace.cli.output.JsonText;
 import dev.millrace.records.text.JsonValues;
+import dev.millrace.records.text.WindowJson;
 import dev.millrace.records.wire.ByteReader;
 import java.io.PrintWriter;
 
@@ -20,7 +20,8 @@ final class NdjsonOutput implements Output {
         SerializableString[] names =
                 JsonValues.fieldNames(window.shape().query().columnNames());
         out.print(JsonText.of(json -> {
-            WindowText.startWindow(window.shape().name(), window.start(), window.end(), window.partial(), json);
+            WindowJson.startWindow(
+                    window.shape().name(), window.start(), window.end(), window.partial(), /* gap= */ false, json);
             json.writeArrayFieldStart("rows");
             ByteReader values = new ByteReader(window.rows());
             for (int row = 0; row < window.rowCount(); row++) {

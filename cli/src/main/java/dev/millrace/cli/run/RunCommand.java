@@ -1,10 +1,10 @@
 package dev.millrace.cli.run;
 
 import dev.millrace.cli.CommandFailure;
-import dev.millrace.cli.client.Terminal;
 import dev.millrace.cli.input.InputFlags;
 import dev.millrace.cli.input.Progress;
 import dev.millrace.cli.input.SqlText;
+import dev.millrace.cli.output.Terminal;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;

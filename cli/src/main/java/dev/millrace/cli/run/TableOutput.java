@@ -1,6 +1,6 @@
 package dev.millrace.cli.run;
 
-import dev.millrace.cli.client.Terminal;
+import dev.millrace.cli.output.Terminal;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,8 +1,8 @@
 package dev.millrace.cli.run;
 
 import dev.millrace.cli.CommandFailure;
-import dev.millrace.cli.client.Terminal;
 import dev.millrace.cli.input.Progress;
+import dev.millrace.cli.output.Terminal;
 import dev.millrace.records.Watermark;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -6,7 +6,7 @@ import dev.millrace.bench.Settings;
 import dev.millrace.bench.scenario.DemoStorm;
 import dev.millrace.bench.scenario.Scenario;
 import dev.millrace.bench.workload.Load;
-import dev.millrace.cli.client.Terminal;
+import dev.millrace.cli.output.Terminal;
 import dev.millrace.records.text.RecordFormat;
 import java.util.List;
 import java.util.concurrent.Callable;

@@ -4,7 +4,7 @@ import dev.millrace.bench.LoadClock;
 import dev.millrace.bench.Pausable;
 import dev.millrace.bench.scenario.Scenario;
 import dev.millrace.cli.CommandFailure;
-import dev.millrace.cli.client.Terminal;
+import dev.millrace.cli.output.Terminal;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;

@@ -12,7 +12,7 @@ import dev.millrace.bench.scenario.PlainStorm;
 import dev.millrace.bench.scenario.Scenario;
 import dev.millrace.bench.workload.Load;
 import dev.millrace.cli.CommandFailure;
-import dev.millrace.cli.client.Terminal;
+import dev.millrace.cli.output.Terminal;
 import dev.millrace.cli.security.CredentialFlags;
 import dev.millrace.records.text.RecordFormat;
 import java.net.URI;

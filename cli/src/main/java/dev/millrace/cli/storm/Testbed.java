@@ -8,10 +8,11 @@ import dev.millrace.bench.Shares;
 import dev.millrace.bench.StormRun;
 import dev.millrace.cli.CommandFailure;
 import dev.millrace.cli.local.LocalCluster;
+import dev.millrace.cli.local.Machine;
 import dev.millrace.client.Credentials;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -150,10 +151,6 @@ final class Testbed implements AutoCloseable {
     }
 
     private static boolean isFree(int port) {
-        try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-            return socket.isBound();
-        } catch (IOException inUse) {
-            return false;
-        }
+        return Machine.isFree(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
     }
 }

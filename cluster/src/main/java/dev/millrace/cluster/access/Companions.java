@@ -2,12 +2,12 @@ package dev.millrace.cluster.access;
 
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.records.ErrorCode;
+import dev.millrace.records.Futures;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
 import dev.millrace.records.text.RejectedRows;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
@@ -37,7 +37,7 @@ final class Companions {
                         throw new MillraceException(
                                 ErrorCode.UNAVAILABLE, name.written() + " could not be created in time");
                     }
-                    throw new CompletionException(causeOf(failure));
+                    throw new CompletionException(Futures.causeOf(failure));
                 })
                 .thenCompose(created -> node.stream(name.key()));
     }
@@ -54,10 +54,6 @@ final class Companions {
     }
 
     private static boolean has(Throwable failure, ErrorCode code) {
-        return causeOf(failure) instanceof MillraceException refusal && refusal.code() == code;
-    }
-
-    private static Throwable causeOf(Throwable failure) {
-        return failure instanceof CompletionException ? Objects.requireNonNull(failure.getCause()) : failure;
+        return Futures.causeOf(failure) instanceof MillraceException refusal && refusal.code() == code;
     }
 }

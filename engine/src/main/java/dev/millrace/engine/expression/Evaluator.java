@@ -189,7 +189,7 @@ public final class Evaluator {
             openCount = Vectors.remove(known, knownCount, open, openCount);
             scratch.releaseTo(mark);
         }
-        Vectors.fillNulls(open, openCount, result);
+        result.setNulls(open, openCount);
     }
 
     private void nullIf(List<Expr> operands, ColumnBatch batch, int[] rows, int count, ColumnVector result) {
@@ -199,7 +199,7 @@ public final class Evaluator {
         int knownCount = Vectors.selectKnown(left, rows, count, equal, null);
         knownCount = Vectors.selectKnown(right, equal, knownCount, equal, null);
         Vectors.copy(left, rows, count, result);
-        Vectors.fillNulls(equal, Predicates.compare(Operator.EQUAL, left, right, equal, knownCount), result);
+        result.setNulls(equal, Predicates.compare(Operator.EQUAL, left, right, equal, knownCount));
     }
 
     private void concatenate(List<Expr> operands, ColumnBatch batch, int[] rows, int count, ColumnVector result) {

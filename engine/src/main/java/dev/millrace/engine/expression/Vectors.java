@@ -21,19 +21,13 @@ final class Vectors {
                 result.texts[rows[i]] = constant.value();
             }
         } else {
-            fillNulls(rows, count, result);
+            result.setNulls(rows, count);
         }
     }
 
     static void fillLongs(long value, int[] rows, int count, ColumnVector result) {
         for (int i = 0; i < count; i++) {
             result.longs[rows[i]] = value;
-        }
-    }
-
-    static void fillNulls(int[] rows, int count, ColumnVector result) {
-        for (int i = 0; i < count; i++) {
-            result.setNull(rows[i]);
         }
     }
 

@@ -1,8 +1,10 @@
 package dev.millrace.engine.group;
 
+import dev.millrace.engine.aggregate.CellLayout;
 import dev.millrace.engine.aggregate.Cells;
 import dev.millrace.engine.aggregate.OrderedLongs;
 import dev.millrace.records.ColumnVector;
+import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -52,6 +54,18 @@ class GroupRecords extends Cells {
         long prefix = words[group * stride];
         GroupKeys.PREFIX.set(scratch, 0, prefix);
         return new Bytes(scratch, 0, Long.BYTES - Long.numberOfTrailingZeros(prefix) / Byte.SIZE);
+    }
+
+    /** Writes all the keys, and then the cell that each record has at this word. */
+    final void writeKeysAndCells(CellLayout layout, int cellWord, ByteWriter out) {
+        byte[] scratch = new byte[Long.BYTES];
+        ByteWriter keys = new ByteWriter();
+        int[] cells = new int[size];
+        for (int group = 0; group < size; group++) {
+            keys.putBytes(key(group, scratch));
+            cells[group] = group * stride + cellWord;
+        }
+        layout.write(this, cells, cells.length, out.putBytes(keys.view()));
     }
 
     /** Sets a row of the columns to the group's keys. */

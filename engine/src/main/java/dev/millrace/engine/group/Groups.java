@@ -185,14 +185,7 @@ public final class Groups extends GroupRecords {
 
     /** A body from just after its layout, of groups that have one pane each. */
     public void writeBody(ByteWriter out) {
-        byte[] scratch = new byte[Long.BYTES];
-        ByteWriter keys = new ByteWriter();
-        int[] cells = new int[size()];
-        for (int group = 0; group < size(); group++) {
-            keys.putBytes(key(group, scratch));
-            cells[group] = group * stride + CELL;
-        }
-        layout.write(this, cells, cells.length, out.putBytes(keys.view()));
+        writeKeysAndCells(layout, CELL, out);
     }
 
     /** In how many of the slides that begin at {@code start} the group has rows since {@code time}. */

@@ -21,15 +21,7 @@ public final class PaneGroups extends GroupRecords {
 
     /** A windowed body of a partial, with its layout. */
     public void writeBody(ByteWriter out) {
-        byte[] scratch = new byte[Long.BYTES];
-        ByteWriter keys = new ByteWriter();
-        int[] cells = new int[size()];
-        for (int group = 0; group < size(); group++) {
-            keys.putBytes(key(group, scratch));
-            cells[group] = group * stride + CELL;
-        }
-        layout.write(
-                this, cells, cells.length, out.putBytes(layout.description()).putBytes(keys.view()));
+        writeKeysAndCells(layout, CELL, out.putBytes(layout.description()));
     }
 
     private int cellOf(Bytes key) {

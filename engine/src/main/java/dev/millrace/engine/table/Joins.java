@@ -102,7 +102,7 @@ public final class Joins {
             Table table = tables.byName().get(probe.table());
             // A query of another time may name a table that is not there, or not the same. It sees none of these rows.
             if (table == null || !fits(probe, table.schema())) {
-                columns.forEach((field, joined) -> fillNulls(rows, count, attach(joined, block)));
+                columns.forEach((field, joined) -> attach(joined, block).setNulls(rows, count));
                 return;
             }
             ColumnVector[] key = new ColumnVector[probe.key().size()];
@@ -113,9 +113,9 @@ public final class Joins {
                 ColumnVector vector = attach(joined, block);
                 if (fits(field, table.schema())) {
                     table.gather(field.column(), found, vector);
-                    fillNulls(found.missed, found.missedCount, vector);
+                    vector.setNulls(found.missed, found.missedCount);
                 } else {
-                    fillNulls(rows, count, vector);
+                    vector.setNulls(rows, count);
                 }
             });
         });
@@ -138,12 +138,6 @@ public final class Joins {
         vector.mayHaveNulls = false;
         block.attach(FIRST_INDEX + joined.slot, vector);
         return vector;
-    }
-
-    private static void fillNulls(int[] rows, int count, ColumnVector vector) {
-        for (int i = 0; i < count; i++) {
-            vector.setNull(rows[i]);
-        }
     }
 
     private static boolean fits(Probe probe, Schema table) {

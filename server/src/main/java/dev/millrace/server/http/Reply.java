@@ -1,6 +1,7 @@
 package dev.millrace.server.http;
 
 import dev.millrace.records.ErrorCode;
+import dev.millrace.records.Futures;
 import dev.millrace.records.MillraceException;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
@@ -8,7 +9,6 @@ import io.netty.util.AsciiString;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletionException;
 
 /** The answer to one request. */
 sealed interface Reply {
@@ -32,8 +32,7 @@ sealed interface Reply {
 
     /** The error for the client in a future's failure. Any other failure is a bug. */
     static Optional<MillraceException> refusalIn(Throwable failure) {
-        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-        return cause instanceof MillraceException refusal ? Optional.of(refusal) : Optional.empty();
+        return Futures.causeOf(failure) instanceof MillraceException refusal ? Optional.of(refusal) : Optional.empty();
     }
 
     static Whole ok(Record document) {

@@ -8,6 +8,7 @@ import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.text.JsonValues;
+import dev.millrace.records.text.WindowJson;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
 import java.io.IOException;
@@ -19,9 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Renders some lines of a subscription. A window is written row by row, as it may hold a million. */
 final class ResultText implements LineStream.Source {
-    private static final SerializableString QUERY = new SerializedString("query");
-    private static final SerializableString WINDOW_START = new SerializedString("window_start");
-    private static final SerializableString WINDOW_END = new SerializedString("window_end");
     private static final SerializableString ROWS = new SerializedString("rows");
 
     record ProgressLine(
@@ -70,27 +68,14 @@ final class ResultText implements LineStream.Source {
     }
 
     private void beginWindow(ResultLine.Window window, JsonGenerator out) throws IOException {
-        out.writeStartObject();
-        out.writeFieldName(QUERY);
-        out.writeString(window.query().name().written());
-        out.writeFieldName(WINDOW_START);
-        out.writeNumber(window.start());
-        out.writeFieldName(WINDOW_END);
-        out.writeNumber(window.end());
-        if (window.isPartial()) {
-            out.writeBooleanField("partial", true);
-        }
-        if (window.gap()) {
-            out.writeBooleanField("gap", true);
-        }
+        WindowJson.startWindow(
+                window.query().name().written(), window.start(), window.end(), window.isPartial(), window.gap(), out);
         out.writeFieldName(ROWS);
         beginRows(window.query(), window.rowCount(), window.rows(), out);
     }
 
     private void beginRaised(ResultLine.Raised raised, JsonGenerator out) throws IOException {
-        out.writeStartObject();
-        out.writeStringField("query", raised.query().name().written());
-        out.writeNumberField("as_of", raised.asOf());
+        WindowJson.startRaised(raised.query().name().written(), raised.asOf(), out);
         out.writeFieldName("raised");
         beginRows(raised.query(), raised.keys().rowCount(), raised.keys().rows(), out);
     }

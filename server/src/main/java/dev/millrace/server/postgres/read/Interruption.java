@@ -1,10 +1,10 @@
 package dev.millrace.server.postgres.read;
 
+import dev.millrace.records.Futures;
 import dev.millrace.records.MillraceException;
 import dev.millrace.server.postgres.wire.PgException;
 import dev.millrace.server.postgres.wire.SqlState;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -61,9 +61,9 @@ public final class Interruption {
     /** Waits whatever happens, since a change cannot be called back. */
     public static <T> T outcomeOf(CompletableFuture<T> call) {
         try {
-            return call.join();
-        } catch (CompletionException failure) {
-            throw failure.getCause() instanceof MillraceException refusal ? PgException.of(refusal) : failure;
+            return Futures.join(call);
+        } catch (MillraceException refusal) {
+            throw PgException.of(refusal);
         }
     }
 }

@@ -1,4 +1,4 @@
-package dev.millrace.cli.client;
+package dev.millrace.cli.output;
 
 import com.fasterxml.jackson.core.io.NumberOutput;
 import java.io.PrintWriter;

@@ -1,0 +1,42 @@
+package dev.millrace.records.text;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.SerializableString;
+import com.fasterxml.jackson.core.io.SerializedString;
+import java.io.IOException;
+
+/** How results begin in JSON, wherever they leave. Each method starts an object, which the caller gives its rows and ends. */
+public final class WindowJson {
+    private static final SerializableString QUERY = new SerializedString("query");
+    private static final SerializableString WINDOW_START = new SerializedString("window_start");
+    private static final SerializableString WINDOW_END = new SerializedString("window_end");
+
+    private WindowJson() {}
+
+    public static void startWindow(String query, long start, long end, boolean partial, boolean gap, JsonGenerator out)
+            throws IOException {
+        startObject(query, out);
+        out.writeFieldName(WINDOW_START);
+        out.writeNumber(start);
+        out.writeFieldName(WINDOW_END);
+        out.writeNumber(end);
+        if (partial) {
+            out.writeBooleanField("partial", true);
+        }
+        if (gap) {
+            out.writeBooleanField("gap", true);
+        }
+    }
+
+    /** For what an alarm has raised. */
+    public static void startRaised(String query, long asOf, JsonGenerator out) throws IOException {
+        startObject(query, out);
+        out.writeNumberField("as_of", asOf);
+    }
+
+    private static void startObject(String query, JsonGenerator out) throws IOException {
+        out.writeStartObject();
+        out.writeFieldName(QUERY);
+        out.writeString(query);
+    }
+}
