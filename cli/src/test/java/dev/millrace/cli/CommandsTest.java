@@ -16,7 +16,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -152,6 +154,36 @@ class CommandsTest {
         assertThat(succeed("tail", url, "low", "--raised", "--json"))
                 .hasLineCount(1)
                 .contains("\"raised\":[]");
+    }
+
+    @Test
+    void commandsThatActReportAsJson() {
+        int port = freePorts(2);
+        String address = "127.0.0.1:" + port;
+        Path keys = dir.resolve("security");
+        String credentials = "\"ca\":\"%s/ca.pem\",\"token_file\":\"%s/admin.token\"}".formatted(keys, keys);
+        assertThat(succeed("secure", "--dir=" + keys, "--hosts=a", "--json").lines())
+                .containsExactly(
+                        "{\"host\":\"a\",\"folder\":\"" + keys + "/hosts/a\",\"made\":true}", "{" + credentials);
+        assertThat(succeed("cluster", "start", "--dir=" + dir, "--nodes=1", "--port=" + port, "--secure", "--json"))
+                .hasLineCount(1)
+                .contains("{\"nodes\":[{\"id\":0,\"url\":\"https://" + address, credentials);
+
+        Function<String, String> asAdmin = command -> succeed(Stream.concat(
+                                Stream.of(command.split(" ", -1)),
+                                Stream.of(
+                                        "--json",
+                                        "--url=https://" + address,
+                                        "--ca=" + keys.resolve("ca.pem"),
+                                        "--token-file=" + keys.resolve("admin.token")))
+                        .toArray(String[]::new))
+                .strip();
+        assertThat(asAdmin.apply("token create t --roles=read"))
+                .startsWith("{\"name\":\"t\",\"user\":\"t\",\"roles\":[\"read\"],\"token\":\"");
+        assertThat(asAdmin.apply("token revoke t")).isEqualTo("{\"name\":\"t\",\"revoked\":true}");
+        assertThat(asAdmin.apply("activate " + address)).startsWith("{\"address\":\"" + address);
+        assertThat(asAdmin.apply("accept-loss")).isEqualTo("{\"accepted\":true}");
+        assertThat(succeed("cluster", "stop", "--dir=" + dir, "--json").strip()).isEqualTo("{\"stopped\":1}");
     }
 
     @Test

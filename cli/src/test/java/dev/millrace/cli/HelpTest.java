@@ -18,6 +18,13 @@ class HelpTest {
                         assertThat(helpOf(command)).as(command).containsPattern("(?s)Examples:.*millrace " + command));
     }
 
+    @Test
+    void everyCommandThatReportsTakesJson() {
+        assertThat(commandsUnder(""))
+                .filteredOn(command -> !helpOf(command).contains("--json"))
+                .isSubsetOf("node", "demo", "export", "table", "kafka in", "kafka out", "bench hinder");
+    }
+
     private static List<String> commandsUnder(String command) {
         String help = helpOf(command);
         int list = help.indexOf("\nCommands:");

@@ -1,8 +1,10 @@
 package dev.millrace.cli.client;
 
+import dev.millrace.cli.output.Reporter;
 import dev.millrace.client.MillraceClient;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 
 @Command(
         name = "accept-loss",
@@ -10,10 +12,14 @@ import picocli.CommandLine.Command;
         footerHeading = ClientCommand.EXAMPLES,
         footer = "  millrace accept-loss")
 public final class AcceptLossCommand extends ClientCommand {
+    @Mixin
+    private Reporter reporter = new Reporter();
+
     @Override
     int run(MillraceClient client) {
-        client.post("/v1/accept-loss", "");
-        out().println("The cluster goes on from what is left. Windows that overlap lost records may lack them.");
+        String reply = client.post("/v1/accept-loss", "");
+        reporter.report(
+                "The cluster goes on from what is left. Windows that overlap lost records may lack them.", reply);
         return CommandLine.ExitCode.OK;
     }
 }

@@ -1,10 +1,12 @@
 package dev.millrace.cli.client;
 
+import dev.millrace.cli.output.Reporter;
 import dev.millrace.client.MillraceClient;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** The commands that change what the cluster expects of one node. */
@@ -15,6 +17,9 @@ public abstract class StandingCommand extends ClientCommand {
     @Parameters(paramLabel = "HOST:PORT", description = "The node, as 'status' shows it.")
     private String address = "";
 
+    @Mixin
+    private Reporter reporter = new Reporter();
+
     private StandingCommand(String action, String outcome) {
         this.action = action;
         this.outcome = outcome;
@@ -22,8 +27,9 @@ public abstract class StandingCommand extends ClientCommand {
 
     @Override
     final int run(MillraceClient client) {
-        client.post("/v1/nodes/" + URLEncoder.encode(address, StandardCharsets.UTF_8) + "/" + action, "");
-        out().println(address + " " + outcome);
+        String reply =
+                client.post("/v1/nodes/" + URLEncoder.encode(address, StandardCharsets.UTF_8) + "/" + action, "");
+        reporter.report(address + " " + outcome, reply);
         return CommandLine.ExitCode.OK;
     }
 

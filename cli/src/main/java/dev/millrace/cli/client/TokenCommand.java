@@ -1,5 +1,6 @@
 package dev.millrace.cli.client;
 
+import dev.millrace.cli.output.Reporter;
 import dev.millrace.cli.output.Terminal;
 import dev.millrace.client.MillraceClient;
 import dev.millrace.client.transport.Json;
@@ -17,6 +18,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -48,6 +50,9 @@ public final class TokenCommand {
         @Option(names = "--user", description = "Who owns its queries and producer ids. Default: its name.")
         private @Nullable String user;
 
+        @Mixin
+        private Reporter reporter = new Reporter();
+
         /** Only the hash is sent, so a retry on another node asks for the very same token. */
         @Override
         int run(MillraceClient client) {
@@ -62,7 +67,13 @@ public final class TokenCommand {
                     "/v1/tokens",
                     "{\"name\": \"%s\", \"user\": \"%s\", \"roles\": [\"%s\"], \"sha256\": \"%s\"}"
                             .formatted(token.name(), token.user(), String.join("\", \"", roles), token.hash()));
-            out().println(secret);
+            reporter.report(secret, out -> {
+                out.writeStringField("name", token.name());
+                out.writeStringField("user", token.user());
+                out.writeFieldName("roles");
+                out.writeArray(roles.toArray(String[]::new), 0, roles.size());
+                out.writeStringField("token", secret);
+            });
             return CommandLine.ExitCode.OK;
         }
     }
@@ -112,10 +123,13 @@ public final class TokenCommand {
         @Parameters(paramLabel = "NAME", description = "As 'token list' shows it.")
         private String name = "";
 
+        @Mixin
+        private Reporter reporter = new Reporter();
+
         @Override
         int run(MillraceClient client) {
-            client.post("/v1/tokens/" + URLEncoder.encode(name, StandardCharsets.UTF_8) + "/revoke", "");
-            out().println(name + " is revoked.");
+            String reply = client.post("/v1/tokens/" + URLEncoder.encode(name, StandardCharsets.UTF_8) + "/revoke", "");
+            reporter.report(name + " is revoked.", reply);
             return CommandLine.ExitCode.OK;
         }
     }

@@ -1,21 +1,18 @@
 package dev.millrace.cli.local;
 
 import dev.millrace.cli.CommandFailure;
+import dev.millrace.cli.output.Reporter;
 import dev.millrace.cli.security.CredentialFlags;
 import java.io.IOException;
-import java.io.PrintWriter;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 @Command(
         name = "cluster",
@@ -31,8 +28,8 @@ public final class ClusterCommand {
                 "  MILLRACE_NODE_OPTS=-Xmx2g millrace cluster start --dir /tmp/grid --cpus 0-7"
             })
     static final class Start implements Runnable {
-        @Spec
-        private @Nullable CommandSpec spec;
+        @Mixin
+        private Reporter reporter = new Reporter();
 
         @Option(
                 names = "--dir",
@@ -60,18 +57,24 @@ public final class ClusterCommand {
                 cluster.secure();
             }
             cluster.start();
-            List<LocalNode> all = cluster.nodes();
-            PrintWriter out = Objects.requireNonNull(spec).commandLine().getOut();
-            out.println(
-                    nodes == 1
-                            ? "1 node is ready at " + all.get(0).url()
-                            : nodes + " nodes are ready, from "
-                                    + all.get(0).url() + " to "
-                                    + all.get(nodes - 1).url());
-            if (cluster.keyring().exists()) {
-                out.println("For the commands: " + CredentialFlags.exports(cluster.keyring()) + " MILLRACE_URL="
-                        + all.get(0).url());
-            }
+            reporter.report(wordsFor(cluster), out -> {
+                ClusterFile.writeNodes(cluster.nodes(), out);
+                if (cluster.keyring().exists()) {
+                    CredentialFlags.writeFields(cluster.keyring(), out);
+                }
+            });
+        }
+
+        private String wordsFor(LocalCluster cluster) {
+            URI first = cluster.nodes().get(0).url();
+            String ready = nodes == 1
+                    ? "1 node is ready at " + first
+                    : nodes + " nodes are ready, from " + first + " to "
+                            + cluster.nodes().get(nodes - 1).url();
+            return cluster.keyring().exists()
+                    ? "%s%nFor the commands: %s MILLRACE_URL=%s"
+                            .formatted(ready, CredentialFlags.exports(cluster.keyring()), first)
+                    : ready;
         }
     }
 
@@ -82,8 +85,8 @@ public final class ClusterCommand {
             footerHeading = "%nExamples:%n",
             footer = "  millrace cluster restart --dir /tmp/grid")
     static final class Restart implements Callable<Integer> {
-        @Spec
-        private @Nullable CommandSpec spec;
+        @Mixin
+        private Reporter reporter = new Reporter();
 
         @Option(names = "--dir", required = true, paramLabel = "DIR", description = "As it was given to start.")
         private Path dir = Path.of("");
@@ -109,7 +112,9 @@ public final class ClusterCommand {
             for (LocalNode node : nodes) {
                 TimeUnit.SECONDS.sleep(node.id() == 0 ? 0 : restSeconds);
                 cluster.restart(node.id());
-                Objects.requireNonNull(spec).commandLine().getOut().println("Restarted " + node.url());
+                reporter.report(
+                        "Restarted " + node.url(),
+                        out -> out.writeStringField("restarted", node.url().toString()));
             }
             return ExitCode.OK;
         }
@@ -121,8 +126,8 @@ public final class ClusterCommand {
             footerHeading = "%nExamples:%n",
             footer = "  millrace cluster stop --dir /tmp/grid")
     static final class Stop implements Runnable {
-        @Spec
-        private @Nullable CommandSpec spec;
+        @Mixin
+        private Reporter reporter = new Reporter();
 
         @Option(names = "--dir", required = true, paramLabel = "DIR", description = "As it was given to start.")
         private Path dir = Path.of("");
@@ -130,10 +135,9 @@ public final class ClusterCommand {
         @Override
         public void run() {
             int stopped = LocalCluster.stop(dir);
-            Objects.requireNonNull(spec)
-                    .commandLine()
-                    .getOut()
-                    .println(stopped == 1 ? "Stopped 1 node" : "Stopped " + stopped + " nodes");
+            reporter.report(
+                    stopped == 1 ? "Stopped 1 node" : "Stopped " + stopped + " nodes",
+                    out -> out.writeNumberField("stopped", stopped));
         }
     }
 }

@@ -50,16 +50,7 @@ record ClusterFile(int founders, List<LocalNode> nodes) {
         try (JsonGenerator out = JsonValues.newGenerator(Files.newOutputStream(draft))) {
             out.useDefaultPrettyPrinter().writeStartObject();
             out.writeNumberField("founders", founders);
-            out.writeArrayFieldStart("nodes");
-            for (LocalNode node : nodes) {
-                out.writeStartObject();
-                out.writeNumberField("id", node.id());
-                out.writeStringField("url", node.url().toString());
-                out.writeNumberField("pid", node.pid());
-                out.writeStringField("data_dir", node.dataDir().toString());
-                out.writeEndObject();
-            }
-            out.writeEndArray();
+            writeNodes(nodes, out);
             out.writeEndObject();
             out.writeRaw('\n');
         }
@@ -67,6 +58,19 @@ record ClusterFile(int founders, List<LocalNode> nodes) {
             written.force(false);
         }
         Files.move(draft, dir.resolve(NAME), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    static void writeNodes(List<LocalNode> nodes, JsonGenerator out) throws IOException {
+        out.writeArrayFieldStart("nodes");
+        for (LocalNode node : nodes) {
+            out.writeStartObject();
+            out.writeNumberField("id", node.id());
+            out.writeStringField("url", node.url().toString());
+            out.writeNumberField("pid", node.pid());
+            out.writeStringField("data_dir", node.dataDir().toString());
+            out.writeEndObject();
+        }
+        out.writeEndArray();
     }
 
     private static LocalNode readNode(Map<?, ?> fields) {

@@ -1,5 +1,6 @@
 package dev.millrace.cli.security;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import dev.millrace.cli.CommandFailure;
 import dev.millrace.client.Credentials;
 import dev.millrace.server.runtime.IoErrors;
@@ -28,6 +29,12 @@ public final class CredentialFlags {
     public static String exports(Keyring keyring) {
         return "export MILLRACE_CA=" + quoted(keyring.authority()) + " MILLRACE_TOKEN_FILE="
                 + quoted(keyring.adminToken());
+    }
+
+    /** The same as {@link #exports}, as fields of a JSON object. */
+    public static void writeFields(Keyring keyring, JsonGenerator out) throws IOException {
+        out.writeStringField("ca", keyring.authority().toAbsolutePath().toString());
+        out.writeStringField("token_file", keyring.adminToken().toAbsolutePath().toString());
     }
 
     public Credentials read() {

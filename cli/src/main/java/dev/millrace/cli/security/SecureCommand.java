@@ -1,7 +1,7 @@
 package dev.millrace.cli.security;
 
+import dev.millrace.cli.output.Reporter;
 import dev.millrace.server.security.Identity;
-import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +10,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -53,19 +54,31 @@ public final class SecureCommand implements Runnable {
     @Option(names = "--new-first-token", description = "Replace admin.token, for when every administrator's is lost.")
     private boolean newFirstToken;
 
+    @Mixin
+    private Reporter reporter = new Reporter();
+
     @Override
     public void run() {
         Stream.concat(hosts.stream(), aliases.stream()).forEach(this::check);
-        PrintWriter out = Objects.requireNonNull(spec).commandLine().getOut();
         Keyring keyring = new Keyring(dir);
         if (newFirstToken && keyring.exists()) {
             keyring.replaceFirstToken();
         }
-        for (String host : hosts) {
-            out.println((keyring.equip(host, aliases, renew) ? "Made " : "Kept ") + keyring.folderOf(host));
-        }
-        out.println("Copy each host's folder to it, and start its node with --security FOLDER.");
-        out.println("For the commands: " + CredentialFlags.exports(keyring));
+        hosts.forEach(host -> equip(host, keyring));
+        reporter.report(
+                "Copy each host's folder to it, and start its node with --security FOLDER.%nFor the commands: %s"
+                        .formatted(CredentialFlags.exports(keyring)),
+                out -> CredentialFlags.writeFields(keyring, out));
+    }
+
+    private void equip(String host, Keyring keyring) {
+        boolean made = keyring.equip(host, aliases, renew);
+        reporter.report((made ? "Made " : "Kept ") + keyring.folderOf(host), out -> {
+            out.writeStringField("host", host);
+            out.writeStringField(
+                    "folder", keyring.folderOf(host).toAbsolutePath().toString());
+            out.writeBooleanField("made", made);
+        });
     }
 
     private void check(String host) {
