@@ -1,0 +1,56 @@
+# Checking every promise again
+
+## The problem
+
+The [checker](promise-checker.md) knew only plain windows and alerts over HTTP. Since then came measured time, gaps, alarms, tables,
+replacing, altering, tokens, line protocol, positions and the PostgreSQL protocol. Each had its own tests, and no run used them all at once
+under faults. The checker also took any `gap` mark on trust.
+
+## The design
+
+Everything joins one history and one set of queries, so the checks of order and resuming cover each new kind of line. What `SELECT` and
+`tail` give is written down as a subscription.
+
+Marks, timers and handovers depend on ticks, and a client sees only some of those. An endpoint that lists the ticks would make the serial run
+exact, but the checker would then rest on the product's word. So it works out **bounds**: a gap may lie only where no known tick does, and
+must lie where too few nodes answered at all. Within the bounds it takes the product's choice, and everything that follows must be exact. With no
+gap near, a timer's bounds are one millisecond.
+
+## What it found
+
+No acknowledged record was lost, and no value was wrong.
+
+| Fault | Seen as | Cause | Fix |
+|---|---|---|---|
+| A subscription that mixed measured time with another clock was cut before its first line | The first run, with no faults | The JSON writer knew no maps, and no test had sent that line over HTTP | It writes them |
+| A revoked token worked on a node that was coming back from a pause or a partition | 5 requests in two runs, up to 7 s after the revocation | Any tick renewed the 2 s of trust, even an old one | They run from the tick's own time. If ticks seem late, the node asks for a fresh one, since the log's time may be creeping |
+| A node that lagged gave a dropped stream's records | 2 reads in eight runs | The name was looked up before the fresh tick, and not after | It looks again |
+| After a power cut on five machines of 2 cores, ingest was refused for 94 s | The storm, run beside the checker | See below | 25 s |
+| A table's writes were audited as `other [RowsWritten]` | The kept data folders | No case for them | They name the table |
+
+**The long recovery.** Three quarters of the loop's samples were in chasing reruns, which ran on every tick. Half of those added up a
+replica's inbox, of up to 1,000 epochs, for each of 64 chased epochs. The inbox now keeps a bound, and chasing rests four times as long as it
+worked. A shorter run with one power cut was still refused after 50 s before the change, and for 25 s after it, with chasing at a quarter of the samples.
+What is left was not traced. Lanes with an epoch for each tick rerun one small batch at a time, on code that is not yet compiled, and partitions
+whose checkpoints differ do not share those reruns.
+
+## Checks that were wrong
+
+- **Handovers.** The serial run took the first time that the last old window allowed. When an outage hid that tick, and left the old query no rows,
+  it wanted windows that were never due: 4 runs of 8. It now chooses among the times that no known tick saw.
+- **A hold that ends on a record's instant** is ended by that record, and so is ordered with the records.
+- **A gap before a query began** does not mark its partial windows, and **`tail` gives up** if no node has ever answered. Both are deliberate, and the docs now say so.
+- **The pace of `progress`** had to have a median gap of at least 50 ms. A starved reader takes lines in bursts: 134 lines in 15 s had a median of 8 ms.
+  That bound is now on the mean. The upper one is unchanged.
+
+## Other tests that had changed
+
+| Test | Verdict |
+|---|---|
+| The simulator's writer of tables | Looser: it excused any refusal of an old attempt. Now only `sequence_too_old` |
+| `CodecTest` on the fuzzer | Looser: 1% for 5%, and no check for null. Restored |
+| `SequencerStateTest` | Looser: no snapshot held a forgotten query any more. A new case does |
+| The cut-off and limit checks, `DamagedBodyTest`, `AgreedClockTest`, `QueryLivesTest`, `SecondFoundingTest`, the damaged lone voter, `Script`, `BadSqlTest` | As strict. Each follows a deliberate change of behaviour, or only of form |
+| The frame fuzzer | Sound: the two frames that it allows have their right checksums |
+| The simulator's calm | Sound: it waits only for tasks that began before the faults ended |
+
