@@ -25,7 +25,7 @@ No acknowledged record was lost, and no value was wrong.
 | A subscription that mixed measured time with another clock was cut before its first line | The first run, with no faults | The JSON writer knew no maps, and no test had sent that line over HTTP | It writes them |
 | A revoked token worked on a node that was coming back from a pause or a partition | 5 requests in two runs, up to 7 s after the revocation | Any tick renewed the 2 s of trust, even an old one | They run from the tick's own time. If ticks seem late, the node asks for a fresh one, since the log's time may be creeping |
 | A node that lagged gave a dropped stream's records | 2 reads in eight runs | The name was looked up before the fresh tick, and not after | It looks again |
-| After a power cut on five machines of 2 cores, ingest was refused for 94 s | The storm, run beside the checker | See below | 25 s |
+| After a power cut on five machines of 2 cores, ingest was refused for 94 s | The storm, run beside the checker | See below | 37 s in the last run |
 | A table's writes were audited as `other [RowsWritten]` | The kept data folders | No case for them | They name the table |
 
 **The long recovery.** Three quarters of the loop's samples were in chasing reruns, which ran on every tick. Half of those added up a
@@ -54,3 +54,28 @@ whose checkpoints differ do not share those reruns.
 | The frame fuzzer | Sound: the two frames that it allows have their right checksums |
 | The simulator's calm | Sound: it waits only for tasks that began before the faults ended |
 
+## The last runs
+
+All are at 2c43a8e, on virtual machines, and none found a violation. One box means 8 cores.
+
+| Run | Where | Examined |
+|---|---|---|
+| `check.py --faults kill pause empty-disk old-disk kill-all --seconds 90`, seeds 1 to 10, on 3 nodes and on 5 | One box for each seed, with both sizes side by side | 20 runs, of about 1.1 million records each |
+| `promises local --seconds 200`, on 3 nodes and on 5, each with and without `--secure` | One box each | 79 faults, 56,596 acknowledged requests and 264,800 windows. 49 checks had cases, or 53 when secure |
+| `promises limits` | One box | 19 checks |
+| `promises remote --seconds 270`, with TLS and tokens | Five machines of 2 cores | 10,097 requests and 56,439 windows. 53 checks had cases |
+| `bench storm --urls --rate 50000 --queries 2000`, beside that run | The same | 12.8 million records, and 310,265 windows: none wrong or missing. The outages put it far past its pass mark for delay |
+
+The five machines had a power cut on one and later on all, partitions of two from three and of one from four, one node that could not hear, a disk capped at
+20 operations a second, one clock an hour fast and another an hour slow, and a machine destroyed and replaced.
+
+## Left as it is
+
+- **Recovery from a power cut on every node** refused ingest for 25 to about 40 s in three runs on those machines.
+- **One request of 200,000 `CREATE`s** stops the ticks for 2 to 3 s. The work is linear, with no hot spot, but it is all on the loop. `number_of_queries` then
+  fails if its next record meets a node that thinks itself cut off, as it did in one run of three.
+- **A subscription stood still for 5.6 s** with no error line, once, on a node that was catching up after a partition. That was before the change to chasing, and did not
+  recur in the two runs with those faults after it.
+- **No `progress` line came for 1.6 s**, once, while a backlog of windows did. Every reader of that run was taking lines in bursts, on a box with two clusters and two checkers. The
+  cause is not proved. Readers no longer wait for the history's lock, the last runs had a box each, and the limit is unchanged.
+- After its peers were paused for 6 s, a node warned that their clocks had jumped. Its time stayed right.
