@@ -114,6 +114,44 @@ Letting a late heavy shard ask for work only between whole seconds did not help 
 second for one driver to read. On a node of the crew, the loop had 37% of the process's CPU, ordinary folds 25% and heavy work 20%. So a lower
 priority for heavy threads is not enough. The next thing to try is heavy shards, and their subscribers, on nodes of their own.
 
+## Steady rates, before and after three fixes
+
+Checkpoints were then staggered, a query that joins a ladder stopped doubling a second's partials, and chasing reruns stopped being quadratic. We
+thought that these might explain why one second in five passed 300 ms, and ran the scenarios again at `18cf9c5`, on two new groups of VMs.
+
+These were the figures before, up to `4ad3a6a`. All but `slow-nodes` had a lateness target of 120 ms for the limit on producers, and not 170.
+
+| Scenario | Rate | p50 | p99 | Worst 5 s p99 | Besides |
+|---|---|---|---|---|---|
+| `healthy` | 1M/s, for 20 s | 157 | 281 | 287 | Passed |
+| `healthy` | 3M/s | 203 | 335 | 365 | |
+| `healthy` | 8M/s | 193 | 314 | 395 | Another run on other VMs: 226, 364, 417 |
+| `shifting` | 3M/s | 203 | 407 | 453 | |
+| `shifting` | 8M/s | 190 | 368 | 399 | |
+| `shifting` | 11M/s | 226 | 565 | 611 | |
+| `slow-nodes` | 6M/s | 1,330 | 8,551 | 8,767 | Seconds late for the first 17 s of slowness, then p99 283 to 435. Here producers retry what is refused, where in a ramp they abandon it |
+| `pausing-nodes` | 3.5M/s | 271 | 435 | 455 | A pause delays both a node's requests and the windows that wait for it |
+| `slow-subscribers` | 3.5M/s | 191 | 504 | 519 | The hundred lost nothing. The others' median is as when healthy |
+| `overload` | 40M/s | 205 | 1,298 | 1,391 | It accepted 20.3M/s, and stopped refusing 49 ms after the storm. Heaps after a collection grew by 20 to 110 MB |
+
+In `cascade` at 3.5M/s the others' p99 was 287 ms alone, 1,687 by one and 5,503 by 24. The one's p50 and p99 were 496 and 2,016 ms, and 13% was refused.
+
+| Seconds with a p99 of 300 ms or more | Before | After |
+|---|---|---|
+| `healthy`, 3M/s | 4 of 30 | 3 of 30 |
+| `healthy`, 8M/s | 14 of 70 | 9 of 80 |
+| `shifting`, 8M/s | 10 of 40 | 22 of 80 |
+| `shifting`, 11M/s | 21 of 30 | 8 of 60 |
+
+So the fixes did not remove the late seconds. There are fewer in most runs, but the VMs changed too, and the two groups differ by as much as before and
+after do. The p99 of `overload` was worse in both runs. No collection passed 80 ms in the storms of `healthy` at 8M/s or the default's `shifting`, so full collections are not the cause there.
+
+The worst run of the default's `shifting` was also the one whose host took most from a VM, 0.84 of a core. Another lost 0.78 and had a p99 of 318 ms, so that alone does not explain it.
+
+`static` at 5M/s took three tries. In the first, one driver's share got in 0.3M to 0.8M of its 1.25M records a second, and our script began the next run before
+it had finished. The second could not start in time, after the run at 3.6M/s that fell 19 s behind. Neither was checked. The third is in the docs.
+Every checked run of `static` was on nodes just started, while the default's `shifting` followed a healthy run, so the comparison favours the default.
+
 ## One-core machines
 
 With the tunnel on the node's only core, 1,000 producers leave too little. At 1M to 2M/s a typical node spent 15 to 20% of its core in its loop, 15% in
