@@ -137,4 +137,4 @@ and then the starved nodes asked the leader. Both seeds also pass with the fix o
 
 **Not mended:** a ring can still form, and its members then go without ticks for one wait of about 160 ms. A depth in each run of ticks would
 expose a ring before it starves. That was not built, since it changes the wire format to save a wait that is within the promise.
-Seeds 1 to 400 pass on 3ab1252 with the fix. 10,000 have not been run on it.
+At 2c43a8e, which has the fix, all of seeds 1 to 10,000 pass.

@@ -41,6 +41,9 @@ medians moved by a third with it. So only large differences mean anything. Curre
 Keeping a range of keys until it is 32 times too sparse, and not 8, changed nothing. Adding folders sooner, at half a core each, made one run at 25M/s
 far worse, though the box was busier too. A niceness of 0, 10 or 12 for computing threads, in place of 5, made no difference that the noise did not hide.
 
+Text bodies miss only in a storm's first seconds. We suspected recompiling, and forbade the compiler to leave out unseen branches
+(`PerMethodTrapLimit=0`). CSV then passed at 268 ms and NDJSON failed at 387, both within their usual spread, and registering took 3 s and not 2.
+
 We guessed that pauses made the tail, and so expected ZGC to win. They add 5 to 10 ms. A trace of every task showed the real cause: a
 close that needs 5 to 8 ms of CPU took 10 to 30 ms, waiting for a core.
 
@@ -65,11 +68,20 @@ At 12M/s on busy cores a node used 1.85 cores:
 So about 3 of the 8 cores go to the storm's 20,000 requests, 600 subscribers and 140,000 rows a second, whatever its rate. Flink's job
 has none of these.
 
+A burst of 5,000 new queries takes about 65 ms of each voter's loop, and 90 ms of its folders together, a third of that in comparing plans. Ticks stood
+still for 150 ms meanwhile, which takes the others' p99 past 300 ms. Applying a large request a piece at a time was not tried. An idle cluster
+rose from 0.23 to 0.32 cores over the same span of work, and was not profiled.
+
 ## A node that returns
 
 A restarted node took its share of first turns and of producers as soon as it was ready, with its code not yet compiled, and moments
 over 300 ms recurred for up to 9 s. Now it closes windows in the last turn for 20 s (`WarmUps`), and the client's producers go back to it
 over 20 s, few at first. Real work then warms it, and nobody waits for that.
+
+**It did not meet its aim.** In one run of 3 nodes the return stalled results for 265 ms, and p99 was back in 4.2 s. But with five nodes and a
+fault every 12 s, on a slower VM, returns stalled results for up to 1,563 ms, where the worst before these changes had been 473 ms. Only returns from a pause of the
+leader or an owner improved, from 5 or 6 s of spikes to 2. We do not know whether the rest is this change, another, or the host: the two versions
+were not run side by side. With faults that close, two or three of the five nodes count as warming at once, so a cold one can still come first.
 
 A rehearsal on made-up records was the other way. It would cost every start seconds, and teach the compiler the wrong queries.
 
