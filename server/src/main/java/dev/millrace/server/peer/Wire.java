@@ -20,7 +20,7 @@ final class Wire {
     static final int MAGIC = 0x4D4C5243;
 
     /** Raise this with any change to the layout above, or to a message. */
-    static final int VERSION = 1;
+    static final int VERSION = 2;
 
     /** The fixed part of a greeting, and also of a frame. */
     static final int HEADER_BYTES = 8;
