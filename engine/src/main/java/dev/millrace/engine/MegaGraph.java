@@ -1,6 +1,7 @@
 package dev.millrace.engine;
 
 import dev.millrace.engine.table.Tables;
+import dev.millrace.engine.time.RuleChange;
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
 
@@ -13,6 +14,9 @@ import java.util.List;
  * queries at different times, or have forgotten different ones, give partials that mean the same.
  */
 public interface MegaGraph {
+    /** See {@link RuleChange}. It comes before anything else, and again in the log's order if the time was not yet known. */
+    void changeRulesAt(long time);
+
     /** Queries come in order of id. */
     void add(RegisteredQuery query);
 

@@ -2,6 +2,7 @@ package dev.millrace.engine;
 
 import dev.millrace.engine.table.Table;
 import dev.millrace.engine.time.Gap;
+import dev.millrace.engine.time.RuleChange;
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public interface WindowShard {
     /** Merging weighs little, since it also grows with the number of nodes that fold, which is no query's doing. */
     int MERGED_BYTES_PER_UNIT = 512;
+
+    /** See {@link RuleChange}. It comes before anything else, and again in the log's order if the time was not yet known. */
+    void changeRulesAt(long time);
 
     /** Queries come in order of id. */
     void add(RegisteredQuery query);

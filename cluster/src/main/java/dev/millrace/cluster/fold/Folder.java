@@ -79,8 +79,10 @@ final class Folder {
         queue = remit.newQueue().get();
         List<QueryInfo> queries =
                 view.catalog().queries().stream().filter(remit::includes).toList();
+        long rulesChangedAt = view.rulesChangedAt();
         queue.run(
                 () -> {
+                    graph.changeRulesAt(rulesChangedAt);
                     queries.forEach(query -> graph.add(query.registration()));
                     queries.stream()
                             .filter(QueryInfo::isDropped)
@@ -112,6 +114,8 @@ final class Folder {
                     graph.add(created.query().registration());
                 } else if (change instanceof Change.QueryDropped dropped) {
                     graph.end(dropped.queryId(), dropped.endsAt());
+                } else if (change instanceof Change.RulesChanged changed) {
+                    graph.changeRulesAt(changed.time());
                 } else if (change instanceof Change.Cut cut) {
                     graph.forgetEndedBy(cut.time());
                 }

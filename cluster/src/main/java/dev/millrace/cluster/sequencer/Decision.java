@@ -12,7 +12,8 @@ sealed interface Decision
                 Decision.Make,
                 Decision.MoveQuery,
                 Decision.SplitOff,
-                Decision.CallUp {
+                Decision.CallUp,
+                Decision.ChangeRules {
     record Admit(String address, String rack, long startId, boolean reservist) implements Decision {}
 
     record Presence(int memberId, boolean up) implements Decision {}
@@ -36,4 +37,7 @@ sealed interface Decision
 
     /** Puts a reserve to work. */
     record CallUp(int memberId) implements Decision {}
+
+    /** Makes {@link Change.RulesChanged}, unless an earlier tick did. */
+    record ChangeRules() implements Decision {}
 }

@@ -11,6 +11,7 @@ import dev.millrace.cluster.ticks.Root;
 import dev.millrace.cluster.ticks.TickLink;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Tick;
+import dev.millrace.engine.time.RuleChange;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
 import java.util.ArrayList;
@@ -192,6 +193,9 @@ public final class Sequencer implements Root {
         unapplied.values().forEach(names -> names.forEach(waiting::remove));
         waiting.values().removeIf(envelope -> !state.isNew(envelope));
         List<Decision> decisions = new ArrayList<>(admissions.values());
+        if (state.view().rulesChangedAt() == RuleChange.NOT_YET) {
+            decisions.add(new Decision.ChangeRules());
+        }
         proposedAtMs = environment.clock().steadyMs();
 
         // A review must see what the previous one decided.

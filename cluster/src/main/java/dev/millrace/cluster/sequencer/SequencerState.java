@@ -12,6 +12,7 @@ import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.engine.time.Gap;
+import dev.millrace.engine.time.RuleChange;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.sql.Inquiry;
@@ -204,6 +205,10 @@ final class SequencerState {
             registry.beginMove(move.queryId(), registry.heavy()::destinationOf, this::make);
         } else if (decision instanceof Decision.SplitOff split) {
             registry.beginMove(split.queryId(), query -> new ShardId(query.lane(), split.partition()), this::make);
+        } else if (decision instanceof Decision.ChangeRules) {
+            if (view.rulesChangedAt() == RuleChange.NOT_YET) {
+                make(new Change.RulesChanged(view.time()));
+            }
         } else if (decision instanceof Decision.TicksArchived archived) {
             keeper.archivedThrough(archived.index());
         } else {

@@ -77,6 +77,7 @@ final class ShardRun {
         nextTickIndex = start.nextTickIndex();
         sealedThrough = advancedTo = start.time();
         inbox.closeThrough(start.time());
+        windows.changeRulesAt(ticks.view().rulesChangedAt());
         for (QueryInfo query : ticks.view().catalog().queries()) {
             if (isOurs(query.registration())
                     && query.registration().startsAt() <= start.time()
@@ -224,6 +225,8 @@ final class ShardRun {
                     && dropped.shard().equals(shard)) {
                 windows.end(dropped.queryId(), dropped.endsAt());
                 ended.add(dropped.queryId());
+            } else if (change instanceof Change.RulesChanged changed) {
+                windows.changeRulesAt(changed.time());
             } else if (change instanceof Change.TimeSkipped skipped) {
                 windows.gap(skipped.gap());
             } else if (change instanceof Change.WatermarkMoved moved

@@ -71,6 +71,10 @@ final class Windows {
         step(() -> shard.end(queryId, endsAt));
     }
 
+    void changeRulesAt(long time) {
+        step(() -> shard.changeRulesAt(time));
+    }
+
     void gap(Gap gap) {
         step(() -> shard.gap(gap));
     }

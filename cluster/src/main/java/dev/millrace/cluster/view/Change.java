@@ -29,7 +29,8 @@ public sealed interface Change
                 Change.TableChanged,
                 Change.RowsWritten,
                 Change.WarmingChanged,
-                Change.StragglersChanged {
+                Change.StragglersChanged,
+                Change.RulesChanged {
     record StreamCreated(StreamInfo stream) implements Change {}
 
     record QueryCreated(QueryInfo query) implements Change {}
@@ -92,4 +93,7 @@ public sealed interface Change
 
     /** The members that are short of CPU, and are to be spared what others could do. */
     record StragglersChanged(List<Integer> memberIds) implements Change {}
+
+    /** Up to the tick with this time, the log is judged by the rules of release 0.1.0. In a new cluster that is the first tick. */
+    record RulesChanged(long time) implements Change {}
 }

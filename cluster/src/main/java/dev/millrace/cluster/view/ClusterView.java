@@ -2,6 +2,7 @@ package dev.millrace.cluster.view;
 
 import dev.millrace.cluster.access.Tokens;
 import dev.millrace.engine.Lane;
+import dev.millrace.engine.time.RuleChange;
 import dev.millrace.records.Invariants;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -42,6 +43,7 @@ public final class ClusterView {
     private boolean overloaded;
     private long producerLimit;
     private long lossAcceptedThrough;
+    private long rulesChangedAt = RuleChange.NOT_YET;
     private long layoutVersion;
     private long standingsSinceTick;
     private final Roles roles = new Roles(this);
@@ -146,6 +148,11 @@ public final class ClusterView {
         return lossAcceptedThrough;
     }
 
+    /** See {@link Change.RulesChanged}. It is {@link RuleChange#NOT_YET} before that tick. */
+    public long rulesChangedAt() {
+        return rulesChangedAt;
+    }
+
     /** Rises whenever members, replicas, voters or the set of shards change, so that what is derived from them can be cached. */
     public long layoutVersion() {
         return layoutVersion;
@@ -199,6 +206,8 @@ public final class ClusterView {
             overloaded = changed.overloaded();
         } else if (change instanceof Change.ProducerLimitChanged changed) {
             producerLimit = changed.rate();
+        } else if (change instanceof Change.RulesChanged changed) {
+            rulesChangedAt = changed.time();
         } else if (change instanceof Change.LossAccepted accepted) {
             lossAcceptedThrough = accepted.throughTick();
             catalog.giveUpDroppedTables();
@@ -235,6 +244,7 @@ public final class ClusterView {
         changes.add(new Change.OverloadChanged(overloaded));
         changes.add(new Change.ProducerLimitChanged(producerLimit));
         changes.add(new Change.LossAccepted(lossAcceptedThrough));
+        changes.add(new Change.RulesChanged(rulesChangedAt));
         changes.add(new Change.VotersChanged(voters));
         changes.add(new Change.WarmingChanged(warming));
         changes.add(new Change.StragglersChanged(stragglers));
@@ -260,6 +270,7 @@ public final class ClusterView {
     public void restore(Snapshot snapshot) {
         catalog = new Catalog();
         tokens = new Tokens();
+        rulesChangedAt = RuleChange.NOT_YET;
         heavyLanes.clear();
         trails.clear();
         members.clear();

@@ -7,6 +7,7 @@ import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.sharing.FoldIdentity;
 import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.engine.table.Tables;
+import dev.millrace.engine.time.RuleChange;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.QueryPlan;
@@ -24,6 +25,7 @@ import java.util.TreeMap;
 /** The {@link MegaGraph}. */
 public final class MergedPlans implements MegaGraph {
     private final int partitions;
+    private final RuleChange rules = new RuleChange();
     private final FoldWorkspace work = new FoldWorkspace();
 
     /** By stream and version of its schema. */
@@ -42,6 +44,11 @@ public final class MergedPlans implements MegaGraph {
 
     public MergedPlans(int partitions) {
         this.partitions = partitions;
+    }
+
+    @Override
+    public void changeRulesAt(long time) {
+        rules.setTime(time);
     }
 
     @Override

@@ -47,6 +47,11 @@ public final class TwoClockShard implements WindowShard {
     }
 
     @Override
+    public void changeRulesAt(long time) {
+        onArrival.changeRulesAt(time);
+    }
+
+    @Override
     public void add(RegisteredQuery query) {
         QueryPlan plan = query.wholePlan();
         Watermark rule = Timing.of(plan).watermark();

@@ -5,6 +5,7 @@ import dev.millrace.engine.ResultBlock;
 import dev.millrace.engine.WindowNote;
 import dev.millrace.engine.alarm.Changes;
 import dev.millrace.engine.time.Gaps;
+import dev.millrace.engine.time.RuleChange;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -17,6 +18,7 @@ import java.util.TreeMap;
 
 /** What a shard has to report: the windows that it has not handed out yet, and its live queries' faults and stops. */
 final class Results {
+    final RuleChange rules = new RuleChange();
     final WindowLimits limits;
     final WorkMeter work = new WorkMeter();
     final TickRows tickRows = new TickRows();

@@ -55,6 +55,11 @@ public final class Shard implements WindowShard {
     }
 
     @Override
+    public void changeRulesAt(long time) {
+        results.rules.setTime(time);
+    }
+
+    @Override
     public void add(RegisteredQuery registered) {
         add(registered, registered.wholePlan());
     }
