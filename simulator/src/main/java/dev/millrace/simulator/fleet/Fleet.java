@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ public final class Fleet {
     private final Dice dice;
     private final Shape shape;
     private final Consumer<String> trace;
+    private final IntFunction<String> addresses;
 
     private final List<Host> hosts = new ArrayList<>();
     private final Map<Long, OpenCall> openCalls = new LinkedHashMap<>();
@@ -37,11 +39,17 @@ public final class Fleet {
     private long callsMade;
 
     public Fleet(World world, Shape shape, Consumer<String> trace) {
+        this(world, shape, trace, number -> "n" + number + ":7000");
+    }
+
+    /** For disks that were written under other addresses. Hosts are numbered from 0. */
+    public Fleet(World world, Shape shape, Consumer<String> trace, IntFunction<String> addresses) {
         this.world = world;
+        this.addresses = addresses;
         this.shape = shape;
         this.trace = trace;
         dice = new Dice(world.random());
-        seeds = IntStream.range(0, shape.nodes()).mapToObj(Fleet::addressOf).toList();
+        seeds = IntStream.range(0, shape.nodes()).mapToObj(addresses).toList();
         IntStream.range(0, shape.nodes() + shape.reserves()).forEach(number -> addHost());
         world.every(RESTART_GAP_MS, () -> {
             breakCallsToTheDead();
@@ -68,7 +76,7 @@ public final class Fleet {
 
     public Host addHost() {
         int number = hostsMade++;
-        Machine machine = world.machine(addressOf(number));
+        Machine machine = world.machine(addresses.apply(number));
         machine.setCpuCount(dice.between(1, shape.mostCpus()));
         String rack = shape.racks() == 0 ? null : "rack" + number % shape.racks();
         boolean reserve = number >= shape.nodes() && number < shape.nodes() + shape.reserves();
@@ -150,9 +158,5 @@ public final class Fleet {
         List<OpenCall> broken = openCalls.values().stream().filter(isBroken).toList();
         openCalls.values().removeIf(isBroken);
         broken.forEach(call -> call.onFailure().accept(null));
-    }
-
-    private static String addressOf(int number) {
-        return "n" + number + ":7000";
     }
 }

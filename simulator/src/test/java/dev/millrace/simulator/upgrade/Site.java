@@ -6,11 +6,15 @@ import dev.millrace.cluster.Node;
 import dev.millrace.cluster.access.Gate;
 import dev.millrace.cluster.access.Session;
 import dev.millrace.cluster.access.Token;
+import dev.millrace.cluster.delivery.Cursor;
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.delivery.Subscription;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.simulator.fleet.Fleet;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.fleet.Operator;
 import dev.millrace.simulator.fleet.Shape;
+import dev.millrace.simulator.world.Machine;
 import dev.millrace.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +25,7 @@ final class Site {
     static final String ADMIN = "the first";
 
     private static final long LIMIT_MS = 15_000;
+    private static final long READING_MS = 1000;
     /** So small that some queries move to heavy lanes. */
     private static final long SHARD_BUDGET = 2;
 
@@ -31,9 +36,12 @@ final class Site {
 
     /** Starts on whatever disks the world has, with the clocks at this second of the {@link Story}. */
     Site(World world, long second) {
-        this.world = world;
-        startMs = second * 1000;
-        Fleet fleet = new Fleet(world, Shape.ofNodes(3).withShardBudget(SHARD_BUDGET), line -> {});
+        this(new Fleet(world, Shape.ofNodes(3).withShardBudget(SHARD_BUDGET), line -> {}), timeAt(second));
+    }
+
+    private Site(Fleet fleet, long time) {
+        world = fleet.world();
+        startMs = time - World.START_WALL_MS;
         world.machines().forEach(machine -> machine.setClockErrorMs(startMs));
         CompletableFuture<Boolean> ready = new CompletableFuture<>();
         new Operator(fleet).whenReady(() -> ready.complete(true));
@@ -43,6 +51,18 @@ final class Site {
                     .execute(() -> gates.add(((Node) host.node()).newTokenGate(Token.first(Token.hashOf(ADMIN)))));
         }
         world.runFor(200);
+    }
+
+    /** Starts on the disks of real nodes, under their addresses, with the clocks at this time. */
+    static Site ofRealNodes(World world, long time) {
+        List<Machine> machines = world.machines();
+        return new Site(
+                new Fleet(
+                        world,
+                        Shape.ofNodes(3),
+                        line -> {},
+                        number -> machines.get(number).address()),
+                time);
     }
 
     static long timeAt(long second) {
@@ -66,6 +86,19 @@ final class Site {
 
     List<StatementResult> sql(String token, String statements) {
         return await(as(token).sql(statements, null));
+    }
+
+    /** What a subscription gets at once. */
+    List<ResultLine> read(List<Cursor> cursors) {
+        List<ResultLine> lines = new ArrayList<>();
+        Subscription subscription = await(as(ADMIN).subscribe(cursors, (more, sent) -> {
+            lines.addAll(more);
+            sent.run();
+        }));
+        subscription.start();
+        runFor(READING_MS);
+        subscription.cancel();
+        return lines;
     }
 
     <T> T await(CompletableFuture<T> reply) {

@@ -5,8 +5,6 @@ import dev.millrace.cluster.access.Session;
 import dev.millrace.cluster.access.Token;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
-import dev.millrace.cluster.delivery.Subscriber;
-import dev.millrace.cluster.delivery.Subscription;
 import dev.millrace.cluster.log.LogPage;
 import dev.millrace.cluster.tables.TableVersion;
 import dev.millrace.cluster.view.StreamInfo;
@@ -24,12 +22,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** All that a cluster can be asked about what it holds, as lines that name no class and no format. */
 final class Survey {
     private static final long DAY_MS = 86_400_000;
-    private static final long READING_MS = 1000;
 
     private final Site site;
     private final List<String> lines = new ArrayList<>();
@@ -47,6 +45,28 @@ final class Survey {
         survey.results();
         survey.add("problems", site.await(survey.admin().status()).problems());
         return survey.lines;
+    }
+
+    static List<String> ofLogs(Site site, List<String> streams) {
+        Survey survey = new Survey(site);
+        streams.forEach(survey::log);
+        return survey.lines;
+    }
+
+    /** It leaves out the mark of a gap, which a restart adds to the windows that are open. */
+    static String headOf(ResultLine.Window window) {
+        String name = window.query().name().written();
+        return line("result", name, window.start(), window.end(), window.isPartial() ? "partial" : "whole");
+    }
+
+    static List<List<Object>> decode(Bytes rows, int count) {
+        List<Object> values = new ArrayList<>();
+        for (ByteReader in = new ByteReader(rows); in.remaining() > 0; ) {
+            values.add(ResultValues.read(in));
+        }
+        return IntStream.range(0, count)
+                .mapToObj(row -> values.subList(row * values.size() / count, (row + 1) * values.size() / count))
+                .toList();
     }
 
     /** A time after the stop depends on how long the restart took, so it is left out. */
@@ -104,25 +124,16 @@ final class Survey {
                 .map(name -> new Cursor(name, 0L))
                 .toList();
         Map<String, List<ResultLine.Window>> windows = new TreeMap<>();
-        Subscriber subscriber = (more, sent) -> {
-            for (ResultLine line : more) {
-                if (line instanceof ResultLine.Window window) {
-                    windows.computeIfAbsent(window.query().name().written(), name -> new ArrayList<>())
-                            .add(window);
-                } else if (line instanceof ResultLine.Stopped || line instanceof ResultLine.Failed) {
-                    add("failure", line);
-                }
+        for (ResultLine line : site.read(cursors)) {
+            if (line instanceof ResultLine.Window window) {
+                windows.computeIfAbsent(window.query().name().written(), name -> new ArrayList<>())
+                        .add(window);
+            } else if (line instanceof ResultLine.Stopped || line instanceof ResultLine.Failed) {
+                add("failure", line);
             }
-            sent.run();
-        };
-        Subscription subscription = site.await(admin().subscribe(cursors, subscriber));
-        subscription.start();
-        site.runFor(READING_MS);
-        subscription.cancel();
-        windows.forEach((name, all) -> all.forEach(window -> addRows(
-                line("result", name, window.start(), window.end(), window.isPartial() ? "partial" : "whole"),
-                window.rows(),
-                window.rowCount())));
+        }
+        windows.values()
+                .forEach(all -> all.forEach(window -> addRows(headOf(window), window.rows(), window.rowCount())));
         for (ResultLine line : site.await(admin().raised(names("ALARMS")))) {
             ResultLine.Raised raised = (ResultLine.Raised) line;
             addRows(
@@ -143,14 +154,7 @@ final class Survey {
     }
 
     private void addRows(String subject, Bytes rows, int count) {
-        List<Object> values = new ArrayList<>();
-        for (ByteReader in = new ByteReader(rows); in.remaining() > 0; ) {
-            values.add(ResultValues.read(in));
-        }
-        for (int row = 0; row < count; row++) {
-            int width = values.size() / count;
-            add(subject, values.subList(row * width, (row + 1) * width).toArray());
-        }
+        decode(rows, count).forEach(row -> add(subject, row.toArray()));
     }
 
     private void add(String subject, Object... values) {
