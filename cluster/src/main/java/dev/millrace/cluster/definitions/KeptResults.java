@@ -55,7 +55,7 @@ public record KeptResults(
         long beginsAfter = Math.max(0, lives.get(first).givesEndsAfter());
         long keptAfter = beginsAfter;
         for (QueryInfo life : lives.subList(first, lives.size())) {
-            long expired = Math.min(view.time() - life.retentionMs(), life.endsAt());
+            long expired = Math.min(view.expiredThrough(life.retentionMs()), life.endsAt());
             if (expired > life.givesAfter()) {
                 keptAfter = Math.max(keptAfter, life.clock().endAt(expired, view));
             }

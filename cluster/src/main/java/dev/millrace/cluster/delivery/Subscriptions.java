@@ -159,7 +159,7 @@ final class Subscriptions implements Ticks.Listener {
             for (QueryInfo life : start.lives()) {
                 Bookmark bookmark = Bookmark.of(life, start.after(), view);
                 long after = bookmark.place();
-                if (after < view.time() - life.retentionMs()
+                if (after < view.expiredThrough(life.retentionMs())
                         && after < Math.min(view.cut().time(), life.endsAt())) {
                     doubtful.computeIfAbsent(
                                     life.shard(), shard -> new TreeMap<>(Comparator.comparingLong(QueryInfo::id)))

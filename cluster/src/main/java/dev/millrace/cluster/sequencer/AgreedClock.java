@@ -6,16 +6,19 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The time by the median of the voters' clocks, so that one wrong clock, even the leader's, cannot move it. Time never
- * goes back, so even the median is doubted when it jumps: for a while, any node's clock that did not jump outvotes it.
+ * The time by the median of the voters' {@linkplain SteadiedClock steadied clocks}, so that one wrong clock, even the
+ * leader's, cannot move it. The median can still jump, as when voters restart with wrong clocks. For a while, any node's
+ * clock that did not jump then outvotes it.
  */
 final class AgreedClock {
     private static final Logger LOG = LoggerFactory.getLogger(AgreedClock.class);
@@ -29,12 +32,10 @@ final class AgreedClock {
     /** A smaller move does little harm, and may only be that readings come sooner than they did. */
     private static final long JUMP_MS = 1000;
 
-    /** Long enough to set a clock right. After that the median has its way, since the jump may have been a correction. */
-    private static final long DOUBT_MS = 300_000;
-
-    private record Reading(long wallMinusSteadyMs, long atMs) {}
+    private record Reading(long wallMinusSteadyMs, long heldStepMs, long atMs) {}
 
     private final Clock clock;
+    private final SteadiedClock own;
     private final String self;
     private final Map<String, Deque<Reading>> readings = new TreeMap<>();
 
@@ -46,6 +47,11 @@ final class AgreedClock {
     AgreedClock(Clock clock, String self) {
         this.clock = clock;
         this.self = self;
+        own = new SteadiedClock(clock);
+    }
+
+    SteadiedClock own() {
+        return own;
     }
 
     /** For a follower, so that it knows a jump for one when it comes to lead. */
@@ -53,31 +59,52 @@ final class AgreedClock {
         runningOffsetMs = OptionalLong.of(time - clock.steadyMs());
     }
 
-    void observe(String node, long wallMs) {
+    void observe(String node, long wallMs, long heldStepMs) {
         long steadyMs = clock.steadyMs();
         Deque<Reading> latest = readings.computeIfAbsent(node, unused -> new ArrayDeque<>());
-        latest.add(new Reading(wallMs - steadyMs, steadyMs));
+        latest.add(new Reading(wallMs - steadyMs, heldStepMs, steadyMs));
         if (latest.size() > READINGS_KEPT) {
             latest.remove();
         }
     }
 
-    /** Empty until a majority's clocks are known. Of two middle clocks it takes the earlier: time can never go back. */
+    /** Empty until a majority's clocks are known. */
     OptionalLong nowMs(List<String> voters) {
-        long ownMs = clock.wallMs();
+        long ownMs = own.read().timeMs();
         long steadyMs = clock.steadyMs();
-        long[] times = voters.stream()
-                .map(voter -> voter.equals(self) ? OptionalLong.of(ownMs) : estimate(voter, steadyMs))
-                .flatMapToLong(OptionalLong::stream)
-                .sorted()
-                .toArray();
-        if (times.length <= voters.size() / 2) {
-            return OptionalLong.empty();
+        OptionalLong median = median(voters, ownMs, voter -> estimate(voter, steadyMs).stream());
+        if (median.isEmpty()) {
+            return median;
         }
-        long medianMs = times[(times.length - 1) / 2];
+        long medianMs = median.getAsLong();
         long agreedMs = doubtIfJumped(Math.abs(ownMs - medianMs) <= TOLERANCE_MS ? ownMs : medianMs, ownMs, steadyMs);
         runningOffsetMs = OptionalLong.of(agreedMs - steadyMs);
         return OptionalLong.of(agreedMs);
+    }
+
+    /** What the voters' clocks show, with the steps that {@link #nowMs} ignores. */
+    OptionalLong shownMs(List<String> voters) {
+        SteadiedClock.Reading ownReading = own.read();
+        long steadyMs = clock.steadyMs();
+        return median(
+                voters,
+                ownReading.timeMs() + ownReading.heldStepMs(),
+                voter -> estimate(voter, steadyMs).stream()
+                        .map(timeMs -> timeMs
+                                + Objects.requireNonNull(readings.get(voter))
+                                        .getLast()
+                                        .heldStepMs()));
+    }
+
+    /** Of two middle clocks it takes the earlier: time can never go back. */
+    private OptionalLong median(List<String> voters, long ownMs, Function<String, LongStream> timeOf) {
+        long[] times = voters.stream()
+                .flatMapToLong(voter -> voter.equals(self) ? LongStream.of(ownMs) : timeOf.apply(voter))
+                .sorted()
+                .toArray();
+        return times.length <= voters.size() / 2
+                ? OptionalLong.empty()
+                : OptionalLong.of(times[(times.length - 1) / 2]);
     }
 
     private long doubtIfJumped(long medianMs, long ownMs, long steadyMs) {
@@ -88,11 +115,11 @@ final class AgreedClock {
         if (witnessedMs.isEmpty()) {
             doubtEndsAtMs = Long.MAX_VALUE;
         } else if (doubtEndsAtMs == Long.MAX_VALUE) {
-            doubtEndsAtMs = steadyMs + DOUBT_MS;
+            doubtEndsAtMs = steadyMs + SteadiedClock.DOUBT_MS;
             LOG.warn(
                     "The voters' clocks seem to have jumped by {} ms. For up to {} s, time goes by one that has not",
                     medianMs - expectedMs,
-                    DOUBT_MS / 1000);
+                    SteadiedClock.DOUBT_MS / 1000);
         }
         return witnessedMs.orElse(medianMs);
     }

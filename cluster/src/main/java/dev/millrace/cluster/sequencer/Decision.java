@@ -13,7 +13,8 @@ sealed interface Decision
                 Decision.MoveQuery,
                 Decision.SplitOff,
                 Decision.CallUp,
-                Decision.ChangeRules {
+                Decision.ChangeRules,
+                Decision.OutOfStep {
     record Admit(String address, String rack, long startId, boolean reservist) implements Decision {}
 
     record Presence(int memberId, boolean up) implements Decision {}
@@ -40,4 +41,12 @@ sealed interface Decision
 
     /** Makes {@link Change.RulesChanged}, unless an earlier tick did. */
     record ChangeRules() implements Decision {}
+
+    /**
+     * The tick's time is out of step with the clocks. A new leader may not know the tick before, so the voters work out the span.
+     *
+     * @param ranMs the steady time since the tick before
+     * @param bent the time jumps or runs slow. Otherwise it is only ahead of the clocks
+     */
+    record OutOfStep(long ranMs, boolean bent) implements Decision {}
 }

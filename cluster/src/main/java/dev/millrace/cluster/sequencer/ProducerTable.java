@@ -1,6 +1,7 @@
 package dev.millrace.cluster.sequencer;
 
 import dev.millrace.cluster.view.Outcome;
+import dev.millrace.cluster.view.RunningTime;
 import dev.millrace.records.Ack;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
@@ -101,11 +102,11 @@ final class ProducerTable {
         insert(producer, new long[] {number.sequence(), digest, 0, 0, 0, 0});
     }
 
-    void forgetIdle(long time) {
+    void forgetIdle(long time, RunningTime running) {
         Iterator<Map.Entry<String, Producer>> oldestFirst = producers.entrySet().iterator();
         while (oldestFirst.hasNext()) {
             Map.Entry<String, Producer> oldest = oldestFirst.next();
-            if (time - oldest.getValue().lastRequestAt <= FORGET_AFTER_MS) {
+            if (running.between(oldest.getValue().lastRequestAt, time) <= FORGET_AFTER_MS) {
                 return;
             }
             count(oldest.getKey(), -1);

@@ -47,6 +47,7 @@ public final class Sequencer implements Root {
     private final Triage triage;
     private final CallUps callUps;
     private final AgreedClock agreedClock;
+    private final Timekeeper timekeeper;
     private final Map<EnvelopeName, Envelope> waiting = new LinkedHashMap<>();
     private final Map<String, Decision> admissions = new LinkedHashMap<>();
 
@@ -57,7 +58,6 @@ public final class Sequencer implements Root {
     private @Nullable TickLink link;
     private @Nullable String knownLeader;
     private long reviewAtMs;
-    private long proposedAtMs;
 
     private long lastReviewTime;
 
@@ -70,7 +70,8 @@ public final class Sequencer implements Root {
         triage = new Triage(state.view(), state.heavyQueries(), reports, shardBudget);
         callUps = new CallUps(state.view(), reports, messenger);
         agreedClock = new AgreedClock(environment.clock(), environment.address());
-        reviewAtMs = proposedAtMs = environment.clock().steadyMs();
+        timekeeper = new Timekeeper(environment.clock());
+        reviewAtMs = environment.clock().steadyMs();
     }
 
     /** Joins the Raft group. The link and Raft each need the sequencer before it can have them. */
@@ -89,6 +90,16 @@ public final class Sequencer implements Root {
     /** Of use on the leader only. */
     public Reports reports() {
         return reports;
+    }
+
+    /** This node's clock, as it is to be reported. */
+    public SteadiedClock ownClock() {
+        return agreedClock.own();
+    }
+
+    /** Of use on the leader only. */
+    public @Nullable String clockProblem() {
+        return timekeeper.problem();
     }
 
     /** Of use on a voter only. */
@@ -124,7 +135,7 @@ public final class Sequencer implements Root {
         }
         for (NodeReport report : nodeReports) {
             reports.add(report);
-            agreedClock.observe(report.address(), report.wallMs());
+            agreedClock.observe(report.address(), report.wallMs(), 0);
             if (report.joining() && !isOverdue(report)) {
                 boolean reservist = report.service() != NodeReport.Service.REGULAR;
                 admissions.put(
@@ -176,27 +187,26 @@ public final class Sequencer implements Root {
             pace.onSubmissions();
         }
         long periodMs = pace.periodMs();
-        long sinceRoundTimeMs = Math.floorMod(agreed.getAsLong(), periodMs);
-        long roundTime = agreed.getAsLong() - sinceRoundTimeMs;
+        long agreedMs = agreed.getAsLong();
         long lastTime = unapplied.isEmpty() ? state.view().time() : unapplied.lastKey();
-        if (roundTime > lastTime) {
-            propose(raft, roundTime);
-        } else if (environment.clock().steadyMs() - proposedAtMs
-                >= 2 * state.view().roles().tickPeriodMs()) {
-            // The clocks have gone back. Time creeps until they catch up, so that records are still taken.
-            propose(raft, lastTime + 1);
-        }
-        return periodMs - sinceRoundTimeMs;
+        timekeeper.due(agreedMs, lastTime, periodMs).ifPresent(time -> {
+            long shownMs = agreedClock.shownMs(raft.voters()).orElse(agreedMs);
+            propose(raft, time, timekeeper.onTick(time, lastTime, agreedMs, shownMs));
+        });
+        return periodMs - Math.floorMod(agreedMs, periodMs);
     }
 
-    private void propose(Consensus raft, long time) {
+    private void propose(Consensus raft, long time, Decision.@Nullable OutOfStep outOfStep) {
         unapplied.values().forEach(names -> names.forEach(waiting::remove));
         waiting.values().removeIf(envelope -> !state.isNew(envelope));
         List<Decision> decisions = new ArrayList<>(admissions.values());
         if (state.view().rulesChangedAt() == RuleChange.NOT_YET) {
             decisions.add(new Decision.ChangeRules());
         }
-        proposedAtMs = environment.clock().steadyMs();
+        if (outOfStep != null) {
+            decisions.add(outOfStep);
+        }
+        long proposedAtMs = environment.clock().steadyMs();
 
         // A review must see what the previous one decided.
         if (proposedAtMs >= reviewAtMs && state.view().time() >= lastReviewTime) {
@@ -233,6 +243,7 @@ public final class Sequencer implements Root {
             unapplied.headMap(tick.time(), true).clear();
             if (consensus != null && !consensus.isLeader()) {
                 agreedClock.observeTick(tick.time());
+                timekeeper.onOthersTick();
             }
             tickLink.offer(tick, state.view());
         }

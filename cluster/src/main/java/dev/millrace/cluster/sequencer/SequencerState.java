@@ -97,17 +97,23 @@ final class SequencerState {
                 others.add(envelope);
             }
         }
-        Gap gap = Gap.between(view.time(), time);
+        long lastTime = view.time();
+        Gap gap = Gap.between(lastTime, time);
         view.apply(new Tick(view.tickIndex() + 1, time, batches, List.of(), List.of()));
         changes = new ArrayList<>();
         if (gap != null) {
             make(new Change.TimeSkipped(gap));
         }
+        for (Decision decision : proposal.decisions()) {
+            if (decision instanceof Decision.OutOfStep outOfStep && lastTime > 0) {
+                noteOutOfStep(outOfStep, new Gap(lastTime, time));
+            }
+        }
         registry.watermarks().move(time, this::make);
         others.forEach(envelope -> receipts.add(receipt(envelope, carryOut(envelope.submission()))));
         proposal.decisions().forEach(this::carryOut);
         registry.finishMoves(this::make);
-        producers.forgetIdle(time);
+        producers.forgetIdle(time, view.running());
         Tick tick = new Tick(view.tickIndex(), time, batches, changes, receipts);
         keeper.add(tick);
         return tick;
@@ -132,6 +138,16 @@ final class SequencerState {
         registry.restore(saved.registry());
         keeper.restore(saved.ticks());
         audit.restore(saved.audit());
+    }
+
+    private void noteOutOfStep(Decision.OutOfStep outOfStep, Gap span) {
+        if (outOfStep.bent()) {
+            make(new Change.TimeBent(span));
+        }
+        Gap skip = Gap.between(span.from() + outOfStep.ranMs(), span.to());
+        if (skip != null) {
+            make(new Change.TimeUncounted(skip));
+        }
     }
 
     private Outcome carryOut(Submission submission) {
@@ -211,7 +227,7 @@ final class SequencerState {
             }
         } else if (decision instanceof Decision.TicksArchived archived) {
             keeper.archivedThrough(archived.index());
-        } else {
+        } else if (!(decision instanceof Decision.OutOfStep)) {
             make(((Decision.Make) decision).change());
         }
     }

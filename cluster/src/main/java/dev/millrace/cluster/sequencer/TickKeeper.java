@@ -41,7 +41,7 @@ final class TickKeeper {
     Change.Cut cutAt(long savedTime, ClusterView view) {
         long neededFrom = savedTime;
         for (StreamInfo stream : view.catalog().streams()) {
-            neededFrom = Math.min(neededFrom, Math.max(stream.createdAt(), view.time() - stream.retentionMs()));
+            neededFrom = Math.min(neededFrom, Math.max(stream.createdAt(), view.expiredThrough(stream.retentionMs())));
         }
         long firstKeptTick = view.cut().firstKeptTick();
         while (!marks.isEmpty() && marks.element().time() <= neededFrom) {

@@ -30,7 +30,9 @@ public sealed interface Change
                 Change.RowsWritten,
                 Change.WarmingChanged,
                 Change.StragglersChanged,
-                Change.RulesChanged {
+                Change.RulesChanged,
+                Change.TimeBent,
+                Change.TimeUncounted {
     record StreamCreated(StreamInfo stream) implements Change {}
 
     record QueryCreated(QueryInfo query) implements Change {}
@@ -96,4 +98,10 @@ public sealed interface Change
 
     /** Up to the tick with this time, the log is judged by the rules of release 0.1.0. In a new cluster that is the first tick. */
     record RulesChanged(long time) implements Change {}
+
+    /** Since the tick before, the log's time jumped or ran slow, which distorts the windows that overlap the span. */
+    record TimeBent(Gap span) implements Change {}
+
+    /** No steady clock saw this stretch pass, so it is no part of the {@link RunningTime}. */
+    record TimeUncounted(Gap skip) implements Change {}
 }

@@ -40,6 +40,7 @@ public final class ClusterView {
     private List<Integer> warming = List.of();
     private List<Integer> stragglers = List.of();
     private Change.Cut cut = new Change.Cut(0, 1);
+    private RunningTime running = RunningTime.UNBROKEN;
     private boolean overloaded;
     private long producerLimit;
     private long lossAcceptedThrough;
@@ -55,6 +56,15 @@ public final class ClusterView {
 
     public long time() {
         return time;
+    }
+
+    public RunningTime running() {
+        return running;
+    }
+
+    /** What was stored at or before this time has outlived the retention. */
+    public long expiredThrough(long retentionMs) {
+        return running.before(time, retentionMs);
     }
 
     public Catalog catalog() {
@@ -200,6 +210,8 @@ public final class ClusterView {
         } else if (change instanceof Change.Cut newCut) {
             cut = newCut;
             catalog.forgetExpiredBy(cut.time());
+        } else if (change instanceof Change.TimeUncounted uncounted) {
+            running = running.without(uncounted.skip());
         } else if (change instanceof Change.TokenChanged changed) {
             tokens.put(changed.token());
         } else if (change instanceof Change.OverloadChanged changed) {
@@ -211,7 +223,9 @@ public final class ClusterView {
         } else if (change instanceof Change.LossAccepted accepted) {
             lossAcceptedThrough = accepted.throughTick();
             catalog.giveUpDroppedTables();
-        } else if (!(change instanceof Change.TimeSkipped || change instanceof Change.RowsWritten)) {
+        } else if (!(change instanceof Change.TimeSkipped
+                || change instanceof Change.TimeBent
+                || change instanceof Change.RowsWritten)) {
             applyToLayout(change);
         }
     }
@@ -240,6 +254,7 @@ public final class ClusterView {
 
     public Snapshot snapshot() {
         List<Change> changes = new ArrayList<>();
+        running.skips().forEach(skip -> changes.add(new Change.TimeUncounted(skip)));
         changes.add(cut);
         changes.add(new Change.OverloadChanged(overloaded));
         changes.add(new Change.ProducerLimitChanged(producerLimit));
@@ -271,6 +286,7 @@ public final class ClusterView {
         catalog = new Catalog();
         tokens = new Tokens();
         rulesChangedAt = RuleChange.NOT_YET;
+        running = RunningTime.UNBROKEN;
         heavyLanes.clear();
         trails.clear();
         members.clear();

@@ -28,9 +28,9 @@ class AgreedClockTest {
     @Test
     void itNeedsFreshReadingsFromAMajorityOfVoters() {
         assertThat(agreed.nowMs(List.of("self"))).hasValue(START_MS);
-        agreed.observe("no voter", START_MS);
+        agreed.observe("no voter", START_MS, 0);
         assertThat(agreed.nowMs(VOTERS)).isEmpty();
-        agreed.observe("b", START_MS);
+        agreed.observe("b", START_MS, 0);
         assertThat(agreed.nowMs(VOTERS)).hasValue(START_MS);
         elapsedMs = 3_000;
         assertThat(agreed.nowMs(VOTERS)).isEmpty();
@@ -38,21 +38,21 @@ class AgreedClockTest {
 
     @Test
     void oneWrongClockCannotMoveTheTimeEvenIfItIsTheLeaders() {
-        agreed.observe("b", START_MS - 9_000);
-        agreed.observe("c", START_MS - 9_010);
+        agreed.observe("b", START_MS - 9_000, 0);
+        agreed.observe("c", START_MS - 9_010, 0);
         elapsedMs = 100;
         assertThat(agreed.nowMs(VOTERS)).hasValue(START_MS - 8_900);
     }
 
     @Test
     void ofTwoClocksItTakesItsOwnIfThatIsTheEarlier() {
-        agreed.observe("b", START_MS + 9_000);
+        agreed.observe("b", START_MS + 9_000, 0);
         assertThat(agreed.nowMs(List.of("self", "b"))).hasValue(START_MS);
     }
 
     @Test
     void ofTwoClocksItTakesTheOtherIfThatIsTheEarlier() {
-        agreed.observe("c", START_MS - 9_000);
+        agreed.observe("c", START_MS - 9_000, 0);
         assertThat(agreed.nowMs(List.of("self", "c"))).hasValue(START_MS - 9_000);
     }
 
@@ -60,8 +60,8 @@ class AgreedClockTest {
     void aJumpOfMostClocksIsFollowedOnlyOnceItHasLasted() {
         agreed.observeTick(START_MS);
         for (; elapsedMs <= 400_000; elapsedMs += 1_000) {
-            agreed.observe("b", START_MS + elapsedMs + 9_000);
-            agreed.observe("c", START_MS + elapsedMs + 9_000);
+            agreed.observe("b", START_MS + elapsedMs + 9_000, 0);
+            agreed.observe("c", START_MS + elapsedMs + 9_000, 0);
             assertThat(agreed.nowMs(VOTERS)).hasValue(START_MS + elapsedMs + (elapsedMs < 300_000 ? 0 : 9_000));
         }
     }
@@ -69,17 +69,17 @@ class AgreedClockTest {
     @Test
     void aLoneVotersJumpIsFollowedOnlyIfNoOtherNodeContradictsIt() {
         agreed.observeTick(START_MS - 9_000);
-        agreed.observe("no voter", START_MS - 9_000);
+        agreed.observe("no voter", START_MS - 9_000, 0);
         assertThat(agreed.nowMs(List.of("self"))).hasValue(START_MS - 9_000);
-        agreed.observe("no voter", START_MS);
+        agreed.observe("no voter", START_MS, 0);
         assertThat(agreed.nowMs(List.of("self"))).hasValue(START_MS);
     }
 
     @Test
     void delayedReadingsDoNotHoldTheTimeBack() {
-        agreed.observe("b", START_MS - 30);
+        agreed.observe("b", START_MS - 30, 0);
         elapsedMs = 1_000;
-        agreed.observe("b", START_MS + 100);
+        agreed.observe("b", START_MS + 100, 0);
         assertThat(agreed.nowMs(VOTERS)).hasValue(START_MS + 1_000);
     }
 }

@@ -3,6 +3,7 @@ package dev.millrace.cluster.sequencer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.sequencer.ProducerTable.Lookup;
+import dev.millrace.cluster.view.RunningTime;
 import dev.millrace.records.Ack;
 import dev.millrace.records.Limits;
 import dev.millrace.records.ProducerNumber;
@@ -76,9 +77,9 @@ class ProducerTableTest {
         remember(0);
         table.lookUp(number(0), 0, 20 * HOUR_MS);
 
-        table.forgetIdle(44 * HOUR_MS);
+        table.forgetIdle(44 * HOUR_MS, RunningTime.UNBROKEN);
         assertThat(table.snapshot()).hasSize(1);
-        table.forgetIdle(46 * HOUR_MS);
+        table.forgetIdle(46 * HOUR_MS, RunningTime.UNBROKEN);
         assertThat(table.snapshot()).isEmpty();
     }
 
@@ -109,7 +110,7 @@ class ProducerTableTest {
         ProducerNumber another = new ProducerNumber("another", 0);
         assertThat(restored.lookUp(another.ofUser("ana"), 0, 2)).isInstanceOf(ProducerTable.Lookup.Refusal.class);
         assertThat(restored.lookUp(another.ofUser("bob"), 0, 2)).isInstanceOf(ProducerTable.Lookup.New.class);
-        restored.forgetIdle(26 * 3_600_000L);
+        restored.forgetIdle(26 * 3_600_000L, RunningTime.UNBROKEN);
         assertThat(restored.lookUp(another.ofUser("ana"), 0, 3)).isInstanceOf(ProducerTable.Lookup.New.class);
     }
 }

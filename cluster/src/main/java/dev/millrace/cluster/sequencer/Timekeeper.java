@@ -1,0 +1,76 @@
+package dev.millrace.cluster.sequencer;
+
+import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.engine.time.Gap;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses each tick's time from the agreed time, and tells when that is out of step with the steady or the wall clocks. */
+final class Timekeeper {
+    /** Time cannot go back, so it runs this many times slower until the clocks have caught up. */
+    private static final int SLOWDOWN = 2;
+
+    private static final long TOLERANCE_MS = SteadiedClock.STEP_MS;
+
+    private final Clock clock;
+    private long lastTickAtMs;
+    private boolean lastTickWasOwn;
+    private boolean slowed;
+
+    /** How far the last tick was ahead of what the voters' clocks showed. */
+    private long leadMs;
+
+    Timekeeper(Clock clock) {
+        this.clock = clock;
+        lastTickAtMs = clock.steadyMs();
+    }
+
+    void onOthersTick() {
+        lastTickAtMs = clock.steadyMs();
+        lastTickWasOwn = false;
+    }
+
+    /** Empty if no tick is due. */
+    OptionalLong due(long agreedMs, long lastTime, long periodMs) {
+        long roundTime = agreedMs - Math.floorMod(agreedMs, periodMs);
+        if (roundTime > lastTime) {
+            return OptionalLong.of(roundTime);
+        }
+        long ranMs = clock.steadyMs() - lastTickAtMs;
+        return ranMs >= SLOWDOWN * periodMs ? OptionalLong.of(lastTime + ranMs / SLOWDOWN) : OptionalLong.empty();
+    }
+
+    /** Call as a tick is proposed. Null if all is in step. */
+    Decision.@Nullable OutOfStep onTick(long time, long lastTime, long agreedMs, long shownMs) {
+        long nowMs = clock.steadyMs();
+        long ranMs = nowMs - lastTickAtMs;
+        // Another leader's tick took an unknown time to get here.
+        boolean jumps = time - lastTime - ranMs > (lastTickWasOwn ? TOLERANCE_MS : Gap.TOLERANCE_MS);
+        lastTickAtMs = nowMs;
+        lastTickWasOwn = true;
+        slowed = time - agreedMs > TOLERANCE_MS;
+        leadMs = Math.max(time, agreedMs) - shownMs;
+        return jumps || slowed || leadMs > TOLERANCE_MS ? new Decision.OutOfStep(ranMs, jumps || slowed) : null;
+    }
+
+    /** Why records are not stamped with what the clocks show, if they are not. */
+    @Nullable
+    String problem() {
+        if (!slowed && Math.abs(leadMs) <= TOLERANCE_MS) {
+            return null;
+        }
+        String off = "Records are stamped " + inWords(Math.abs(leadMs)) + (leadMs > 0 ? " ahead of" : " behind")
+                + " the voters' clocks. ";
+        return slowed
+                ? off + "Time cannot go back, so it runs at half speed, and windows are marked, until they agree."
+                : off + "The clocks have stepped, and a step is believed only once it has lasted "
+                        + SteadiedClock.DOUBT_MS / 60_000 + " minutes. If it is a mistake, set them right before then.";
+    }
+
+    /** Such as {@code 48h0.02s}. */
+    private static String inWords(long durationMs) {
+        return Duration.ofMillis(durationMs).toString().substring("PT".length()).toLowerCase(Locale.ROOT);
+    }
+}
