@@ -39,6 +39,12 @@ public interface Disk {
 
         void sync();
 
+        /**
+         * Writes the bytes from this position on again, in place, and syncs. After a failed sync, Linux goes on showing the
+         * pages that it could not write, to later processes too, and a plain sync passes over them.
+         */
+        void syncAfresh(long position);
+
         @Override
         void close();
     }

@@ -2,12 +2,17 @@ package dev.millrace.cluster.storage;
 
 import dev.millrace.cluster.runtime.Disk;
 import dev.millrace.records.wire.Bytes;
+import java.io.UncheckedIOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A {@link SealedFile} with a twin beside it, for content that no other node can give back. It is corrupt only if
  * neither can be read.
  */
 public final class MirroredFile {
+    private static final Logger LOG = LoggerFactory.getLogger(MirroredFile.class);
+
     private final SealedFile first;
     private final SealedFile twin;
 
@@ -22,8 +27,18 @@ public final class MirroredFile {
         twin.write(content);
     }
 
+    /** An I/O error is thrown only if the other file cannot stand in. It may pass, so it never counts as corruption. */
     public SealedFile.Content read() {
-        SealedFile.Content content = first.read();
+        SealedFile.Content content;
+        try {
+            content = first.read();
+        } catch (UncheckedIOException unreadable) {
+            if (twin.read() instanceof SealedFile.Content.Intact spare) {
+                LOG.warn("Using the twin of a file: {}", unreadable.getMessage());
+                return spare;
+            }
+            throw unreadable;
+        }
         if (content instanceof SealedFile.Content.Intact) {
             return content;
         }
@@ -33,12 +48,9 @@ public final class MirroredFile {
 
     /** Reads both, and writes them again unless they agree. Gives what {@link #read} would. */
     public SealedFile.Content scrub() {
-        SealedFile.Content content = first.read();
-        if (!content.equals(twin.read())) {
-            content = read();
-            if (content instanceof SealedFile.Content.Intact intact) {
-                write(intact.bytes());
-            }
+        SealedFile.Content content = read();
+        if (content instanceof SealedFile.Content.Intact intact && !(holds(first, intact) && holds(twin, intact))) {
+            write(intact.bytes());
         }
         return content;
     }
@@ -47,5 +59,13 @@ public final class MirroredFile {
     public void delete() {
         twin.delete();
         first.delete();
+    }
+
+    private static boolean holds(SealedFile file, SealedFile.Content.Intact content) {
+        try {
+            return file.read().equals(content);
+        } catch (UncheckedIOException unreadable) {
+            return false;
+        }
     }
 }

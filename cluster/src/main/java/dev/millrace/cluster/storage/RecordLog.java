@@ -60,9 +60,7 @@ public final class RecordLog implements AutoCloseable {
         segments.add(activeSegment);
         activeFile = disk.open(pathOf(activeSegment));
         if (activeFile.size() > 0) {
-            activeBytes = startOfTornTail(keepsAllIntact);
-            activeFile.truncate(activeBytes);
-            sync();
+            recover(keepsAllIntact);
         }
     }
 
@@ -181,8 +179,12 @@ public final class RecordLog implements AutoCloseable {
         activeFile.close();
     }
 
-    /** The first fault that no later record shows to have been synced. Earlier ones stay, for scans to report. */
-    private int startOfTornTail(boolean keepsAllIntact) {
+    /**
+     * Cuts the active segment at the first fault that no later record shows to have been synced. Earlier ones stay, for scans
+     * to report. What is kept and not shown to be synced may be only in the page cache, so it is written again.
+     */
+    private void recover(boolean keepsAllIntact) {
+        int shownSynced = 0;
         ArrayDeque<Integer> faults = new ArrayDeque<>();
         int next = 0;
         try (SegmentReader reader = Objects.requireNonNull(openReader(activeSegment, SCAN_READ_AHEAD_BYTES))) {
@@ -193,10 +195,14 @@ public final class RecordLog implements AutoCloseable {
                 while (!faults.isEmpty() && faults.element() < entry.header().syncedBytes()) {
                     faults.remove();
                 }
+                shownSynced = Math.max(shownSynced, entry.header().syncedBytes());
                 next = entry.end();
             }
         }
-        return keepsAllIntact || faults.isEmpty() ? next : faults.element();
+        activeBytes = keepsAllIntact || faults.isEmpty() ? next : faults.element();
+        activeFile.truncate(activeBytes);
+        activeFile.syncAfresh(shownSynced);
+        syncedBytes = activeBytes;
     }
 
     private @Nullable SegmentReader openReader(int segment, int readAheadBytes) {

@@ -93,6 +93,15 @@ final class ChannelFile implements Disk.File {
     }
 
     @Override
+    public void syncAfresh(long position) {
+        for (long next = position, end = size(); next < end; ) {
+            byte[] piece = read(next, STAGING.get().capacity());
+            next = writeOut(STAGING.get().clear().put(piece), next);
+        }
+        sync();
+    }
+
+    @Override
     public void close() {
         try {
             channel.close();

@@ -32,6 +32,7 @@ class FileDiskTest {
         }
         try (FileDisk disk = FileDisk.lock(folder);
                 Disk.File file = disk.open("a/b/log")) {
+            file.syncAfresh(7);
             assertThat(file.size()).isEqualTo(all.length);
             assertThat(Bytes.of(file.read(3, 1_000_000))).isEqualTo(bytes.slice(3, 1_000_000));
             assertThat(Bytes.of(file.read(0, Integer.MAX_VALUE))).isEqualTo(bytes);

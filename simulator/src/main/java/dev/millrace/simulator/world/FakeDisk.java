@@ -96,6 +96,11 @@ public final class FakeDisk {
         Objects.requireNonNull(files.get(path)).flipBit(0, random);
     }
 
+    /** Reading the file fails until another takes its place. */
+    public void makeUnreadable(String path) {
+        Objects.requireNonNull(files.get(path)).unreadable = true;
+    }
+
     public Image copy() {
         return new Image(copyOf(files));
     }

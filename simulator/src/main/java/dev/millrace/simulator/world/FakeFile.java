@@ -2,6 +2,7 @@ package dev.millrace.simulator.world;
 
 import dev.millrace.records.wire.Bytes;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.random.RandomGenerator;
 
 /** A file's bytes, and how many of them are safe from a power cut. */
@@ -9,6 +10,11 @@ final class FakeFile {
     private byte[] bytes = new byte[0];
     private int size;
     private int syncedSize;
+
+    /** The bytes that a failed sync gave up on. They can be read until the power goes, and no later sync saves them. */
+    private final BitSet abandoned = new BitSet();
+
+    boolean unreadable;
 
     int size() {
         return size;
@@ -29,14 +35,25 @@ final class FakeFile {
     void truncate(long newSize) {
         size = (int) Math.min(size, newSize);
         syncedSize = Math.min(syncedSize, size);
+        abandoned.clear(size, Integer.MAX_VALUE);
     }
 
     void sync() {
         syncedSize = size;
     }
 
+    void failSync() {
+        abandoned.set(syncedSize, size);
+    }
+
+    void rewriteFrom(long position) {
+        abandoned.clear((int) position, Integer.MAX_VALUE);
+    }
+
     /** The unsynced tail is lost, cut short, garbled, left with a hole of zeros, or kept. */
     void losePower(RandomGenerator random) {
+        abandoned.stream().forEach(place -> bytes[place] = 0);
+        abandoned.clear();
         if (size > syncedSize) {
             int somewhere = random.nextInt(syncedSize, size);
             switch (random.nextInt(6)) {

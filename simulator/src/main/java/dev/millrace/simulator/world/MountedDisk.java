@@ -81,6 +81,9 @@ final class MountedDisk implements Disk {
         @Override
         public byte[] read(long position, int length) {
             process.spend(disk.callNanos());
+            if (file().unreadable) {
+                throw new FakeDisk.Failure("Input/output error");
+            }
             return file().read(position, length);
         }
 
@@ -92,8 +95,19 @@ final class MountedDisk implements Disk {
 
         @Override
         public void sync() {
-            beginWrite(disk.syncNanos());
+            try {
+                beginWrite(disk.syncNanos());
+            } catch (FakeDisk.Failure failure) {
+                file().failSync();
+                throw failure;
+            }
             disk.sync(file());
+        }
+
+        @Override
+        public void syncAfresh(long position) {
+            file().rewriteFrom(position);
+            sync();
         }
 
         @Override

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.world.Machine;
 import dev.millrace.simulator.world.World;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -79,6 +80,29 @@ class RecordLogTest {
                 .hasMessageContaining("version 2");
         machine.kill();
         assertThat(open(machine, 2).read(position)).isEqualTo(Bytes.EMPTY);
+    }
+
+    @Test
+    void whatARestartFindsAfterAFailedSyncOutlastsAPowerCut() {
+        Machine machine = new World(1).machine("a");
+        RecordLog log = open(machine, 1);
+        List<Bytes> written = append(log, 3, 1);
+        log.sync();
+        written.addAll(append(log, 3, 2));
+        machine.disk().setBroken(true);
+        assertThatThrownBy(log::sync).isInstanceOf(UncheckedIOException.class);
+        machine.kill();
+        machine.disk().setBroken(false);
+
+        RecordLog restarted = open(machine, 1);
+        written.addAll(append(restarted, 3, 3));
+        restarted.sync();
+        machine.cutPower();
+
+        List<Bytes> kept = new ArrayList<>();
+        assertThat(open(machine, 1).scan(1, (position, content) -> kept.add(content)))
+                .isTrue();
+        assertThat(kept).isEqualTo(written);
     }
 
     private static RecordLog open(Machine machine, int version) {
