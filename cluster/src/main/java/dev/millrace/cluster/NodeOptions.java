@@ -9,18 +9,16 @@ import org.jspecify.annotations.Nullable;
  * @param join nodes of the cluster. If it is new, the first few found it, so they must all be given the same list.
  * @param rack this node's failure domain, or null for one of its own
  * @param router the name of the routing rule
- * @param memoryBytes the heap that the node may plan on; each cache and queue takes a share of it
  * @param shardBudget the units of work a second that the large queries of an ordinary shard may cost together, past
  *     which the costliest moves to a heavy lane
  * @param reserve it joins as a reserve, and so must not be among {@code join}
  */
-public record NodeOptions(
-        List<String> join, @Nullable String rack, String router, long memoryBytes, long shardBudget, boolean reserve) {
+public record NodeOptions(List<String> join, @Nullable String rack, String router, long shardBudget, boolean reserve) {
     /** About 50 ms of a core. */
     public static final long DEFAULT_SHARD_BUDGET = 300_000;
 
     /** For a regular node. */
-    public NodeOptions(List<String> join, @Nullable String rack, String router, long memoryBytes, long shardBudget) {
-        this(join, rack, router, memoryBytes, shardBudget, false);
+    public NodeOptions(List<String> join, @Nullable String rack, String router, long shardBudget) {
+        this(join, rack, router, shardBudget, false);
     }
 }

@@ -74,13 +74,13 @@ final class Parts {
     private volatile long backlogMs;
 
     Parts(Environment environment, NodeOptions options) {
-        long memory = options.memoryBytes();
+        long memory = environment.memory().plannedBytes();
         messenger = new Messenger(environment);
         Sequencer sequencer = new Sequencer(environment, messenger, options.shardBudget());
-        ticks = new TickLink(environment, messenger, sequencer, options.join(), memory);
-        log = new Log(environment, messenger, ticks, memory);
+        ticks = new TickLink(environment, messenger, sequencer, options.join());
+        log = new Log(environment, messenger, ticks);
         Transfers transfers = new Transfers(environment, messenger);
-        tables = new TableHost(environment, ticks, log, transfers, memory);
+        tables = new TableHost(environment, ticks, log, transfers);
 
         ShardMail mail = new ShardMail(environment.loop(), messenger, ticks.view());
         Crew crew = new Crew(environment.clock(), ticks.view());

@@ -57,14 +57,9 @@ public record NodeConfig(
                 Boolean.parseBoolean(arguments.get(7)));
     }
 
-    NodeOptions toOptions(long memoryBytes) {
+    NodeOptions toOptions() {
 
         return new NodeOptions(
-                join.stream().map(Address::toString).toList(),
-                rack,
-                router,
-                memoryBytes,
-                NodeOptions.DEFAULT_SHARD_BUDGET,
-                reserve);
+                join.stream().map(Address::toString).toList(), rack, router, NodeOptions.DEFAULT_SHARD_BUDGET, reserve);
     }
 }

@@ -3,7 +3,10 @@ package dev.millrace.server;
 import dev.millrace.cluster.Node;
 import dev.millrace.cluster.access.Gate;
 import dev.millrace.cluster.access.OpenGate;
+import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.FairScheduler;
+import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.storage.FolderFormat;
 import dev.millrace.cluster.storage.NewerFormatException;
 import dev.millrace.records.MillraceException;
@@ -65,26 +68,33 @@ public final class NodeProcess {
         int cores = Runtime.getRuntime().availableProcessors();
         long heapBytes = Runtime.getRuntime().maxMemory();
         long memoryBytes = Math.min(Long.getLong(PLANNED_MEMORY, heapBytes), heapBytes);
+        MemoryAccount memory = new MemoryAccount(memoryBytes, heapBytes);
+        Clock clock = new SystemClock();
+        int backgroundThreads = Math.max(1, cores / 2);
 
         FileDisk disk = FileDisk.lock(config.dataDir());
         checkFormat(disk, config);
         NettyLoop loop = new NettyLoop(Sockets.newLoops("loop", 1).next(), NodeProcess::halt);
         EventLoopGroup httpLoops = cores == 1 ? loop.thread() : Sockets.newLoops("http", Math.min((cores + 1) / 2, 8));
-        HttpServer http = new HttpServer(config.address(), httpLoops, HttpLimits.forMemory(memoryBytes), tls);
+        HttpServer http = new HttpServer(config.address(), httpLoops, HttpLimits.within(memory), tls);
         Environment environment = new Environment(
                 config.address().toString(),
-                new SystemClock(),
+                clock,
                 loop,
                 new SplittableRandom(new SecureRandom().nextLong()),
-                new PeerNetwork(config.address(), loop, memoryBytes, tls),
+                new PeerNetwork(config.address(), loop, memory, tls),
                 disk,
+                memory,
                 // Spare threads keep a short fold from queueing behind the shards that close at a whole second.
                 Pools.newComputePool("cpu", 2 * cores - 1, NodeProcess::halt),
                 cores,
-                Pools.newLowPriorityPool("background", Math.max(1, cores / 2), NodeProcess::halt),
+                new FairScheduler(
+                        Pools.newLowPriorityPool("background", backgroundThreads, NodeProcess::halt),
+                        backgroundThreads,
+                        clock),
                 Pools.newPool("disk", cores == 1 ? 2 : 8, NodeProcess::halt));
         loop.execute(() -> {
-            Node node = new Node(environment, config.toOptions(memoryBytes));
+            Node node = new Node(environment, config.toOptions());
             Gate gate = identity == null ? new OpenGate(node) : node.newTokenGate(identity.firstToken());
             http.serve(gate);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> prepareToStop(node), "stop"));

@@ -129,6 +129,6 @@ class SecondFoundingTest {
     }
 
     private static NodeOptions joining(String... seeds) {
-        return new NodeOptions(List.of(seeds), null, Routers.DEFAULT, 64 << 20, NodeOptions.DEFAULT_SHARD_BUDGET);
+        return new NodeOptions(List.of(seeds), null, Routers.DEFAULT, NodeOptions.DEFAULT_SHARD_BUDGET);
     }
 }

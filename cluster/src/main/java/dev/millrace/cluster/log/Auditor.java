@@ -41,18 +41,12 @@ final class Auditor {
     private boolean stepping;
     private long rounds;
 
-    Auditor(
-            Environment environment,
-            Ticks ticks,
-            History history,
-            BatchStore store,
-            BatchSource source,
-            long memoryBytes) {
+    Auditor(Environment environment, Ticks ticks, History history, BatchStore store, BatchSource source) {
         this.ticks = ticks;
         this.view = ticks.view();
         this.history = history;
         this.store = store;
-        this.repairs = new Repairs(environment, view, store, source, memoryBytes, this::step);
+        this.repairs = new Repairs(environment, view, store, source, this::step);
         this.placement = store.markAtStart().placement();
         this.walkedThrough = store.markAtStart().throughTick();
     }

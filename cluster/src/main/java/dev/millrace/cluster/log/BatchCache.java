@@ -1,6 +1,7 @@
 package dev.millrace.cluster.log;
 
 import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.view.BatchId;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.TickBatch;
@@ -21,14 +22,13 @@ final class BatchCache {
     private record Ticked(List<TickBatch> batches, long atMs) {}
 
     private final Clock clock;
-    private final long limitBytes;
+    private final MemoryAccount.Share memory;
     private final Map<BatchId, Held> byArrival = new LinkedHashMap<>();
     private final ArrayDeque<Ticked> ticked = new ArrayDeque<>();
-    private long bytes;
 
-    BatchCache(Clock clock, long limitBytes) {
+    BatchCache(Clock clock, MemoryAccount.Share memory) {
         this.clock = clock;
-        this.limitBytes = limitBytes;
+        this.memory = memory;
     }
 
     @Nullable
@@ -39,7 +39,7 @@ final class BatchCache {
 
     void put(BatchId id, Bytes rows) {
         if (byArrival.putIfAbsent(id, new Held(rows, clock.steadyMs())) == null) {
-            bytes += rows.array().length;
+            memory.take(rows.array().length);
             evict();
         }
     }
@@ -58,7 +58,7 @@ final class BatchCache {
         }
         while (!byArrival.isEmpty()) {
             Map.Entry<BatchId, Held> oldest = byArrival.entrySet().iterator().next();
-            boolean overLimit = bytes > limitBytes && byArrival.size() > 1;
+            boolean overLimit = memory.isFull() && byArrival.size() > 1;
             if (!overLimit && nowMs - oldest.getValue().arrivedMs() <= WITHOUT_TICK_MS) {
                 return;
             }
@@ -69,7 +69,7 @@ final class BatchCache {
     private void remove(BatchId id) {
         Held held = byArrival.remove(id);
         if (held != null) {
-            bytes -= held.rows().array().length;
+            memory.giveBack(held.rows().array().length);
         }
     }
 }

@@ -2,6 +2,8 @@ package dev.millrace.cluster.log;
 
 import dev.millrace.cluster.runtime.Disk;
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.view.BatchId;
 import dev.millrace.cluster.view.ClusterView;
@@ -28,40 +30,41 @@ final class BatchStore {
     private final WorkQueue writer;
     private final WorkQueue reader;
     private final Scrubber scrubber;
-    private final long unsyncedLimitBytes;
+    private final MemoryAccount.Share unsynced;
 
     /** Left free for ticks, checkpoints and results, so that the cluster can go on to delete what expires. */
     private final long reserveBytes;
 
     private List<Write> waiting = new ArrayList<>();
     private boolean syncing;
-    private long unsyncedBytes;
+
     private long freeBytes;
 
-    BatchStore(Environment environment, long memoryBytes) {
+    BatchStore(Environment environment) {
         disk = environment.disk();
         shelves = new Shelves(disk);
         writer = environment.newIoQueue();
         reader = environment.newIoQueue();
-        unsyncedLimitBytes = Math.min(memoryBytes / 8, 256 << 20);
+        unsynced = environment.memory().share(MemoryUse.COPIES);
         freeBytes = disk.freeBytes();
         reserveBytes = Math.min(
-                Math.min(memoryBytes / 2, MAX_RESERVE_BYTES), Math.max(SMALL_DISK_RESERVE_BYTES, freeBytes / 8));
+                Math.min(environment.memory().plannedBytes() / 2, MAX_RESERVE_BYTES),
+                Math.max(SMALL_DISK_RESERVE_BYTES, freeBytes / 8));
         scrubber = new Scrubber(environment.clock(), reader, shelves::scrub);
     }
 
     boolean isFull() {
-        return freeBytes - unsyncedBytes < reserveBytes;
+        return freeBytes - unsynced.usedBytes() < reserveBytes;
     }
 
     /** A refusal comes at once. */
     void write(Copy copy, Consumer<Copy.Verdict> then) {
         if (isFull()) {
             then.accept(Copy.Verdict.DISK_FULL);
-        } else if (unsyncedBytes > unsyncedLimitBytes) {
+        } else if (unsynced.isFull()) {
             then.accept(Copy.Verdict.BUSY);
         } else {
-            unsyncedBytes += costOf(copy);
+            unsynced.take(costOf(copy));
             waiting.add(new Write(copy, then));
             syncWaiting();
         }
@@ -115,7 +118,7 @@ final class BatchStore {
             syncing = false;
             syncWaiting();
             for (Write write : group) {
-                unsyncedBytes -= costOf(write.copy());
+                unsynced.giveBack(costOf(write.copy()));
                 write.then().accept(Copy.Verdict.SYNCED);
             }
         });

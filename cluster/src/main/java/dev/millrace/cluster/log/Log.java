@@ -2,6 +2,7 @@ package dev.millrace.cluster.log;
 
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
+import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
@@ -31,18 +32,17 @@ public final class Log {
     private final Auditor auditor;
     private final PageReader pages;
 
-    /** {@code memoryBytes} is the node's whole heap. The log's caches and queues each take an eighth at most. */
-    public Log(Environment environment, Messenger messenger, Ticks ticks, long memoryBytes) {
+    public Log(Environment environment, Messenger messenger, Ticks ticks) {
         address = environment.address();
         loop = environment.loop();
         view = ticks.view();
-        store = new BatchStore(environment, memoryBytes);
-        cache = new BatchCache(environment.clock(), memoryBytes / 8);
+        store = new BatchStore(environment);
+        cache = new BatchCache(environment.clock(), environment.memory().share(MemoryUse.BATCH_CACHE));
         batches = new Batches(loop, messenger, view, store, cache);
         history = new History(environment, messenger, ticks);
-        intake = new Intake(environment, messenger, ticks, memoryBytes, store);
-        auditor = new Auditor(environment, ticks, history, store, batches, memoryBytes);
-        pages = new PageReader(ticks, history, batches, memoryBytes);
+        intake = new Intake(environment, messenger, ticks, environment.memory().plannedBytes(), store);
+        auditor = new Auditor(environment, ticks, history, store, batches);
+        pages = new PageReader(ticks, history, batches, environment.memory().share(MemoryUse.LOG_READS));
         ticks.addListener(new Ticks.Listener() {
             @Override
             public void onTick(Tick tick) {

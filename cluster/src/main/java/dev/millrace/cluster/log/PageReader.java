@@ -1,5 +1,6 @@
 package dev.millrace.cluster.log;
 
+import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.StreamInfo;
@@ -21,31 +22,33 @@ final class PageReader {
     /** A node that is still filling its history gives up after this many pages of ticks, and another can answer. */
     private static final int MAX_SEARCH_STEPS = 64;
 
+    private static final int FEWEST_READS = 4;
     private static final long BUSY_RETRY_MS = 100;
 
     private final Ticks ticks;
     private final ClusterView view;
     private final History history;
     private final BatchSource source;
-    private final long maxReads;
+    private final MemoryAccount.Share memory;
     private int reads;
 
-    PageReader(Ticks ticks, History history, BatchSource source, long memoryBytes) {
+    PageReader(Ticks ticks, History history, BatchSource source, MemoryAccount.Share memory) {
         this.ticks = ticks;
         this.view = ticks.view();
         this.history = history;
         this.source = source;
-        this.maxReads = Math.max(4, Math.min(64, memoryBytes / 8 / PAGE_BYTES));
+        this.memory = memory;
     }
 
     void read(StreamInfo stream, long fromOffset, CompletableFuture<LogPage> reply) {
         if (fromOffset < 0) {
             reply.completeExceptionally(new MillraceException(ErrorCode.BAD_REQUEST, "an offset cannot be negative"));
-        } else if (reads >= maxReads) {
+        } else if (reads >= FEWEST_READS && memory.usedBytes() + PAGE_BYTES > memory.limitBytes()) {
             reply.completeExceptionally(new MillraceException(
                     ErrorCode.OVERLOADED, "this node is serving " + reads + " reads of the log", BUSY_RETRY_MS));
         } else {
             reads++;
+            memory.take(PAGE_BYTES);
             Read read = new Read(stream, fromOffset, reply);
             ticks.afterFreshTick(read::start, read::fail);
         }
@@ -85,6 +88,7 @@ final class PageReader {
 
         void fail(MillraceException error) {
             reads--;
+            memory.giveBack(PAGE_BYTES);
             reply.completeExceptionally(error);
         }
 

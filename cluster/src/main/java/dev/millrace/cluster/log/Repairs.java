@@ -1,6 +1,7 @@
 package dev.millrace.cluster.log;
 
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.view.ClusterView;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -45,18 +46,14 @@ final class Repairs {
     private boolean liveLoad;
     private long progressMs;
 
-    Repairs(
-            Environment environment,
-            ClusterView view,
-            BatchStore store,
-            BatchSource source,
-            long memoryBytes,
-            Runnable onRoom) {
+    Repairs(Environment environment, ClusterView view, BatchStore store, BatchSource source, Runnable onRoom) {
+
         this.environment = environment;
         this.view = view;
         this.store = store;
         this.source = source;
-        this.roundBytes = Math.min(memoryBytes / 32, 8 << 20);
+        this.roundBytes =
+                Math.min(environment.memory().share(MemoryUse.LOG_READS).limitBytes(), 8 << 20);
         this.onRoom = onRoom;
     }
 

@@ -10,7 +10,7 @@ import java.util.random.RandomGenerator;
  * @param address this node's identity, as host:port of its HTTP listener
  * @param random for the loop alone
  * @param cpu runs computation on {@code cpuCount} threads
- * @param background computation too, but with a small share of a CPU that others want
+ * @param background computation too, shared equally among its queues, with a small share of a CPU that others want
  * @param io runs calls to the disk, several at once
  */
 public record Environment(
@@ -20,9 +20,10 @@ public record Environment(
         RandomGenerator random,
         Network network,
         Disk disk,
+        MemoryAccount memory,
         Executor cpu,
         int cpuCount,
-        Executor background,
+        FairScheduler background,
         Executor io) {
 
     public WorkQueue newCpuQueue() {
@@ -30,7 +31,7 @@ public record Environment(
     }
 
     public WorkQueue newBackgroundQueue() {
-        return new WorkQueue(background, loop);
+        return new WorkQueue(background.newParty(), loop);
     }
 
     public WorkQueue newIoQueue() {

@@ -4,6 +4,8 @@ import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.fold.TableSource;
 import dev.millrace.cluster.log.Log;
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Transfers;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
@@ -25,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's tables. It must hear each tick before the parts that read them do. Every method is called on the loop. */
 public final class TableHost implements Ticks.Listener, TableSource {
-    private static final long LEAST_BUDGET_BYTES = 16 << 20;
 
     /** Past this lag, changes are coming faster than they can be applied, and the joins are waiting for them. */
     private static final long MOST_LAG_MS = 100;
@@ -35,14 +36,16 @@ public final class TableHost implements Ticks.Listener, TableSource {
     private final Ticks ticks;
     private final ClusterView view;
     private final TableReplica.Context context;
-    private final long budgetBytes;
+    private final MemoryAccount.Share memory;
+    private final MemoryAccount.Share.Holding held;
     private final Map<Integer, TableReplica> replicas = new TreeMap<>();
     private final List<Runnable> listeners = new ArrayList<>();
 
-    public TableHost(Environment environment, Ticks ticks, Log log, Transfers transfers, long memoryBytes) {
+    public TableHost(Environment environment, Ticks ticks, Log log, Transfers transfers) {
         this.ticks = ticks;
         view = ticks.view();
-        budgetBytes = Math.max(LEAST_BUDGET_BYTES, memoryBytes / 4);
+        memory = environment.memory().share(MemoryUse.TABLES);
+        held = memory.newHolding();
         context = new TableReplica.Context(
                 environment,
                 ticks,
@@ -62,6 +65,7 @@ public final class TableHost implements Ticks.Listener, TableSource {
 
     @Override
     public void onTick(Tick tick) {
+        measure();
         if (!tick.changes().isEmpty()) {
             followCatalog();
         }
@@ -146,15 +150,19 @@ public final class TableHost implements Ticks.Listener, TableSource {
 
     /** Why no more rows can be added to any table. */
     public @Nullable MillraceException memoryRefusal() {
-        long bytes = replicas.values().stream()
-                .mapToLong(TableReplica::retainedBytes)
-                .sum();
-        return bytes <= budgetBytes
+        measure();
+        return !memory.isFull()
                 ? null
                 : new MillraceException(
                         ErrorCode.LIMIT_EXCEEDED,
-                        "tables take " + (bytes >> 20) + " MiB, past the limit of " + (budgetBytes >> 20)
-                                + " MiB, a quarter of this node's heap; delete rows with SQL, or give the nodes more memory");
+                        "tables take " + (held.bytes() >> 20) + " MiB, past the limit of " + (memory.limitBytes() >> 20)
+                                + " MiB that this node's heap has for them; delete rows with SQL, or give the nodes more memory");
+    }
+
+    private void measure() {
+        held.resize(replicas.values().stream()
+                .mapToLong(TableReplica::retainedBytes)
+                .sum());
     }
 
     /** Gives the table with every change that was acknowledged before this call. */

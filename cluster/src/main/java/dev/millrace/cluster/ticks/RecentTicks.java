@@ -1,5 +1,6 @@
 package dev.millrace.cluster.ticks;
 
+import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
@@ -32,10 +33,12 @@ final class RecentTicks {
     private final long budgetBytes;
     private long first = 1;
     private long next = 1;
+    private final MemoryAccount.Share.Holding held;
     private long bytes;
 
-    RecentTicks(long memoryBytes) {
-        budgetBytes = memoryBytes / DECODED_RATIO;
+    RecentTicks(MemoryAccount.Share memory) {
+        budgetBytes = memory.limitBytes() / DECODED_RATIO;
+        held = memory.newHolding();
     }
 
     void add(Tick tick, Bytes encoded) {
@@ -49,6 +52,7 @@ final class RecentTicks {
         }
         ring[slot(next++)] = new Entry(tick, encoded);
         bytes += weightOf(encoded);
+        held.resize(bytes * DECODED_RATIO);
     }
 
     void restartAt(long nextIndex) {

@@ -1,6 +1,7 @@
 package dev.millrace.cluster.ticks;
 
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.TreeMessages.FollowTicks;
 import dev.millrace.cluster.ticks.TreeMessages.TickRun;
@@ -43,12 +44,12 @@ public final class TickLink implements Ticks {
     private long advancedAtMs;
     private long nextWholeViewAtMs = Long.MIN_VALUE;
 
-    public TickLink(Environment environment, Messenger messenger, Root root, List<String> seeds, long memoryBytes) {
+    public TickLink(Environment environment, Messenger messenger, Root root, List<String> seeds) {
         this.environment = environment;
         this.root = root;
         startId = environment.random().nextLong();
         advancedAtMs = nowMs();
-        recent = new RecentTicks(memoryBytes / 16);
+        recent = new RecentTicks(environment.memory().share(MemoryUse.TICKS));
         children = new Children(environment, messenger, view, recent, this::leader);
         submissions = new Submissions(environment.clock(), this::sendUp);
         ParentChoice choice = new ParentChoice(environment.address(), seeds, root, view, environment.clock());

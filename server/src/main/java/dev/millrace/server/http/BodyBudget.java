@@ -1,8 +1,9 @@
 package dev.millrace.server.http;
 
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** Bounds the memory that request bodies hold, across all connections, from their first byte until their reply. */
 final class BodyBudget {
@@ -12,17 +13,17 @@ final class BodyBudget {
     private static final int SMALL_BYTES = 64 << 10;
     private static final long RETRY_AFTER_MS = 100;
 
-    private final long limit;
-    private final AtomicLong held = new AtomicLong();
+    private final MemoryAccount.Share memory;
 
-    BodyBudget(long limit) {
-        this.limit = limit;
+    BodyBudget(MemoryAccount account) {
+        memory = account.share(MemoryUse.BODIES);
     }
 
     /** A body may outgrow the limit while the others leave it room, so the largest allowed fits on the smallest node. */
     void grow(long fromBytes, long toBytes) {
-        long heldByOthers = held.getAndAdd(toBytes - fromBytes) - fromBytes;
-        if (heldByOthers >= limit + (toBytes <= SMALL_BYTES ? SMALL_RESERVE_BYTES : 0)) {
+        memory.take(toBytes - fromBytes);
+        long heldByOthers = memory.usedBytes() - toBytes;
+        if (heldByOthers >= memory.limitBytes() + (toBytes <= SMALL_BYTES ? SMALL_RESERVE_BYTES : 0)) {
             release(toBytes - fromBytes);
             throw new MillraceException(
                     ErrorCode.OVERLOADED, "this node is receiving too much at once", RETRY_AFTER_MS);
@@ -30,6 +31,6 @@ final class BodyBudget {
     }
 
     void release(long bytes) {
-        held.addAndGet(-bytes);
+        memory.giveBack(bytes);
     }
 }

@@ -1,14 +1,16 @@
 package dev.millrace.server.http;
 
+import dev.millrace.cluster.runtime.MemoryAccount;
+
 /**
  * What clients may cost a node.
  *
- * @param bodyBytes the memory for all request bodies together
+ * @param memory has the shares for request bodies and PostgreSQL sessions
  * @param bodyMs the time for a body to come, before what its bytes earn
  * @param idleMs how long a connection may go with no request under way
  * @param connections the most that may be open, if the limit on open files allows
  */
-public record HttpLimits(long bodyBytes, long bodyMs, long idleMs, int connections) {
+public record HttpLimits(MemoryAccount memory, long bodyMs, long idleMs, int connections) {
     /** A body earns one more millisecond for this many bytes, so only one slower than 32 kB/s runs out of time. */
     static final int BYTES_PER_EXTRA_MS = 32;
 
@@ -22,7 +24,7 @@ public record HttpLimits(long bodyBytes, long bodyMs, long idleMs, int connectio
     static final int REQUEST_LINE_BYTES = 8 << 10;
     static final int HEADER_BYTES = 16 << 10;
 
-    public static HttpLimits forMemory(long memoryBytes) {
-        return new HttpLimits(memoryBytes / 8, 20_000, 300_000, 65_536);
+    public static HttpLimits within(MemoryAccount memory) {
+        return new HttpLimits(memory, 20_000, 300_000, 65_536);
     }
 }

@@ -41,7 +41,7 @@ public final class HttpServer {
                 gate,
                 guard,
                 limits,
-                new BodyBudget(limits.bodyBytes()),
+                new BodyBudget(limits.memory()),
                 connections,
                 new ReplyCounts(),
                 tls == null ? null : tls.expiresAt());
@@ -71,7 +71,7 @@ public final class HttpServer {
     /** Made on first use, so that a node with no such client loads none of it. */
     private synchronized PostgresServer postgres(Site served) {
         if (postgres == null) {
-            postgres = new PostgresServer(served.gate(), tls, limits.bodyBytes(), served.connections()::identify);
+            postgres = new PostgresServer(served.gate(), tls, limits.memory(), served.connections()::identify);
         }
         return postgres;
     }

@@ -1,5 +1,7 @@
 package dev.millrace.server.peer;
 
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Network;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.wire.Bytes;
@@ -58,11 +60,11 @@ public final class PeerNetwork implements Network {
     private boolean warnedLately;
 
     /** Binds the port, so it must not be called on the loop. */
-    public PeerNetwork(Address self, NettyLoop loop, long memoryBytes, @Nullable Tls tls) {
+    public PeerNetwork(Address self, NettyLoop loop, MemoryAccount memory, @Nullable Tls tls) {
         this.tls = tls;
         this.self = self;
         this.loop = loop;
-        budget = new SendBudget(memoryBytes);
+        budget = new SendBudget(memory.share(MemoryUse.FRAMES));
         nameLookups = Pools.newPool("names", 4, loop::fail);
         listener = Sockets.listen(self.peerSocket(), loop.thread(), this::accept);
     }

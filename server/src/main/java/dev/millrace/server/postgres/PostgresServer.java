@@ -3,6 +3,8 @@ package dev.millrace.server.postgres;
 import dev.millrace.cluster.access.Caller;
 import dev.millrace.cluster.access.Gate;
 import dev.millrace.cluster.access.Session;
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.records.MillraceException;
 import dev.millrace.server.postgres.read.Context;
 import dev.millrace.server.postgres.read.Interruption;
@@ -44,12 +46,13 @@ public final class PostgresServer {
      * @param tls null on a node that runs without tokens
      * @param identify told whose connection one is. It may refuse, with a {@link MillraceException}
      */
-    public PostgresServer(Gate gate, @Nullable Tls tls, long memoryBytes, BiConsumer<Channel, Caller> identify) {
+    public PostgresServer(Gate gate, @Nullable Tls tls, MemoryAccount account, BiConsumer<Channel, Caller> identify) {
         this.gate = gate;
         this.tls = tls;
         this.identify = identify;
-        memory = new MemoryBudget(memoryBytes);
-        mostSessions = Math.max(FEWEST_SESSIONS, Math.min(MOST_SESSIONS, memoryBytes / Framer.MOST_BYTES));
+        memory = new MemoryBudget(account.share(MemoryUse.SESSIONS));
+        mostSessions =
+                Math.max(FEWEST_SESSIONS, Math.min(MOST_SESSIONS, account.plannedBytes() / 8 / Framer.MOST_BYTES));
     }
 
     /** Takes over a channel whose pipeline is empty. Call it on the channel's thread. */

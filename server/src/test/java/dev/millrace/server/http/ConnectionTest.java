@@ -138,10 +138,10 @@ class ConnectionTest extends HttpFixture {
 
     @Test
     void givesUpOnSlowClients() throws IOException {
-        serve(new HttpLimits(1 << 20, 100, 60_000, 1000));
+        serve(new HttpLimits(withBodyBytes(1 << 20), 100, 60_000, 1000));
         assertError(client.sendHead("POST /v1/sql", "Content-Length: 9").send("x"), 400, "too slowly");
         assertThat(client.wasClosedByServer()).isTrue();
-        serve(new HttpLimits(1 << 20, 100, 1000, 1000));
+        serve(new HttpLimits(withBodyBytes(1 << 20), 100, 1000, 1000));
         assertThat(client.send("GET /v1/rea").wasClosedByServer()).isTrue();
     }
 

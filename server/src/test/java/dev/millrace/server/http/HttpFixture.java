@@ -2,6 +2,7 @@ package dev.millrace.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.records.Ack;
 import dev.millrace.server.FreePorts;
 import dev.millrace.server.runtime.Address;
@@ -31,7 +32,7 @@ abstract class HttpFixture {
 
     @BeforeEach
     void serveWithUsualLimits() throws IOException {
-        serve(HttpLimits.forMemory(64 << 20));
+        serve(HttpLimits.within(withBodyBytes(8 << 20)));
     }
 
     @AfterEach
@@ -40,6 +41,10 @@ abstract class HttpFixture {
             open.close();
         }
         threads.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+
+    static MemoryAccount withBodyBytes(long bytes) {
+        return new MemoryAccount(20 * bytes);
     }
 
     void serve(HttpLimits limits) throws IOException {

@@ -17,12 +17,12 @@ class RequestFuzzTest {
 
     @Test
     void urls() {
-        HttpLimits limits = HttpLimits.forMemory(64 << 20);
+        HttpLimits limits = HttpLimits.within(HttpFixture.withBodyBytes(8 << 20));
         Site site = new Site(
                 new FakeNode(),
                 new BrowserGuard("localhost", true, false),
                 limits,
-                new BodyBudget(limits.bodyBytes()),
+                new BodyBudget(limits.memory()),
                 new Connections(false, limits.connections()),
                 new ReplyCounts(),
                 null);

@@ -3,6 +3,8 @@ package dev.millrace.server.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.fuzz.Fuzzer;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
@@ -22,6 +24,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class FrameCodingTest {
+    private static SendBudget budgetOf(long bytes) {
+        return new SendBudget(new MemoryAccount(bytes * 100 / 3 + 1).share(MemoryUse.FRAMES));
+    }
+
     private static final Address SENDER = Address.parse("127.0.0.1:7400");
 
     /** Their checksums are 0 and -1, so the extreme numbers that the fuzzer writes can spell them out in full. */
@@ -100,7 +106,7 @@ class FrameCodingTest {
 
     @Test
     void stuckPeersShareOneLimitAndDoNotShutOutOthers() {
-        SendBudget budget = new SendBudget(64 << 20);
+        SendBudget budget = budgetOf(16 << 20);
         Bytes frame = Bytes.of(new byte[100_000]);
         List<FrameQueue> stuck =
                 Stream.generate(() -> new FrameQueue(budget)).limit(10).toList();
@@ -116,7 +122,7 @@ class FrameCodingTest {
     }
 
     private static ByteBuf encode(List<Bytes> frames) {
-        FrameQueue queue = new FrameQueue(new SendBudget(1L << 30));
+        FrameQueue queue = new FrameQueue(budgetOf(256 << 20));
         frames.forEach(queue::offer);
         return Wire.greeting(SENDER).writeBytes(drain(queue));
     }

@@ -3,6 +3,7 @@ package dev.millrace.server.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.server.FreePorts;
 import dev.millrace.server.runtime.Address;
@@ -46,7 +47,7 @@ class PeerNetworkTest {
         Peer(Address address) {
             this.address = address;
             peers.add(this);
-            network = new PeerNetwork(address, loop, 64 << 20, null);
+            network = new PeerNetwork(address, loop, new MemoryAccount(512 << 20), null);
             loop.execute(() -> network.listen((from, frame) -> arrivals.add(new Arrival(from, frame))));
         }
 

@@ -16,6 +16,7 @@ import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.delivery.Subscription;
+import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.RegisteredQuery;
@@ -91,7 +92,8 @@ class ProtocolTest {
 
     @BeforeEach
     void start() throws IOException {
-        PostgresServer server = new PostgresServer(fakeNode(), null, 1 << 20, (channel, caller) -> {});
+        PostgresServer server =
+                new PostgresServer(fakeNode(), null, new MemoryAccount((100 << 20) / 3 + 1), (channel, caller) -> {});
         Channel listener =
                 Sockets.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), loops, server::accept);
         Sockets.startAccepting(listener);

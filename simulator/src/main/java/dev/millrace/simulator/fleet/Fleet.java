@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The hosts of one run. Calls to them behave as over a connection: they take time, and break when the node dies. */
 public final class Fleet {
+    private static final long LEAST_HEAP_BYTES = 64 << 20;
+
     private static final long RESTART_GAP_MS = 300;
 
     private record OpenCall(String what, Host host, NodeApi node, Consumer<@Nullable MillraceException> onFailure) {}
@@ -78,18 +80,15 @@ public final class Fleet {
         int number = hostsMade++;
         Machine machine = world.machine(addresses.apply(number));
         machine.setCpuCount(dice.between(1, shape.mostCpus()));
+        machine.setMemory(shape.memoryBytes(), Math.max(LEAST_HEAP_BYTES, shape.memoryBytes()));
         String rack = shape.racks() == 0 ? null : "rack" + number % shape.racks();
         boolean reserve = number >= shape.nodes() && number < shape.nodes() + shape.reserves();
         Predicate<String> mayJoin = seed -> !reserve || !seed.equals(machine.address());
         Host host = new Host(
                 machine,
                 () -> new NodeOptions(
-                        seeds.stream().filter(mayJoin).toList(),
-                        rack,
-                        Routers.DEFAULT,
-                        shape.memoryBytes(),
-                        shape.shardBudget(),
-                        reserve));
+                        seeds.stream().filter(mayJoin).toList(), rack, Routers.DEFAULT, shape.shardBudget(), reserve));
+
         hosts.add(host);
         if (seeds.size() == 1) {
             // As the launcher does, so that a lone founder which loses its disk waits for the others.

@@ -30,6 +30,7 @@ final class CostlyFolds implements Executor {
                         plain.random(),
                         plain.network(),
                         plain.disk(),
+                        plain.memory(),
                         new CostlyFolds(plain, times),
                         plain.cpuCount(),
                         plain.background(),

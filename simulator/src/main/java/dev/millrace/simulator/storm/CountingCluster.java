@@ -70,10 +70,10 @@ public final class CountingCluster {
         for (int number = 0; number < size; number++) {
             Machine machine = world.machine(addressOf(number));
             machine.setCpuCount(1);
+            machine.setMemory(256 << 20, 256 << 20);
             Environment environment = CostlyFolds.in(machine.start(), tasksPerFold);
-            machine.execute(() -> nodes.add(new Node(
-                    environment,
-                    new NodeOptions(founders, null, router, 256 << 20, NodeOptions.DEFAULT_SHARD_BUDGET))));
+            machine.execute(() -> nodes.add(
+                    new Node(environment, new NodeOptions(founders, null, router, NodeOptions.DEFAULT_SHARD_BUDGET))));
             world.runFor(1);
         }
         for (long waitedMs = 0; !isReady(size); waitedMs += 500) {

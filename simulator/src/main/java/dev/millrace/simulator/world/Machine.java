@@ -1,6 +1,7 @@
 package dev.millrace.simulator.world;
 
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.records.Invariants;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -17,6 +18,8 @@ public final class Machine {
     private final FakeDisk disk;
     private @Nullable NodeProcess process;
     private int cpuCount = 2;
+    private long plannedBytes = 64 << 20;
+    private long heapBytes = 256 << 20;
     private long cpuTaskNanos = 20_000;
     private long backgroundWaitNanos;
     private long clockErrorMs;
@@ -48,7 +51,7 @@ public final class Machine {
     /** Begins a new process. If the disk may fail while the node is built, build it inside {@link #execute}. */
     public Environment start() {
         Invariants.check(process == null, address + " is down before it starts");
-        process = new NodeProcess(world, this, random.split(), cpuCount);
+        process = new NodeProcess(world, this, random.split(), cpuCount, new MemoryAccount(plannedBytes, heapBytes));
         return process.environment();
     }
 
@@ -91,6 +94,12 @@ public final class Machine {
     /** Takes effect at the next start. */
     public void setCpuCount(int count) {
         cpuCount = count;
+    }
+
+    /** As in {@link MemoryAccount}. Takes effect at the next start. */
+    public void setMemory(long planned, long heap) {
+        plannedBytes = planned;
+        heapBytes = heap;
     }
 
     /** The mean cost of a CPU task. It pays again each time it reads the steady clock, so it can time itself. */

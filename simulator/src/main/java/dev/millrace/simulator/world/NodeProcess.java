@@ -3,7 +3,9 @@ package dev.millrace.simulator.world;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Disk;
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.FairScheduler;
 import dev.millrace.cluster.runtime.Loop;
+import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.Network;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayDeque;
@@ -41,17 +43,17 @@ final class NodeProcess implements Loop, Clock, Network {
     private @Nullable Runnable plannedCrash;
     private int diskCallsBeforeCrash;
 
-    NodeProcess(World world, Machine machine, SplittableRandom random, int cpuCount) {
+    NodeProcess(World world, Machine machine, SplittableRandom random, int cpuCount, MemoryAccount memory) {
         this.world = world;
         this.machine = machine;
         this.random = random;
         steadyOriginNanos = random.nextLong(-(1L << 50), 1L << 50);
         Pool cpu = new Pool(cpuCount, machine::cpuTaskNanos);
-        Pool background = new Pool(cpuCount, machine::backgroundTaskNanos);
+        FairScheduler background = new FairScheduler(new Pool(cpuCount, machine::backgroundTaskNanos), cpuCount, this);
         Pool io = new Pool(IO_THREADS, () -> 0);
         Disk disk = new MountedDisk(machine.disk(), this);
         environment = new Environment(
-                machine.address(), this, this, random.split(), this, disk, cpu, cpuCount, background, io);
+                machine.address(), this, this, random.split(), this, disk, memory, cpu, cpuCount, background, io);
     }
 
     Environment environment() {

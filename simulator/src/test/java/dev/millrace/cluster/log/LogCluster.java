@@ -37,7 +37,7 @@ import java.util.stream.LongStream;
 
 /** Nodes that run the log alone. Streams have one BIGINT column, and every record sent has a value of its own. */
 final class LogCluster {
-    static final long MEMORY_BYTES = 64 << 20;
+
     static final long DAY_MS = 86_400_000;
     private static final Schema SCHEMA = new Schema(List.of(new Column(Name.unquoted("n"), ColumnType.BIGINT)), false);
 
@@ -84,7 +84,7 @@ final class LogCluster {
     void start(int node) {
         Environment environment = machine(node).start();
         Ticks ticks = sequencer.admit(machine(node), racks.get(node));
-        logs.put(node, new Log(environment, new Messenger(environment), ticks, MEMORY_BYTES));
+        logs.put(node, new Log(environment, new Messenger(environment), ticks));
     }
 
     StreamInfo createStream(String name, long retentionMs) {

@@ -1,7 +1,7 @@
 package dev.millrace.server.postgres.read;
 
+import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.server.postgres.wire.SqlState;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** The memory that all of a node's sessions may hold between them. Safe from any thread, though each lease is one thread's. */
 public final class MemoryBudget {
@@ -10,11 +10,10 @@ public final class MemoryBudget {
 
     private static final long SMALL_BYTES = 512 << 10;
 
-    private final long limit;
-    private final AtomicLong held = new AtomicLong();
+    private final MemoryAccount.Share memory;
 
-    public MemoryBudget(long limit) {
-        this.limit = limit;
+    public MemoryBudget(MemoryAccount.Share memory) {
+        this.memory = memory;
     }
 
     /** The purpose completes "no memory is left for". */
@@ -31,8 +30,10 @@ public final class MemoryBudget {
         }
 
         public void grow(long more) {
-            if (held.addAndGet(more) > limit + (bytes + more <= SMALL_BYTES ? SMALL_RESERVE_BYTES : 0)) {
-                held.addAndGet(-more);
+            long limit = memory.limitBytes();
+            memory.take(more);
+            if (memory.usedBytes() > limit + (bytes + more <= SMALL_BYTES ? SMALL_RESERVE_BYTES : 0)) {
+                memory.giveBack(more);
                 throw SqlState.OUT_OF_MEMORY.because(
                         "this node's sessions may hold " + limit + " bytes, and no memory is left for " + purpose);
             }
@@ -40,7 +41,7 @@ public final class MemoryBudget {
         }
 
         public void shrink(long less) {
-            held.addAndGet(-less);
+            memory.giveBack(less);
             bytes -= less;
         }
 

@@ -1,0 +1,43 @@
+package dev.millrace.cluster.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class MemoryAccountTest {
+    private final MemoryAccount account = new MemoryAccount(1_000_000);
+
+    @Test
+    void allSharesFilledTogetherLeaveAFifthOfTheHeap() {
+        account.shares().forEach(share -> share.take(share.limitBytes()));
+
+        assertThat(account.shares()).noneMatch(MemoryAccount.Share::isFull);
+        assertThat(account.shares().stream()
+                        .mapToLong(MemoryAccount.Share::usedBytes)
+                        .sum())
+                .isEqualTo(800_000);
+    }
+
+    @Test
+    void onlyAnEmptyShareTakesMoreThanItsLimit() {
+        MemoryAccount.Share folds = account.share(MemoryUse.FOLDS);
+
+        assertThat(folds.tryTake(folds.limitBytes() + 1)).isTrue();
+        assertThat(folds.tryTake(1)).isFalse();
+        folds.giveBack(2);
+        assertThat(folds.tryTake(1)).isTrue();
+        assertThat(folds.usedBytes()).isEqualTo(folds.limitBytes());
+    }
+
+    @Test
+    void windowsHaveWhatTablesLeave() {
+        MemoryAccount.Share.Holding tables = account.share(MemoryUse.TABLES).newHolding();
+        MemoryAccount.Share windows = account.share(MemoryUse.WINDOWS);
+
+        tables.resize(250_000);
+        assertThat(windows.limitBytes()).isEqualTo(150_000);
+        tables.resize(0);
+        windows.take(390_000);
+        assertThat(account.share(MemoryUse.TABLES).limitBytes()).isEqualTo(10_000);
+    }
+}
