@@ -60,7 +60,8 @@ public record Report(
             int queries,
             int producers,
             int subscribers,
-            String format) {
+            String format,
+            boolean shuffle) {
         static Run of(Settings settings, int nodes) {
             Load load = settings.load();
             return new Run(
@@ -73,7 +74,8 @@ public record Report(
                     settings.queries(),
                     load.producers(),
                     settings.subscribers(),
-                    settings.format().name().toLowerCase(Locale.ROOT));
+                    settings.format().name().toLowerCase(Locale.ROOT),
+                    load.shuffled());
         }
     }
 

@@ -41,16 +41,20 @@ public final class ReportText {
 
     private void faults(List<Recovery> faults) {
         if (!faults.isEmpty()) {
-            line("%n%-26s %7s %13s %10s %9s", "fault, ms", "at", "result stall", "ack stall", "recovery");
+            line(
+                    "%n%-26s %7s %13s %10s %9s %23s",
+                    "fault, ms", "at", "result stall", "ack stall", "recovery", "worst second: p99, ack");
         }
         for (Recovery fault : faults) {
             line(
-                    "%-26s %7d %13s %10s %9s",
+                    "%-26s %7d %13s %10s %9s %17s %5s",
                     fault.action() + " " + fault.node(),
                     fault.atMs(),
                     ms(fault.resultStallMs()),
                     ms(fault.ackStallMs()),
-                    ms(fault.recoveryMs()));
+                    ms(fault.recoveryMs()),
+                    ms(fault.resultWorstSecondMs()),
+                    ms(fault.ackWorstSecondMs()));
         }
     }
 

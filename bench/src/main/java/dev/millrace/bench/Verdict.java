@@ -34,7 +34,8 @@ record Verdict(Settings settings, Workload workload, Ledger ledger, Drive drive)
         Findings findings = ledger.findings();
         long offered = workload.schedule().totalRows();
         List<String> failures = new ArrayList<>(drive.failures());
-        if (ledger.answeredRows() != offered) {
+        boolean mayRefuse = settings.scenario().overloads() && settings.load().doublingMs() == 0;
+        if ((mayRefuse ? ledger.answeredRows() : ledger.acceptedRows()) != offered) {
             failures.add("not all that was offered was accepted");
         }
         if (findings.checked() == 0) {
@@ -43,10 +44,15 @@ record Verdict(Settings settings, Workload workload, Ledger ledger, Drive drive)
         failures.addAll(findings.examples());
         FaultPlan faults = settings.faults();
         List<Recovery> recoveries = Recovery.of(drive.disruptions(), delays);
-        failures.addAll(
-                faults == null
-                        ? settings.scenario().shortfalls(measured)
-                        : faults.shortfalls(recoveries, drive.nodes()));
+        if (faults == null) {
+            failures.addAll(settings.scenario().shortfalls(measured));
+        } else {
+            long firstFaultMs = recoveries.isEmpty()
+                    ? settings.load().stormEndMs()
+                    : recoveries.get(0).atMs();
+            failures.addAll(measured.shortfallsBesideFaults(firstFaultMs));
+            failures.addAll(faults.shortfalls(recoveries, drive.nodes()));
+        }
         Map<String, Percentiles> classes = new LinkedHashMap<>(delays.bounded());
         classes.putAll(delays.unbounded());
         classes.putAll(settings.scenario().ownClasses(measured));

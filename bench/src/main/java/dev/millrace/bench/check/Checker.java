@@ -5,8 +5,6 @@ import dev.millrace.bench.reference.AcceptedRequest;
 import dev.millrace.bench.reference.LiveQuery;
 import dev.millrace.bench.workload.Grid;
 import dev.millrace.bench.workload.Workload;
-import java.util.Comparator;
-import java.util.List;
 import java.util.NavigableSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -49,12 +47,7 @@ public final class Checker {
     }
 
     private void checkAcks(long epoch, long horizon) {
-        List<Ledger.AckEntry> acks = IntStream.range(0, Grid.REGIONS)
-                .boxed()
-                .flatMap(region -> ledger.acks(region, epoch, horizon).stream())
-                .sorted(Comparator.comparingLong(ack -> ack.accepted().firstOffset()))
-                .toList();
-        for (Ledger.AckEntry ack : acks) {
+        for (Ledger.AckEntry ack : ledger.acks(epoch, horizon)) {
             AcceptedRequest accepted = ack.accepted();
             if (accepted.firstOffset() != nextOffset) {
                 ledger.findings().addWrong("after offset " + nextOffset + ", the next ack is " + accepted);

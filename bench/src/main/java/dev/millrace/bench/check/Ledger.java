@@ -18,6 +18,7 @@ import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
 
 /** All that the cluster told the driver in one run. Safe for any number of threads. */
 public final class Ledger {
@@ -121,7 +122,7 @@ public final class Ledger {
         other.windows.findEpochs();
         for (long epoch : other.epochs()) {
             for (int region = 0; region < Grid.REGIONS; region++) {
-                for (AckEntry ack : other.acks(region, epoch, Long.MAX_VALUE)) {
+                for (AckEntry ack : other.acksOfProducersIn(region, epoch, Long.MAX_VALUE)) {
                     AcceptedRequest it = ack.accepted();
                     addAck(
                             it.request(),
@@ -161,7 +162,20 @@ public final class Ledger {
     }
 
     /** Those accepted before the horizon, in offset order. */
+    List<AckEntry> acks(long epoch, long horizon) {
+        return IntStream.range(0, Grid.REGIONS)
+                .boxed()
+                .flatMap(region -> acksOfProducersIn(region, epoch, horizon).stream())
+                .sorted(Comparator.comparingLong(ack -> ack.accepted().firstOffset()))
+                .toList();
+    }
+
+    /** Of those, the ones that may have readings from a region. */
     List<AckEntry> acks(int region, long epoch, long horizon) {
+        return schedule.load().shuffled() ? acks(epoch, horizon) : acksOfProducersIn(region, epoch, horizon);
+    }
+
+    private List<AckEntry> acksOfProducersIn(int region, long epoch, long horizon) {
         List<AckEntry> entries = acks.read(region, epoch, in -> {
             long acceptedAt = in.get();
             long firstOffset = in.get();

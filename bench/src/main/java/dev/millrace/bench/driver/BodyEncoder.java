@@ -11,7 +11,6 @@ import dev.millrace.records.ColumnType;
 import dev.millrace.records.encoding.RowsWriter;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
-import java.util.Arrays;
 import java.util.List;
 
 /** Turns a request into the bytes to send. It reuses its buffers, so each thread needs its own. */
@@ -49,7 +48,7 @@ final class BodyEncoder {
         text.append(format == RecordFormat.CSV ? CSV_HEADER : "");
         for (int done = 0; done < request.rows(); done += readings.count) {
             generator.fill(request, done, readings);
-            fillBatch(request.region());
+            fillBatch();
             switch (format) {
                 case BINARY -> binary.write(batch);
                 case CSV -> appendText(CSV_JOINTS);
@@ -61,17 +60,18 @@ final class BodyEncoder {
                 : Bytes.of(text.toString().getBytes(US_ASCII));
     }
 
-    private void fillBatch(int region) {
+    private void fillBatch() {
         long[] meters = batch.column(0).longs;
         long[] feeders = batch.column(1).longs;
         long[] substations = batch.column(2).longs;
+        long[] regions = batch.column(3).longs;
         for (int row = 0; row < readings.count; row++) {
-            int meter = region * Grid.METERS_PER_REGION + readings.meter[row];
+            int meter = readings.region[row] * Grid.METERS_PER_REGION + readings.meter[row];
             meters[row] = meter;
             feeders[row] = meter / Grid.METERS_PER_FEEDER;
             substations[row] = meter / Grid.METERS_PER_SUBSTATION;
+            regions[row] = readings.region[row];
         }
-        Arrays.fill(batch.column(3).longs, 0, readings.count, region);
         System.arraycopy(readings.kw, 0, batch.column(KW).doubles, 0, readings.count);
         System.arraycopy(readings.voltage, 0, batch.column(VOLTAGE).doubles, 0, readings.count);
         batch.setRowCount(readings.count);

@@ -62,21 +62,20 @@ public final class FaultInjector {
     }
 
     private void strike(String node) throws InterruptedException {
+        // The leader's loss has a bound of its own, whatever it was chosen for.
+        Role role = Role.LEADER.candidates(status.get()).contains(node) ? Role.LEADER : plan.role();
         switch (plan.kind()) {
             case KILL -> {
-                disrupt("kill", node, plan.role(), cluster::kill);
+                disrupt("kill", node, role, cluster::kill);
                 Thread.sleep(plan.lastsMs());
-                disrupt("restart", node, plan.role(), cluster::restart);
+                disrupt("restart", node, role, cluster::restart);
             }
             case PAUSE -> {
-                disrupt("pause", node, plan.role(), cluster::pause);
+                disrupt("pause", node, role, cluster::pause);
                 Thread.sleep(plan.lastsMs());
-                disrupt("resume", node, plan.role(), cluster::resume);
+                disrupt("resume", node, role, cluster::resume);
             }
-            case ROLLING -> {
-                boolean leads = Role.LEADER.candidates(status.get()).contains(node);
-                disrupt("roll", node, leads ? Role.LEADER : Role.ANY, cluster::stopAndStart);
-            }
+            case ROLLING -> disrupt("roll", node, role, cluster::stopAndStart);
         }
     }
 

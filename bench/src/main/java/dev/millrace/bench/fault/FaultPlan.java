@@ -1,5 +1,6 @@
 package dev.millrace.bench.fault;
 
+import dev.millrace.bench.measure.Delays;
 import dev.millrace.bench.workload.Load;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
@@ -17,6 +18,9 @@ public record FaultPlan(Kind kind, Role role, long everyMs, long lastsMs) {
     public static final long ONCE = 0;
 
     private static final long LONGEST_PLANNED_STALL_MS = 1000;
+
+    /** The loss of the leader adds an election. */
+    private static final long LEADER_BOUND_MS = 500;
 
     public enum Kind {
         KILL,
@@ -36,11 +40,36 @@ public record FaultPlan(Kind kind, Role role, long everyMs, long lastsMs) {
         }
     }
 
-    /** Only a rolling restart has a pass mark of its own: it reaches every node, and stalls nothing for long. */
+    /** Each way in which the faults cost more than they may, in words. */
     public List<String> shortfalls(List<Recovery> recoveries, int nodes) {
-        if (kind != Kind.ROLLING) {
-            return List.of();
+        return kind == Kind.ROLLING ? rollingShortfalls(recoveries, nodes) : slowSeconds(recoveries);
+    }
+
+    private static List<String> slowSeconds(List<Recovery> recoveries) {
+        List<String> shortfalls = new ArrayList<>();
+        if (recoveries.isEmpty()) {
+            shortfalls.add("the storm ended before any fault");
         }
+        for (Recovery event : recoveries) {
+            boolean lostLeader = event.role().equals(Role.LEADER.label())
+                    && List.of("kill", "pause").contains(event.action());
+            long boundMs = lostLeader ? LEADER_BOUND_MS : Delays.BOUND_MS;
+            if (Math.max(event.resultWorstSecondMs(), event.ackWorstSecondMs()) > boundMs) {
+                shortfalls.add(
+                        "after the %s of %s, the worst second's p99 was %d ms for results and %d for acks, over %d"
+                                .formatted(
+                                        event.action(),
+                                        event.node(),
+                                        event.resultWorstSecondMs(),
+                                        event.ackWorstSecondMs(),
+                                        boundMs));
+            }
+        }
+        return shortfalls;
+    }
+
+    /** A rolling restart reaches every node, and stalls nothing for long. */
+    private static List<String> rollingShortfalls(List<Recovery> recoveries, int nodes) {
         List<String> shortfalls = new ArrayList<>();
         if (recoveries.size() < nodes) {
             shortfalls.add(

@@ -11,9 +11,18 @@ import java.util.List;
  * @param resultStallMs the longest from a window's end to its result
  * @param ackStallMs the longest from a request's due time to its ack
  * @param recoveryMs until the p99 of results and of acks was back under the bound for good; 0 if it never left
+ * @param resultWorstSecondMs the highest p99 of any second's results, as {@code ackWorstSecondMs} is of acks
  */
 public record Recovery(
-        String action, String role, String node, long atMs, long resultStallMs, long ackStallMs, long recoveryMs) {
+        String action,
+        String role,
+        String node,
+        long atMs,
+        long resultStallMs,
+        long ackStallMs,
+        long recoveryMs,
+        long resultWorstSecondMs,
+        long ackWorstSecondMs) {
 
     public static List<Recovery> of(List<Disruption> disruptions, Delays delays) {
         List<Recovery> recoveries = new ArrayList<>();
@@ -27,6 +36,8 @@ public record Recovery(
                     ? disruptions.get(index + 1).atMs() - Delays.BOUND_MS
                     : Long.MAX_VALUE;
             long recoveredAtMs = Math.max(results.recoveredAtMs(fromMs, toMs), acks.recoveredAtMs(fromMs, toMs));
+            long firstSecond = delays.secondOf(fromMs);
+            long seconds = Math.max(1, Math.min(delays.stormSeconds(), delays.secondOf(toMs)) - firstSecond);
             recoveries.add(new Recovery(
                     disruption.action(),
                     disruption.role(),
@@ -34,7 +45,9 @@ public record Recovery(
                     disruption.atMs(),
                     results.longestStallMs(fromMs, toMs),
                     acks.longestStallMs(fromMs, toMs),
-                    Math.max(0, recoveredAtMs - disruption.atMs())));
+                    Math.max(0, recoveredAtMs - disruption.atMs()),
+                    delays.resultSeconds().worst(firstSecond, seconds, 1).p99(),
+                    delays.ackSeconds().worst(firstSecond, seconds, 1).p99()));
         }
         return recoveries;
     }

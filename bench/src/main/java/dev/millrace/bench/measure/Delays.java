@@ -3,17 +3,14 @@ package dev.millrace.bench.measure;
 import dev.millrace.bench.reference.ExpectedWindow;
 import dev.millrace.bench.workload.QueryKind;
 import dev.millrace.bench.workload.Schedule;
-import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.HdrHistogram.Histogram;
 
-/** Delays by class, never pooled. Every class but the calm holds only what was due in the storm. For one thread. */
+/** Delays by class, never pooled. Every class but the calm ones holds only what was due in the storm. For one thread. */
 public final class Delays {
     public static final long BOUND_MS = 300;
 
@@ -31,7 +28,8 @@ public final class Delays {
     private final Histogram literalWindows = histogram();
     private final Histogram literalAlerts = histogram();
     private final Map<QueryKind, Histogram> byKind = new EnumMap<>(QueryKind.class);
-    private final NavigableMap<Long, Histogram> byStormSecond = new TreeMap<>();
+    private final Seconds resultSeconds = new Seconds();
+    private final Seconds ackSeconds = new Seconds();
     private final Timeline resultTimeline;
     private final Timeline ackTimeline;
 
@@ -57,6 +55,7 @@ public final class Delays {
             return;
         }
         resultTimeline.add(lastMs, waitMs, delayMs);
+        resultSeconds.add(secondOf(lastMs), delayMs);
         if (stormRegion == Schedule.NO_REGION) {
             if (lastMs < schedule.load().warmupMs()) {
                 calm.recordValue(delayMs);
@@ -65,7 +64,6 @@ public final class Delays {
         }
         (window.query().region() == stormRegion ? hot : cold).recordValue(delayMs);
         ofKind(kind).recordValue(delayMs);
-        ofSecond((lastMs - schedule.load().warmupMs()) / 1000).recordValue(delayMs);
         Histogram literal = kind == QueryKind.ALERT ? literalAlerts : literalWindows;
         for (ExpectedWindow.Arrival arrival : window.newest()) {
             literal.recordValueWithCount(Math.max(0, decodedAt - startedAt - arrival.dueMs()), arrival.records());
@@ -79,6 +77,7 @@ public final class Delays {
     public void addAck(long dueAt, long ackedAt) {
         long delayMs = Math.max(0, ackedAt - dueAt);
         ackTimeline.add(dueAt - startedAt, delayMs, delayMs);
+        ackSeconds.add(secondOf(dueAt - startedAt), delayMs);
         if (schedule.stormRegionAt(dueAt - startedAt) != Schedule.NO_REGION) {
             acks.recordValue(delayMs);
         }
@@ -92,7 +91,8 @@ public final class Delays {
         literalWindows.add(other.literalWindows);
         literalAlerts.add(other.literalAlerts);
         other.byKind.forEach((kind, histogram) -> ofKind(kind).add(histogram));
-        other.byStormSecond.forEach((second, histogram) -> ofSecond(second).add(histogram));
+        resultSeconds.addAll(other.resultSeconds);
+        ackSeconds.addAll(other.ackSeconds);
         resultTimeline.addAll(other.resultTimeline);
         ackTimeline.addAll(other.ackTimeline);
     }
@@ -105,16 +105,28 @@ public final class Delays {
         for (QueryKind kind : QueryKind.MIXED) {
             classes.put(kind == QueryKind.ALERT ? "alerts" : kind.label(), Percentiles.of(ofKind(kind)));
         }
-        classes.put("worst_5s", worstSeconds());
+        classes.put("worst_5s", resultSeconds.worst(0, stormSeconds(), WORST_SECONDS));
         classes.put("ack", Percentiles.of(acks));
+        classes.putAll(calmUntil(0));
+        return classes;
+    }
+
+    /** The bounded classes of the warm-up. The last two go on until this second of the storm. */
+    public Map<String, Percentiles> calmUntil(long second) {
+        Map<String, Percentiles> classes = new LinkedHashMap<>();
+        long first = secondOf(0);
+        classes.put("calm", Percentiles.of(calm));
+        classes.put("calm_worst_5s", resultSeconds.worst(first, second - first, WORST_SECONDS));
+        classes.put("calm_worst_5s_ack", ackSeconds.worst(first, second - first, WORST_SECONDS));
         return classes;
     }
 
     /** Classes that are only reported. The literal ones run from a record's due time to its first result. */
     public Map<String, Percentiles> unbounded() {
         Map<String, Percentiles> classes = new LinkedHashMap<>();
-        classes.put("first_5s", secondsFrom(0));
-        classes.put("calm", Percentiles.of(calm));
+        classes.put("first_5s", ofSeconds(0, Math.min(WORST_SECONDS, stormSeconds())));
+        classes.put("worst_second", resultSeconds.worst(0, stormSeconds(), 1));
+        classes.put("worst_second_ack", ackSeconds.worst(0, stormSeconds(), 1));
         classes.put("literal_200ms", Percentiles.of(literalWindows));
         classes.put("literal_alerts", Percentiles.of(literalAlerts));
         return classes;
@@ -126,15 +138,13 @@ public final class Delays {
 
     /** All results of the mix that were due in these seconds of the storm. */
     public Percentiles ofSeconds(long first, long count) {
-        Histogram span = new Histogram(2);
-        byStormSecond.subMap(first, first + count).values().forEach(span::add);
-        return Percentiles.of(span);
+        return resultSeconds.of(first, count);
     }
 
     /** The p99 of all results, for each second of the storm. */
     public List<Long> p99BySecond() {
         return LongStream.range(0, stormSeconds())
-                .mapToObj(second -> ofSecond(second).getValueAtPercentile(99))
+                .mapToObj(second -> ofSeconds(second, 1).p99())
                 .toList();
     }
 
@@ -146,28 +156,25 @@ public final class Delays {
         return ackTimeline;
     }
 
-    private Percentiles worstSeconds() {
-        return LongStream.rangeClosed(0, Math.max(0, stormSeconds() - WORST_SECONDS))
-                .mapToObj(this::secondsFrom)
-                .max(Comparator.comparingLong(Percentiles::p99))
-                .orElseThrow();
+    public Seconds resultSeconds() {
+        return resultSeconds;
     }
 
-    private Percentiles secondsFrom(long first) {
-        return ofSeconds(first, WORST_SECONDS);
+    public Seconds ackSeconds() {
+        return ackSeconds;
     }
 
-    private long stormSeconds() {
+    /** The second of the storm for a time that counts from the start of the load. */
+    public long secondOf(long timeMs) {
+        return Math.floorDiv(timeMs - schedule.load().warmupMs(), 1000);
+    }
+
+    public long stormSeconds() {
         return (schedule.load().stormMs() + 999) / 1000;
     }
 
     private Histogram ofKind(QueryKind kind) {
         return byKind.computeIfAbsent(kind, unused -> histogram());
-    }
-
-    /** Within 1%, rounded up, since a long run has thousands of these. */
-    private Histogram ofSecond(long second) {
-        return byStormSecond.computeIfAbsent(second, unused -> new Histogram(2));
     }
 
     /** Exact up to two seconds, and grows as needed. */

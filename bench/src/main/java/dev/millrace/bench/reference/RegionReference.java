@@ -12,13 +12,14 @@ import java.util.List;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 
-/** Takes one region's requests in offset order, and gives its queries' windows in order of their ends. */
+/** Takes requests in offset order, and gives one region's queries' windows in order of their ends. */
 public final class RegionReference {
     /** Every slide and size is a multiple of this. */
     public static final int PANE_MS = 200;
 
     private record RecentRequest(long acceptedAt, long dueMs, int[] rowsBySubstation) {}
 
+    private final int region;
     private final ReadingGenerator generator;
     private final Consumer<ExpectedWindow> out;
     private final List<LiveQuery> windowed;
@@ -35,6 +36,7 @@ public final class RegionReference {
 
     public RegionReference(
             int region, List<LiveQuery> queries, ReadingGenerator generator, Consumer<ExpectedWindow> out) {
+        this.region = region;
         this.generator = generator;
         this.out = out;
         windowed = queries.stream()
@@ -58,14 +60,13 @@ public final class RegionReference {
         advanceTo(accepted.acceptedAt());
         Request request = accepted.request();
         int[] rowsBySubstation = new int[Grid.SUBSTATIONS_PER_REGION];
-        for (int done = 0; done < request.rows(); done += readings.count) {
-            generator.fill(request, done, readings);
+        generator.forEachBlock(request, region, readings, () -> {
             totals.add(readings);
             alerts.add(readings, request.dueMs());
             for (int row = 0; row < readings.count; row++) {
                 rowsBySubstation[readings.meter[row] / Grid.METERS_PER_SUBSTATION]++;
             }
-        }
+        });
         if (!windowed.isEmpty()) {
             inOpenPane.add(new RecentRequest(accepted.acceptedAt(), request.dueMs(), rowsBySubstation));
         }

@@ -103,7 +103,7 @@ final class Cascade extends OneCoreNodes {
 
     @Override
     public List<String> shortfalls(Measured run) {
-        List<String> shortfalls = new ArrayList<>(run.classesOverBound());
+        List<String> shortfalls = new ArrayList<>(run.usualShortfalls());
         long watchMs = run.delays().of(QueryKind.METER_WATCH).p99();
         if (watchMs >= Delays.BOUND_MS) {
             shortfalls.add("p99 of the one heavy query is %d ms, not under %d".formatted(watchMs, Delays.BOUND_MS));
@@ -111,9 +111,6 @@ final class Cascade extends OneCoreNodes {
         long gainedMs = Phase.FLOOD.others(run).p99() - Phase.ALONE.others(run).p99();
         if (gainedMs > MOST_GAINED_MS) {
             shortfalls.add("the flood added %d ms to the others' p99, over %d".formatted(gainedMs, MOST_GAINED_MS));
-        }
-        if (run.admissions().summary().refused() > 0) {
-            shortfalls.add(run.admissions().summary().refused() + " records were refused");
         }
         if (run.delays().of(QueryKind.METER_FLOOD).p99() < BEHIND_MS) {
             shortfalls.add("the flood kept up, so the run shows nothing; raise the rate or lengthen the storm");

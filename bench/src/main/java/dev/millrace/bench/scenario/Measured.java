@@ -3,13 +3,18 @@ package dev.millrace.bench.scenario;
 import dev.millrace.bench.measure.Admissions;
 import dev.millrace.bench.measure.Delays;
 import dev.millrace.bench.measure.NodeSamples;
+import dev.millrace.bench.measure.Percentiles;
+import dev.millrace.bench.measure.Seconds;
 import dev.millrace.bench.workload.Load;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 
 /** What a pass mark can judge. */
 public record Measured(Load load, Delays delays, Admissions admissions, NodeSamples nodes) {
     private static final int HELD_SECONDS = 5;
+    private static final long MOST_GROWTH_MS = 50;
 
     /** The mean rate of the busiest 5 s of the storm in which nothing was abandoned, and each second kept the bound. */
     public long heldRate() {
@@ -32,12 +37,33 @@ public record Measured(Load load, Delays delays, Admissions admissions, NodeSamp
         return best;
     }
 
-    /** The usual mark: each class of delay keeps the bound at p99. */
-    public List<String> classesOverBound() {
-        return delays.bounded().entrySet().stream()
-                .filter(entry -> entry.getValue().p99() >= Delays.BOUND_MS)
-                .map(entry -> "p99 of %s is %d ms, not under %d"
-                        .formatted(entry.getKey(), entry.getValue().p99(), Delays.BOUND_MS))
-                .toList();
+    /** The usual mark: each class of delay keeps the bound at p99, the warm-up's too, and lag does not grow. */
+    public List<String> usualShortfalls() {
+        return shortfalls(delays.bounded());
+    }
+
+    /** The same for a run with faults, as far as they leave it alone. The first is at this time of the load. */
+    public List<String> shortfallsBesideFaults(long firstFaultMs) {
+        return shortfalls(delays.calmUntil(Math.max(0, delays.secondOf(firstFaultMs - Delays.BOUND_MS))));
+    }
+
+    private List<String> shortfalls(Map<String, Percentiles> bounded) {
+        List<String> shortfalls = new ArrayList<>();
+        bounded.forEach((name, spread) -> {
+            if (spread.p99() >= Delays.BOUND_MS) {
+                shortfalls.add("p99 of %s is %d ms, not under %d".formatted(name, spread.p99(), Delays.BOUND_MS));
+            }
+        });
+        addGrowth("results", delays.resultSeconds(), shortfalls);
+        addGrowth("acks", delays.ackSeconds(), shortfalls);
+        return shortfalls;
+    }
+
+    private void addGrowth(String what, Seconds seconds, List<String> shortfalls) {
+        long growthMs = seconds.growthMs(0, delays.stormSeconds());
+        if (growthMs > MOST_GROWTH_MS) {
+            shortfalls.add(
+                    "the lag of %s grew by %d ms in the storm, over %d".formatted(what, growthMs, MOST_GROWTH_MS));
+        }
     }
 }

@@ -19,6 +19,11 @@ final class Overload extends OneCoreNodes {
     }
 
     @Override
+    public boolean overloads() {
+        return true;
+    }
+
+    @Override
     public long calmAfterMs() {
         return 5000;
     }
@@ -30,7 +35,7 @@ final class Overload extends OneCoreNodes {
 
     @Override
     public List<String> shortfalls(Measured run) {
-        List<String> shortfalls = new ArrayList<>(run.classesOverBound());
+        List<String> shortfalls = new ArrayList<>(run.usualShortfalls());
         Admissions.Summary admitted = run.admissions().summary();
         if (admitted.stormRate() < LEAST_ACCEPTED_SHARE * run.load().peakRate()) {
             shortfalls.add("it accepted %d records a second, under 90%% of half the rate offered"

@@ -59,6 +59,11 @@ public interface Scenario {
         return ProducerOptions.DEFAULTS;
     }
 
+    /** Whether it offers more than the cluster can take, so that a run may pass though records were abandoned. */
+    default boolean overloads() {
+        return false;
+    }
+
     /** How many of the subscribers stop reading while the storm lasts. Their results are checked, but not timed. */
     default int stalledSubscribers() {
         return 0;
@@ -69,7 +74,7 @@ public interface Scenario {
 
     /** The pass mark: each way in which the run fell short of it, in words. Not applied to fault runs. */
     default List<String> shortfalls(Measured run) {
-        return run.classesOverBound();
+        return run.usualShortfalls();
     }
 
     static List<Scenario> all() {

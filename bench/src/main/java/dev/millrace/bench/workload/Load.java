@@ -11,6 +11,7 @@ import dev.millrace.records.MillraceException;
  * @param calmAfterMs how long the calm goes on after the storm
  * @param doublingMs 0 for a steady storm. Otherwise the whole load doubles this often, and peaks as the storm ends
  * @param shortestPeriodMs with {@code longestPeriodMs}, the range from which each producer draws its time between sends
+ * @param shuffled whether meters are dealt to producers at random, in place of each producer serving one region
  */
 public record Load(
         long peakRate,
@@ -20,7 +21,8 @@ public record Load(
         long doublingMs,
         int producers,
         int shortestPeriodMs,
-        int longestPeriodMs) {
+        int longestPeriodMs,
+        boolean shuffled) {
     public static final int STORM_FACTOR = 5;
 
     public Load {
@@ -30,13 +32,16 @@ public record Load(
         require(stormMs >= 1000, "the storm must last at least a second");
         require(producers >= Grid.REGIONS, "there must be a producer for each of the " + Grid.REGIONS + " regions");
         require(
+                !shuffled || producers <= Grid.METERS_PER_REGION,
+                "a shuffle needs a meter in each region for each producer");
+        require(
                 1 <= shortestPeriodMs && shortestPeriodMs <= longestPeriodMs && longestPeriodMs <= 10_000,
                 "the time between sends must be a range within 1 to 10,000 ms");
     }
 
     /** A load that ends with its storm. */
     public Load(long peakRate, long warmupMs, long stormMs, int producers, int shortestPeriodMs, int longestPeriodMs) {
-        this(peakRate, warmupMs, stormMs, 0, 0, producers, shortestPeriodMs, longestPeriodMs);
+        this(peakRate, warmupMs, stormMs, 0, 0, producers, shortestPeriodMs, longestPeriodMs, false);
     }
 
     public double calmRate() {

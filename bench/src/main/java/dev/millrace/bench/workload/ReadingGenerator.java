@@ -3,6 +3,7 @@ package dev.millrace.bench.workload;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a request's readings. A row costs one 64-bit random number, cut into four 16-bit draws that index tables built
@@ -22,7 +23,16 @@ public final class ReadingGenerator {
     private final short[] decivolts = new short[DRAWS];
     private final byte[] stormFeeders = new byte[DRAWS];
 
+    /** Null if each producer serves one region. */
+    private final @Nullable Schedule shuffled;
+
+    /** For a load that is not shuffled. */
     public ReadingGenerator(long seed) {
+        this(seed, null);
+    }
+
+    ReadingGenerator(long seed, @Nullable Schedule shuffled) {
+        this.shuffled = shuffled;
         Random random = Seeds.random(seed, "readings");
         this.seed = random.nextLong();
         for (int draw = 0; draw < DRAWS; draw++) {
@@ -35,19 +45,61 @@ public final class ReadingGenerator {
 
     /** Fills the block with the request's rows from {@code firstRow} on, as many as fit. */
     public void fill(Request request, int firstRow, Readings into) {
-        long requestSeed = Seeds.at(Seeds.at(seed, request.producer()), request.number());
-        int count = Math.min(Readings.CAPACITY, request.rows() - firstRow);
-        int calmCount = request.calmRows() - firstRow;
-        for (int row = 0; row < count; row++) {
-            long bits = Seeds.at(requestSeed, firstRow + row);
-            int feeder = row < calmCount
-                    ? scale(draw(bits, 0), Grid.FEEDERS_PER_REGION)
-                    : Byte.toUnsignedInt(stormFeeders[draw(bits, 0)]);
-            into.meter[row] = feeder * Grid.METERS_PER_FEEDER + scale(draw(bits, 1), Grid.METERS_PER_FEEDER);
-            into.kw[row] = watts[draw(bits, 2)] / 1000.0;
-            into.voltage[row] = (draw(bits, 3) < SAG_DRAWS ? sagDecivolts(bits) : decivolts[draw(bits, 3)]) / 10.0;
+        fill(request, firstRow, request.rows(), 1, into);
+    }
+
+    /** Passes the request's rows from one region through the block, in order. */
+    public void forEachBlock(Request request, int region, Readings block, Runnable action) {
+        if (shuffled == null) {
+            forEachBlock(request, 0, request.region() == region ? request.rows() : 0, 1, block, action);
+            return;
+        }
+        int firstCalmRow = Math.floorMod(region - firstCalmRegion(request), Grid.REGIONS);
+        forEachBlock(request, firstCalmRow, request.calmRows(), Grid.REGIONS, block, action);
+        if (shuffled.stormRegionAt(request.dueMs()) == region) {
+            forEachBlock(request, request.calmRows(), request.rows(), 1, block, action);
+        }
+    }
+
+    private void forEachBlock(Request request, int from, int until, int step, Readings block, Runnable action) {
+        for (int row = from; row < until; row += block.count * step) {
+            fill(request, row, until, step, block);
+            action.run();
+        }
+    }
+
+    private void fill(Request request, int from, int until, int step, Readings into) {
+        long requestSeed = seedOf(request);
+        Deal deal = shuffled == null ? null : shuffled.deal();
+        int stormRegion = shuffled == null ? request.region() : shuffled.stormRegionAt(request.dueMs());
+        int firstCalmRegion = firstCalmRegion(request);
+        int count = 0;
+        for (int row = from; row < until && count < Readings.CAPACITY; row += step, count++) {
+            long bits = Seeds.at(requestSeed, row);
+            boolean inStorm = row >= request.calmRows();
+            into.region[count] = inStorm || deal == null ? stormRegion : (firstCalmRegion + row) % Grid.REGIONS;
+            into.meter[count] =
+                    deal == null ? anyMeter(inStorm, bits) : deal.meter(request.producer(), inStorm, (int) bits);
+            into.kw[count] = watts[draw(bits, 2)] / 1000.0;
+            into.voltage[count] = (draw(bits, 3) < SAG_DRAWS ? sagDecivolts(bits) : decivolts[draw(bits, 3)]) / 10.0;
         }
         into.count = count;
+    }
+
+    private long seedOf(Request request) {
+        return Seeds.at(Seeds.at(seed, request.producer()), request.number());
+    }
+
+    /** Shuffled calm rows go round the regions, so that one region's can be made without the others. */
+    private int firstCalmRegion(Request request) {
+        return Math.floorMod(seedOf(request), Grid.REGIONS);
+    }
+
+    private int anyMeter(boolean inStorm, long bits) {
+        int feeder = inStorm
+                ? Byte.toUnsignedInt(stormFeeders[draw(bits, 0)])
+                : scale(draw(bits, 0), Grid.FEEDERS_PER_REGION);
+        return feeder * Grid.METERS_PER_FEEDER + scale(draw(bits, 1), Grid.METERS_PER_FEEDER);
     }
 
     private static int sagDecivolts(long bits) {

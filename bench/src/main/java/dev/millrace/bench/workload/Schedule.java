@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** When each producer sends and how much. A producer sends on a fixed beat; a large beat is split into parts. */
 public final class Schedule {
@@ -21,9 +22,11 @@ public final class Schedule {
     private final Load load;
     private final List<Integer> stormRegions;
     private final List<Rhythm> rhythms = new ArrayList<>();
+    private final @Nullable Deal deal;
 
     public Schedule(long seed, Load load) {
         this.load = load;
+        deal = load.shuffled() ? new Deal(seed, load.producers()) : null;
         Random random = Seeds.random(seed, "schedule");
         stormRegions = random.ints(0, Grid.REGIONS)
                 .distinct()
@@ -42,6 +45,12 @@ public final class Schedule {
 
     public Load load() {
         return load;
+    }
+
+    /** Null unless the load is shuffled. */
+    @Nullable
+    Deal deal() {
+        return deal;
     }
 
     /** The regions that the storm visits, in order, over and over. */
@@ -109,18 +118,27 @@ public final class Schedule {
     }
 
     private long calmRows(int producer, long beat) {
-        return rowsAt(load.calmRate() / Grid.REGIONS, producer, beat);
+        double share = deal == null ? shareOfRegion(producer) / Grid.REGIONS : deal.calmShare(producer);
+        return rowsAt(load.calmRate() * share, producer, beat);
     }
 
     private long stormRows(int producer, long beat) {
-        boolean inStorm = stormRegionAt(dueMs(producer, beat)) == regionOf(producer);
-        return inStorm ? rowsAt(load.extraRate(), producer, beat) : 0;
+        int region = stormRegionAt(dueMs(producer, beat));
+        if (deal == null ? region != regionOf(producer) : region == NO_REGION) {
+            return 0;
+        }
+        double share = deal == null ? shareOfRegion(producer) : deal.stormShare(producer);
+        return rowsAt(load.extraRate() * share, producer, beat);
     }
 
-    private long rowsAt(double regionRate, int producer, long beat) {
-        Rhythm rhythm = rhythms.get(producer);
+    private double shareOfRegion(int producer) {
         int producersInRegion = (load.producers() - regionOf(producer) + Grid.REGIONS - 1) / Grid.REGIONS;
-        double perBeat = regionRate * load.scaleAt(dueMs(producer, beat)) / producersInRegion * rhythm.periodMs / 1000;
+        return 1.0 / producersInRegion;
+    }
+
+    private long rowsAt(double rate, int producer, long beat) {
+        Rhythm rhythm = rhythms.get(producer);
+        double perBeat = rate * load.scaleAt(dueMs(producer, beat)) * rhythm.periodMs / 1000;
         return (long) (perBeat * (beat + 1) + rhythm.carry) - (long) (perBeat * beat + rhythm.carry);
     }
 }

@@ -4,8 +4,9 @@ package dev.millrace.bench.workload;
 public record Workload(Schedule schedule, ReadingGenerator generator, QueryMix queries) {
     public static Workload of(long seed, Load load) {
         Schedule schedule = new Schedule(seed, load);
-        ReadingGenerator generator = new ReadingGenerator(seed);
-        return new Workload(schedule, generator, new QueryMix(seed, schedule, generator));
+        ReadingGenerator byRegion = new ReadingGenerator(seed);
+        ReadingGenerator generator = load.shuffled() ? new ReadingGenerator(seed, schedule) : byRegion;
+        return new Workload(schedule, generator, new QueryMix(seed, schedule, byRegion));
     }
 
     public Load load() {

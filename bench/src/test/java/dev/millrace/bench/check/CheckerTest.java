@@ -3,8 +3,13 @@ package dev.millrace.bench.check;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.bench.driver.Share;
+import dev.millrace.bench.fault.Disruption;
+import dev.millrace.bench.fault.Recovery;
+import dev.millrace.bench.measure.Admissions;
 import dev.millrace.bench.measure.Delays;
+import dev.millrace.bench.measure.NodeSamples;
 import dev.millrace.bench.measure.Percentiles;
+import dev.millrace.bench.scenario.Measured;
 import dev.millrace.bench.workload.QueryKind;
 import dev.millrace.bench.workload.Schedule;
 import dev.millrace.records.Ack;
@@ -17,22 +22,30 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CheckerTest {
-    private static final NaiveRun RUN = new NaiveRun();
+    private static final NaiveRun RUN = new NaiveRun(false);
     private static final long STORM_AT =
             NaiveRun.STARTED_AT + RUN.workload.load().warmupMs();
 
-    private final List<NaiveRun.Window> windows = new ArrayList<>(RUN.windows);
-    private final List<NaiveRun.Sent> sent = new ArrayList<>(RUN.sent);
+    private NaiveRun run = RUN;
+    private List<NaiveRun.Window> windows = new ArrayList<>(RUN.windows);
+    private List<NaiveRun.Sent> sent = new ArrayList<>(RUN.sent);
     private ToLongFunction<NaiveRun.Window> waitMs = window -> 40;
     private Findings findings;
 
     @TempDir
     Path dir;
 
-    @Test
-    void agreesWithANaiveComputationOnEveryKindOfQuery() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void agreesWithANaiveComputationOnEveryKindOfQuery(boolean shuffled) {
+        run = shuffled ? new NaiveRun(true) : RUN;
+        windows = run.windows;
+        sent = run.sent;
+
         check();
 
         assertThat(windows.stream().map(window -> window.query().kind())).containsAll(QueryKind.MIXED);
@@ -118,6 +131,32 @@ class CheckerTest {
         assertThat(delays.resultTimeline().recoveredAtMs(50_000, 65_000)).isBetween(56_730L, 56_830L);
         assertThat(delays.resultTimeline().recoveredAtMs(60_000, 65_000)).isZero();
         assertThat(delays.bounded().get("worst_5s").p99()).isGreaterThanOrEqualTo(800);
+        List<Disruption> events =
+                List.of(new Disruption("kill", "any", "a", 55_900), new Disruption("restart", "any", "a", 59_900));
+        List<Recovery> recoveries = Recovery.of(events, delays);
+        assertThat(recoveries.get(0).resultWorstSecondMs()).isBetween(730L, 820L);
+        assertThat(recoveries.get(1).resultWorstSecondMs()).isEqualTo(49);
+    }
+
+    @Test
+    void aSpikeUnderTheBoundPasses() {
+        waitMs = window -> window.end() > STORM_AT + 13_000 ? 250 : 40;
+
+        assertThat(shortfalls()).isEmpty();
+    }
+
+    @Test
+    void lagThatGrowsFailsThoughItIsStillUnderTheBound() {
+        waitMs = window -> 40 + Math.max(0, window.end() - STORM_AT) / 100;
+
+        assertThat(shortfalls()).singleElement().asString().startsWith("the lag of results grew");
+    }
+
+    @Test
+    void aSlowStartFails() {
+        waitMs = window -> window.end() < NaiveRun.STARTED_AT + 1500 ? 900 : 40;
+
+        assertThat(shortfalls()).anyMatch(shortfall -> shortfall.startsWith("p99 of calm_worst_5s is"));
     }
 
     @Test
@@ -148,6 +187,11 @@ class CheckerTest {
         assertThat(together.bounded()).isEqualTo(alone.bounded());
     }
 
+    private List<String> shortfalls() {
+        return new Measured(run.workload.load(), check(), new Admissions(run.workload.load()), new NodeSamples())
+                .usualShortfalls();
+    }
+
     private void assertOneWrong(String how) {
         check();
         assertThat(findings.wrong()).isEqualTo(1);
@@ -156,13 +200,13 @@ class CheckerTest {
     }
 
     private Delays check() {
-        Ledger ledger = new Ledger(RUN.workload.schedule(), dir);
+        Ledger ledger = new Ledger(run.workload.schedule(), dir);
         findings = ledger.findings();
-        RUN.queries.forEach(ledger::addQuery);
+        run.queries.forEach(ledger::addQuery);
         sent.forEach(one -> ledger.addAck(one.request(), one.ack(), one.ack().acceptedAt() + 5));
         ledger.flush();
         addWindows(ledger, window -> true, 0);
-        return Checker.check(RUN.workload, ledger, NaiveRun.STARTED_AT, RUN.horizon);
+        return Checker.check(run.workload, ledger, NaiveRun.STARTED_AT, run.horizon);
     }
 
     private void addWindows(Ledger ledger, Predicate<NaiveRun.Window> chosen, long clockErrorMs) {

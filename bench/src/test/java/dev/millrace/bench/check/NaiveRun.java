@@ -43,14 +43,16 @@ final class NaiveRun {
         }
     }
 
-    final Workload workload = Workload.of(7, new Load(4000, 50_000, 15_000, 43, 20, 100));
-    final long horizon = STARTED_AT + workload.load().durationMs() + 930;
+    final Workload workload;
+    final long horizon;
     final List<LiveQuery> queries = new ArrayList<>();
     final List<Sent> sent = new ArrayList<>();
     final List<Window> windows = new ArrayList<>();
     private final List<Row> log = new ArrayList<>();
 
-    NaiveRun() {
+    NaiveRun(boolean shuffled) {
+        workload = Workload.of(7, new Load(4000, 50_000, 15_000, 0, 0, 43, 20, 100, shuffled));
+        horizon = STARTED_AT + workload.load().durationMs() + 930;
         accept();
         workload.queries()
                 .standing(300)
@@ -74,7 +76,7 @@ final class NaiveRun {
             sent.add(new Sent(request, new Ack(request.rows(), acceptedAt, log.size(), false)));
             workload.generator().fill(request, 0, readings);
             for (int row = 0; row < readings.count; row++) {
-                int meter = request.region() * 50_000 + readings.meter[row];
+                int meter = readings.region[row] * 50_000 + readings.meter[row];
                 log.add(new Row(acceptedAt, meter, readings.kw[row], readings.voltage[row]));
             }
         }

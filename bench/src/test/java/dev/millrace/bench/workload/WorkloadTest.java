@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -15,6 +17,33 @@ class WorkloadTest {
     void offersTheCalmRateAndThenFiveTimesIt() {
         assertThat((double) workload.schedule().totalRows())
                 .isCloseTo(10 * 400_000 + 50 * 2_000_000, within(200_000.0));
+    }
+
+    @Test
+    void aShuffleGivesEachMeterOneProducerAndKeepsTheRateAndTheSkew() {
+        Workload shuffled = Workload.of(11, new Load(2_000_000, 0, 1000, 0, 0, 1000, 100, 100, true));
+        int[] owners = new int[Grid.REGIONS * Grid.METERS_PER_REGION];
+        long[] byFeeder = new long[Grid.FEEDERS];
+        Readings readings = new Readings();
+        for (int producer = 0; producer < 1000; producer++) {
+            BitSet regions = new BitSet();
+            for (long beat = 0; beat < 10; beat++) {
+                shuffled.generator()
+                        .fill(shuffled.schedule().requests(producer, beat).get(0), 0, readings);
+                for (int row = 0; row < readings.count; row++) {
+                    int meter = readings.region[row] * Grid.METERS_PER_REGION + readings.meter[row];
+                    owners[meter] = owners[meter] == 0 || owners[meter] == producer + 1 ? producer + 1 : -1;
+                    byFeeder[meter / Grid.METERS_PER_FEEDER]++;
+                    regions.set(readings.region[row]);
+                }
+            }
+            assertThat(regions.cardinality()).isEqualTo(Grid.REGIONS);
+        }
+
+        assertThat(IntStream.of(owners).min()).hasValue(0);
+        assertThat(LongStream.of(byFeeder).sum()).isCloseTo(2_000_000, within(5000L));
+        // Under Zipf(1.0), the first of 250 feeders has 16.4% of the storm.
+        assertThat(LongStream.of(byFeeder).max().orElseThrow()).isCloseTo(262_000, within(4000L));
     }
 
     @Test

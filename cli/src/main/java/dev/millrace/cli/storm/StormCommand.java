@@ -64,6 +64,9 @@ final class StormCommand implements Callable<Integer> {
     @Option(names = "--producers", paramLabel = "P", description = "Producers, at least 40 (1000).")
     private @Nullable Integer producers;
 
+    @Option(names = "--shuffle", description = "Deal meters to producers at random, so that input has no locality.")
+    private boolean shuffle;
+
     @Option(
             names = "--send-every",
             paramLabel = "MS",
@@ -200,7 +203,8 @@ final class StormCommand implements Callable<Integer> {
                 1000L * ramp,
                 requireNonNullElse(producers, defaults.producers()),
                 periodsMs.get(0),
-                periodsMs.get(periodsMs.size() - 1));
+                periodsMs.get(periodsMs.size() - 1),
+                shuffle);
         return new Settings(
                 scenario,
                 seed,
