@@ -431,6 +431,9 @@ components:
         unknown_fields: {enum: [reject, ignore]}
         priority: {enum: [low, normal, high]}
         key: {$ref: "#/components/schemas/Texts"}
+        watermark:
+          type: object
+          properties: {column: {type: string}, follows_data: {type: boolean}, delay_ms: {type: integer, format: int64}, max_ahead_ms: {type: integer, format: int64}, max_jump_ms: {type: integer, format: int64}}
         retention_ms: {type: integer, format: int64}
     Subscription:
       type: object

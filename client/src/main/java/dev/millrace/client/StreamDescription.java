@@ -5,13 +5,14 @@ import dev.millrace.records.Column;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
+import dev.millrace.records.Watermark;
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 
 /**
- * A stream as the cluster describes it. The schema has its columns and key, but not its watermark.
+ * A stream as the cluster describes it.
  *
  * @param createdAt tells it from an earlier stream of the same name
  */
@@ -24,10 +25,20 @@ public record StreamDescription(String name, Schema schema, long createdAt) {
         List<Integer> key = reply.get("key") instanceof List<?> keyNames
                 ? keyNames.stream().map(names::indexOf).toList()
                 : List.of();
+        Watermark watermark = reply.get("watermark") instanceof Map<?, ?> rule ? watermarkOf(rule, names) : null;
         return new StreamDescription(
                 Json.field(reply, "name", String.class),
-                new Schema(columns, "ignore".equals(reply.get("unknown_fields")), 0, key, null),
+                new Schema(columns, "ignore".equals(reply.get("unknown_fields")), 0, key, watermark),
                 reply.get("created_at") instanceof Long time ? time : 0);
+    }
+
+    private static Watermark watermarkOf(Map<?, ?> rule, List<String> columns) {
+        return new Watermark(
+                columns.indexOf(Json.field(rule, "column", String.class)),
+                Json.field(rule, "follows_data", Boolean.class),
+                Json.field(rule, "delay_ms", Long.class),
+                Json.field(rule, "max_ahead_ms", Long.class),
+                Json.field(rule, "max_jump_ms", Long.class));
     }
 
     private static Column columnOf(Map<?, ?> column) {

@@ -5,6 +5,7 @@ import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.records.Ack;
 import dev.millrace.records.Limits;
 import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.Watermark;
 import dev.millrace.records.text.RecordFormat;
 import io.netty.util.AsciiString;
 import java.util.List;
@@ -18,6 +19,8 @@ final class StreamEndpoints {
 
     record ColumnReply(String name, String type, @Nullable Boolean quoted) {}
 
+    record WatermarkReply(String column, boolean followsData, long delayMs, long maxAheadMs, long maxJumpMs) {}
+
     record StreamReply(
             String name,
             List<ColumnReply> columns,
@@ -25,7 +28,8 @@ final class StreamEndpoints {
             long retentionMs,
             String priority,
             long createdAt,
-            @Nullable List<String> key) {}
+            @Nullable List<String> key,
+            @Nullable WatermarkReply watermark) {}
 
     private StreamEndpoints() {}
 
@@ -80,6 +84,7 @@ final class StreamEndpoints {
         List<String> key = stream.schema().key().stream()
                 .map(column -> columns.get(column).name())
                 .toList();
+        Watermark rule = stream.schema().watermark();
         return new StreamReply(
                 stream.name().written(),
                 columns,
@@ -87,6 +92,14 @@ final class StreamEndpoints {
                 stream.retentionMs(),
                 stream.priority().wireName(),
                 stream.createdAt(),
-                key.isEmpty() ? null : key);
+                key.isEmpty() ? null : key,
+                rule == null
+                        ? null
+                        : new WatermarkReply(
+                                columns.get(rule.column()).name(),
+                                rule.followsData(),
+                                rule.delayMs(),
+                                rule.maxAheadMs(),
+                                rule.maxJumpMs()));
     }
 }
