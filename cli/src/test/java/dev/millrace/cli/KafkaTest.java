@@ -28,6 +28,8 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -35,6 +37,8 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -48,6 +52,7 @@ import org.junit.jupiter.api.io.TempDir;
 class KafkaTest {
     private static final int PARTITIONS = 3;
     private static final int BAD_EVERY = 50;
+    private static final long YEAR_2020 = 1_577_836_800_000L;
 
     @TempDir
     static Path dir;
@@ -165,9 +170,7 @@ class KafkaTest {
             admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(5)))
                     .all()
                     .get();
-            admin.createPartitions(Map.of("gaps", NewPartitions.increaseTo(2)))
-                    .all()
-                    .get();
+            addPartitions("gaps", 2);
             try (KafkaProducer<String, String> plain = broker.producer(Map.of())) {
                 plain.send(new ProducerRecord<>("gaps", 1, "key", "{\"id\": 3}"))
                         .get();
@@ -248,7 +251,8 @@ class KafkaTest {
             ChildJvm in = connector("in", "back", "--topic=back", "--from-now");
             in.awaitOutput("Reading");
             stopConnectors();
-            Condition.Move ahead = new Condition.Move(sourceOf("back"), "1 -1", "9 0");
+            Condition.Move ahead = new Condition.Move(
+                    sourceOf("back"), client.position("back", sourceOf("back")).join(), "9 0");
             client.producer("back").send(new EncodedRows(Bytes.EMPTY, 0), ahead).join();
             assertFails(
                     run("in", "back", "--topic=back"),
@@ -285,6 +289,160 @@ class KafkaTest {
                     .matches(
                             "all_notes\\{.query.:.all_notes.,.window_start.:\\d+,.window_end.:\\d+,.row.:\\{.note.:.small.}}");
         }
+    }
+
+    /** The watermark has no delay. Two partitions are added while the connector is down, and one stays empty. */
+    @Test
+    void partitionsThatAreEachInOrderGiveNoLateRows() throws Exception {
+        client.sql("CREATE STREAM timed (ts TIMESTAMP, WATERMARK FOR ts AS ts)");
+        createTopics(2, "timed");
+        Path smallFetches = Files.writeString(dir.resolve("small.properties"), "max.partition.fetch.bytes=20000");
+        sendStamps(0, 6000, 1);
+        connector("in", "timed", "--topic=timed", "--settings=" + smallFetches);
+        await(() -> Logs.sizeOf(client, "timed") > 0);
+        stopConnectors();
+        addPartitions("timed", 4);
+        sendStamps(6000, 9000, 3);
+
+        connector("in", "timed", "--topic=timed", "--settings=" + smallFetches);
+        await(() -> Logs.sizeOf(client, "timed") >= 9000);
+        assertThat(Logs.column(client, "timed_late", "ts")).isEmpty();
+        assertThat(Logs.column(client, "timed", "ts"))
+                .isEqualTo(LongStream.range(YEAR_2020, YEAR_2020 + 9000).boxed().toList());
+    }
+
+    /** Sets up what a connector leaves if it dies after noting where a round will take a partition. */
+    @Test
+    void aRoundThatWasNotWrittenMovesNothing() throws Exception {
+        client.sql("CREATE STREAM noted (id BIGINT)");
+        createTopics(1, "noted");
+        send("noted", 0, null, "{\"id\": 1}", "{\"id\": 2}", "{\"id\": 3}");
+        client.producer("noted")
+                .send(new EncodedRows(Bytes.EMPTY, 0), new Condition.Move(sourceOf("noted"), "", "2 0/lost/1 0"))
+                .join();
+        connector("in", "noted", "--topic=noted");
+        await(() -> Logs.sizeOf(client, "noted") > 0);
+        assertThat(Logs.column(client, "noted", "id")).containsExactly(2L, 3L);
+    }
+
+    @Test
+    void messagesDeletedFromANewPartitionStopTheConnector() throws Exception {
+        client.sql("CREATE STREAM grown (id BIGINT)");
+        createTopics(1, "grown");
+        connector("in", "grown", "--topic=grown").awaitOutput("Reading");
+        stopConnectors();
+        addPartitions("grown", 2);
+        send("grown", 1, null, "{\"id\": 1}", "{\"id\": 2}");
+        admin.deleteRecords(Map.of(new TopicPartition("grown", 1), RecordsToDelete.beforeOffset(1)))
+                .all()
+                .get();
+
+        assertFails(run("in", "grown", "--topic=grown"), "Kafka deleted offsets 0 to 0 of grown-1");
+        connector("in", "grown", "--topic=grown", "--skip-lost");
+        await(() -> Logs.sizeOf(client, "grown") > 0);
+        assertThat(Logs.column(client, "grown", "id")).containsExactly(2L);
+    }
+
+    @Test
+    void aReplacedTopicStopsTheConnector() throws Exception {
+        client.sql("CREATE STREAM again (id BIGINT)");
+        createTopics(1, "again");
+        ChildJvm running = connector("in", "again", "--topic=again");
+        running.awaitOutput("Reading");
+        replaceTopic("again");
+        running.assertExits(1, "deleted and created again");
+        stopConnectors();
+        send("again", 0, null, "{\"id\": 1}");
+
+        assertFails(run("in", "again", "--topic=again"), "deleted and created again");
+        connector("in", "again", "--topic=again", "--skip-lost", "--from-now");
+        await(() -> Logs.sizeOf(client, "again") > 0);
+        assertThat(Logs.column(client, "again", "id")).containsExactly(1L);
+    }
+
+    @Test
+    void aTombstoneDeletesItsRowOrStopsTheConnector() throws Exception {
+        client.sql("CREATE TABLE meters (id INT PRIMARY KEY, feeder INT)");
+        createTopics(1, "meters");
+        send("meters", 0, "any", "{\"id\": 1}", "{\"id\": 2}", "{\"id\": 3}");
+        for (String key : List.of("1", "{\"id\": 2}", "meter three")) {
+            send("meters", 0, key, new String[] {null});
+        }
+
+        assertFails(run("in", "meters", "--topic=meters"), "the tombstone at kafka meters/0/5 names no row");
+        List<Object> left = new ArrayList<>();
+        client.readTable("meters", row -> left.add(Logs.parse(row).get("id")));
+        assertThat(left).containsExactly(3L);
+        connector("in", "meters", "--topic=meters", "--skip-lost");
+        await(() -> Logs.sizeOf(client, "meters_rejected") > 0);
+        assertThat(Logs.column(client, "meters_rejected", "content")).containsExactly("meter three");
+    }
+
+    @Test
+    void aTopicOfResultsThatIsCompactedStopsTheExport() throws Exception {
+        client.sql("CREATE STREAM thinned (id BIGINT); CREATE QUERY all_thinned AS SELECT id FROM thinned");
+        ChildJvm running = connector("out", "all_thinned", "--topic=thinned");
+        running.awaitOutput("Writing to");
+        AlterConfigOp compact =
+                new AlterConfigOp(new ConfigEntry("cleanup.policy", "compact,delete"), AlterConfigOp.OpType.SET);
+        admin.incrementalAlterConfigs(
+                        Map.of(new ConfigResource(ConfigResource.Type.TOPIC, "thinned"), List.of(compact)))
+                .all()
+                .get();
+        running.assertExits(1, "only each query's last row");
+        assertFails(run("out", "all_thinned", "--topic=thinned"), "only each query's last row");
+    }
+
+    @Test
+    void theLossOfEitherOfItsTopicsStopsTheExport() throws Exception {
+        client.sql("CREATE STREAM kept (id BIGINT); CREATE QUERY all_kept AS SELECT id FROM kept");
+        client.producer("kept").append(1L).join();
+        client.sql("DROP QUERY all_kept");
+        String[] export = {"out", "all_kept", "--topic=kept", "--from-start"};
+        assertThat(run(export).code()).isZero();
+
+        deleteTopic("kept.millrace-cursors");
+        assertFails(run(export), "does not say which");
+        assertFails(run(export), "does not say which");
+        assertThat(run("out", "all_kept", "--topic=kept", "--forget").code()).isZero();
+        assertThat(run(export).code()).isZero();
+
+        replaceTopic("kept");
+        assertFails(run(export), "lacks the results up to the cursors");
+    }
+
+    /** One stamp in fifty goes to partition 0. */
+    private static void sendStamps(int from, int to, int busyPartition) {
+        try (KafkaProducer<String, String> producer = broker.producer(Map.of())) {
+            for (int at = from; at < to; at++) {
+                int partition = at % 50 == 0 ? 0 : busyPartition;
+                producer.send(new ProducerRecord<>("timed", partition, null, "{\"ts\": " + (YEAR_2020 + at) + "}"));
+            }
+        }
+    }
+
+    private static void send(String topic, int partition, @Nullable String key, String... values) {
+        try (KafkaProducer<String, String> producer = broker.producer(Map.of())) {
+            Arrays.stream(values).forEach(value -> producer.send(new ProducerRecord<>(topic, partition, key, value)));
+        }
+    }
+
+    private static void addPartitions(String topic, int count) throws Exception {
+        admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(count)))
+                .all()
+                .get();
+    }
+
+    private static void deleteTopic(String topic) throws Exception {
+        admin.deleteTopics(List.of(topic)).all().get();
+        while (admin.listTopics().names().get().contains(topic)) {
+            pause(10);
+        }
+    }
+
+    private static void replaceTopic(String topic) throws Exception {
+        deleteTopic(topic);
+        createTopics(1, topic);
     }
 
     private static long sendWhile(AtomicBoolean sending) {

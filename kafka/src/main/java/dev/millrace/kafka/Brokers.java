@@ -1,8 +1,10 @@
 package dev.millrace.kafka;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
@@ -21,12 +23,16 @@ public final class Brokers {
             ConsumerConfig.DEFAULT_API_TIMEOUT_MS_CONFIG, 15_000,
             ConsumerConfig.REQUEST_TIMEOUT_MS_CONFIG, 15_000,
             ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 500_000,
-            ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, 4 << 20,
+            // A fetch from quiet partitions holds up the next one from busy ones.
+            ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 50,
             ConsumerConfig.FETCH_MAX_BYTES_CONFIG, 16 << 20,
             ConsumerConfig.RECEIVE_BUFFER_CONFIG, -1,
             ProducerConfig.BATCH_SIZE_CONFIG, 256 << 10,
             ProducerConfig.COMPRESSION_TYPE_CONFIG, "lz4",
             ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, 30_000);
+
+    /** For all of a topic's partitions, since each may have a fetch waiting its turn. */
+    private static final int FETCHED_BYTES = 16 << 20;
 
     private final Map<String, Object> settings = new HashMap<>(DEFAULTS);
 
@@ -44,8 +50,9 @@ public final class Brokers {
         return Admin.create(settings);
     }
 
-    KafkaConsumer<byte[], byte[]> consumer() {
+    KafkaConsumer<byte[], byte[]> consumer(int partitions) {
         Map<String, Object> all = new HashMap<>(settings);
+        all.putIfAbsent(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, Math.min(4 << 20, FETCHED_BYTES / partitions));
         all.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
         all.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
         all.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
@@ -61,6 +68,11 @@ public final class Brokers {
         all.put(ProducerConfig.PARTITIONER_IGNORE_KEYS_CONFIG, false);
         all.remove(ProducerConfig.PARTITIONER_CLASS_CONFIG);
         return new KafkaProducer<>(all, new ByteArraySerializer(), new ByteArraySerializer());
+    }
+
+    /** Leaves none under way, even if one fails. */
+    static void awaitAll(List<? extends CompletableFuture<?>> calls) {
+        await(CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new)));
     }
 
     /** Waits for a call to either side, and throws its own failure. */

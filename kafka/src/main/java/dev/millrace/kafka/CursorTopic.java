@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -18,8 +17,9 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicExistsException;
@@ -32,26 +32,41 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * key                 value
  * "query:" name       the end of the last window that was written, in decimal. None if it has been forgotten
+ * "results"           the id of the topic of results. It is written first, so without it cursors have been lost
  * "alive"             empty. It shows a copy that stands by that the writer is running
  * </pre>
  */
 final class CursorTopic {
     private static final String QUERY = "query:";
+    private static final String RESULTS = "results";
+
+    /** On every entry since there has been a {@link #RESULTS}. Cursors without it are whole although that is missing. */
+    private static final String ANCHORED = "anchored";
+
     private static final long READ_NANOS = TimeUnit.SECONDS.toNanos(60);
     private static final Map<String, String> COMPACTED = Map.of(
             TopicConfig.CLEANUP_POLICY_CONFIG,
             TopicConfig.CLEANUP_POLICY_COMPACT,
             TopicConfig.SEGMENT_BYTES_CONFIG,
             Integer.toString(8 << 20));
+    private static final Map<String, String> NOT_COMPACTED =
+            Map.of(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_DELETE);
 
     private final Admin admin;
     private final String resultsTopic;
     private final TopicPartition partition;
+    private final Uuid resultsId;
+    private final Uuid id;
 
+    /** Creates either topic that is missing. */
     CursorTopic(Admin admin, String resultsTopic) {
         this.admin = admin;
         this.resultsTopic = resultsTopic;
         partition = new TopicPartition(resultsTopic + ".millrace-cursors", 0);
+        createMissing();
+        resultsId = Topics.describe(admin, resultsTopic).topicId();
+        id = Topics.describe(admin, partition.topic()).topicId();
+        check();
     }
 
     /** A cluster takes a query's name in any case, so a cursor must too. */
@@ -59,24 +74,29 @@ final class CursorTopic {
         return QUERY + Name.unquoted(query).key();
     }
 
-    /** Creates either topic that is missing. */
-    void prepare() {
-        Set<String> existing = Brokers.await(admin.listTopics().names());
-        boolean hasResults = existing.contains(resultsTopic);
-        if (!hasResults) {
-            create(Copies.forNewTopic(brokerCount(), 1).topic(resultsTopic, Optional.empty(), Map.of()));
+    /** Throws if Kafka would delete results or cursors by their keys or age, or if either topic has been replaced. */
+    void check() {
+        if (!Topics.describe(admin, resultsTopic).topicId().equals(resultsId)
+                || !Topics.describe(admin, partition.topic()).topicId().equals(id)) {
+            throw new KafkaException(resultsTopic + " or its cursors' topic has been replaced");
         }
-        if (!existing.contains(partition.topic())) {
-            create(Copies.forNewTopic(brokerCount(), hasResults ? copiesOfResults() : 1)
-                    .topic(partition.topic(), Optional.of(1), COMPACTED));
-        } else {
-            checkKeptForGood();
+        String ofResults = Topics.cleanupPolicy(admin, resultsTopic);
+        if (ofResults.contains(TopicConfig.CLEANUP_POLICY_COMPACT)) {
+            throw new ConnectorFailure(resultsTopic + " has cleanup.policy=" + ofResults
+                    + ", under which Kafka would keep only each query's last row. Set it to delete");
+        }
+        String ofCursors = Topics.cleanupPolicy(admin, partition.topic());
+        if (!ofCursors.equals(TopicConfig.CLEANUP_POLICY_COMPACT)) {
+            throw new ConnectorFailure(partition.topic() + " has cleanup.policy=" + ofCursors
+                    + ", under which Kafka would delete the cursors. Set it to compact");
         }
     }
 
     /** By {@link #keyOf}. Call it only once the earlier writer has been fenced off, which ends its last transaction. */
     Map<String, Long> read(KafkaConsumer<byte[], byte[]> consumer) {
         Map<String, Long> cursors = new HashMap<>();
+        String anchor = null;
+        boolean predatesAnchors = false;
         long end = endOffset();
         long startedAtNanos = System.nanoTime();
         consumer.assign(List.of(partition));
@@ -90,8 +110,18 @@ final class CursorTopic {
                 String key = new String(entry.key(), StandardCharsets.UTF_8);
                 if (key.startsWith(QUERY)) {
                     cursors.compute(key, (name, old) -> entry.value() == null ? null : cursorIn(entry));
+                } else if (key.equals(RESULTS) && entry.value() != null) {
+                    anchor = new String(entry.value(), StandardCharsets.UTF_8);
                 }
+                predatesAnchors |= entry.headers().lastHeader(ANCHORED) == null;
             }
+        }
+        if (anchor == null && !predatesAnchors && hasResults()) {
+            throw lost(resultsTopic + " has had messages, but " + partition.topic()
+                    + " does not say which. If it was deleted, going on would skip or repeat results");
+        }
+        if (anchor != null && !anchor.equals(resultsId.toString())) {
+            throw lost(resultsTopic + " was deleted and created again, so it lacks the results up to the cursors");
         }
         return cursors;
     }
@@ -103,12 +133,47 @@ final class CursorTopic {
 
     /** A null cursor forgets the query. */
     ProducerRecord<byte[], byte[]> entry(String query, @Nullable Long cursor) {
-        return new ProducerRecord<>(
-                partition.topic(), 0, utf8(keyOf(query)), cursor == null ? null : utf8(cursor.toString()));
+        return record(keyOf(query), cursor == null ? null : cursor.toString());
+    }
+
+    /** Says that the cursors are whole, and which topic they are for. */
+    ProducerRecord<byte[], byte[]> anchor() {
+        return record(RESULTS, resultsId.toString());
     }
 
     ProducerRecord<byte[], byte[]> signOfLife() {
-        return new ProducerRecord<>(partition.topic(), 0, utf8("alive"), new byte[0]);
+        return record("alive", "");
+    }
+
+    private ProducerRecord<byte[], byte[]> record(String key, @Nullable String value) {
+        ProducerRecord<byte[], byte[]> record =
+                new ProducerRecord<>(partition.topic(), 0, utf8(key), value == null ? null : utf8(value));
+        record.headers().add(ANCHORED, new byte[0]);
+        return record;
+    }
+
+    private static ConnectorFailure lost(String cause) {
+        return new ConnectorFailure(cause + ". Run once with --forget and all its queries. Then start with"
+                + " --from-start to write all that the cluster has kept, or without to begin now");
+    }
+
+    private boolean hasResults() {
+        List<TopicPartition> partitions = Topics.describe(admin, resultsTopic).partitions().stream()
+                .map(info -> new TopicPartition(resultsTopic, info.partition()))
+                .toList();
+        return Topics.endOffsets(admin, partitions).values().stream().anyMatch(end -> end > 0);
+    }
+
+    private void createMissing() {
+        Set<String> existing = Brokers.await(admin.listTopics().names());
+        boolean resultsExist = existing.contains(resultsTopic);
+        if (!resultsExist) {
+            create(Copies.forNewTopic(brokerCount(), 1).topic(resultsTopic, Optional.empty(), NOT_COMPACTED));
+        }
+        if (!existing.contains(partition.topic())) {
+            create(Copies.forNewTopic(brokerCount(), resultsExist ? copiesOfResults() : 1)
+                    .topic(partition.topic(), Optional.of(1), COMPACTED));
+        }
     }
 
     private long endOffset(IsolationLevel level) {
@@ -140,9 +205,7 @@ final class CursorTopic {
     }
 
     private int copiesOfResults() {
-        return Objects.requireNonNull(Brokers.await(
-                                admin.describeTopics(List.of(resultsTopic)).allTopicNames())
-                        .get(resultsTopic))
+        return Topics.describe(admin, resultsTopic)
                 .partitions()
                 .get(0)
                 .replicas()
@@ -154,19 +217,6 @@ final class CursorTopic {
             Brokers.await(admin.createTopics(List.of(topic)).all());
         } catch (TopicExistsException e) {
             // Another copy has just made it.
-        }
-    }
-
-    private void checkKeptForGood() {
-        ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, partition.topic());
-        String policy = Objects.requireNonNull(
-                        Brokers.await(admin.describeConfigs(List.of(topic)).all())
-                                .get(topic))
-                .get(TopicConfig.CLEANUP_POLICY_CONFIG)
-                .value();
-        if (!policy.equals(TopicConfig.CLEANUP_POLICY_COMPACT)) {
-            throw new ConnectorFailure(partition.topic() + " has cleanup.policy=" + policy
-                    + ", under which Kafka would delete the cursors. Set it to compact");
         }
     }
 

@@ -19,10 +19,18 @@ record Mark(long offset, int detail) {
             return NONE;
         }
         if (!position.matches("\\d{1,18} -?\\d{1,9}")) {
-            throw new ConnectorFailure("something else has set this topic's position, to '" + position + "'");
+            throw foreign(position);
         }
         int space = position.indexOf(' ');
         return new Mark(Long.parseLong(position.substring(0, space)), Integer.parseInt(position.substring(space + 1)));
+    }
+
+    static ConnectorFailure foreign(String position) {
+        return new ConnectorFailure("something else has set this topic's position, to '" + position + "'");
+    }
+
+    static Mark at(long offset) {
+        return new Mark(offset, NO_DETAIL);
     }
 
     static Mark of(OffsetAndMetadata next) {

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -29,6 +30,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 public final class QueryExport {
     private static final long SIGN_OF_LIFE_MS = 1000;
     private static final long TAKE_OVER_AFTER_MS = 5000;
+    private static final long RECHECK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final MillraceClient client;
     private final Brokers brokers;
@@ -65,8 +67,11 @@ public final class QueryExport {
             List<Cursor> resumed = resume(beginnings, cursors);
             commit(
                     producer,
-                    resumed.stream()
-                            .map(at -> cursors.entry(at.query(), at.after().getAsLong())));
+                    Stream.concat(
+                            Stream.of(cursors.anchor()),
+                            resumed.stream()
+                                    .map(at ->
+                                            cursors.entry(at.query(), at.after().getAsLong()))));
             hasStoredCursors = true;
             log.accept("Writing to " + topic);
             follow(resumed, cursors, producer);
@@ -75,7 +80,9 @@ public final class QueryExport {
 
     /** Drops the queries' cursors, so that each begins anew on the next run. */
     public void forget() {
-        asWriter((cursors, producer) -> commit(producer, queries.stream().map(query -> cursors.entry(query, null))));
+        asWriter((cursors, producer) -> commit(
+                producer,
+                Stream.concat(Stream.of(cursors.anchor()), queries.stream().map(query -> cursors.entry(query, null)))));
     }
 
     private void asWriter(BiConsumer<CursorTopic, KafkaProducer<byte[], byte[]>> work) {
@@ -83,7 +90,6 @@ public final class QueryExport {
                 () -> {
                     try (Admin admin = brokers.admin()) {
                         CursorTopic cursors = new CursorTopic(admin, topic);
-                        cursors.prepare();
                         if (hasWritten) {
                             standBy(cursors);
                         }
@@ -113,7 +119,7 @@ public final class QueryExport {
     }
 
     private List<Cursor> resume(List<Cursor> beginnings, CursorTopic cursors) {
-        try (KafkaConsumer<byte[], byte[]> consumer = brokers.consumer()) {
+        try (KafkaConsumer<byte[], byte[]> consumer = brokers.consumer(1)) {
             Map<String, Long> stored = cursors.read(consumer);
             if (hasStoredCursors && !queries.stream().map(CursorTopic::keyOf).allMatch(stored::containsKey)) {
                 throw new ConnectorFailure(
@@ -166,7 +172,12 @@ public final class QueryExport {
         try (Outbox outbox = new Outbox(log);
                 Subscription subscription = client.subscribe(from, outbox)) {
             boolean ended;
+            long checkedAtNanos = System.nanoTime();
             do {
+                if (System.nanoTime() - checkedAtNanos > RECHECK_NANOS) {
+                    cursors.check();
+                    checkedAtNanos = System.nanoTime();
+                }
                 ended = subscription.done().isDone();
                 write(outbox.take(SIGN_OF_LIFE_MS), cursors, producer);
             } while (!ended);

@@ -1,59 +1,134 @@
 package dev.millrace.kafka;
 
 import dev.millrace.records.EncodedRows;
+import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Schema;
 import dev.millrace.records.text.JsonMessages;
 import dev.millrace.records.text.RejectedRows;
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Consecutive messages of one partition, few enough for one request, sorted into good rows and rejected ones.
+ * Messages of any partitions, few enough for one request, sorted into good rows and rejected ones.
  *
- * @param count how many messages
+ * <p>The rejected rows are written first, under positions of their own. If the process dies in between, such a position
+ * is ahead of the stream's. The messages up to it are then judged by the columns that judged them before, and their bad
+ * ones are passed over, so each lands in one of the two streams even if a column has been added since.
  */
-record Slice(int count, EncodedRows rows, EncodedRows rejected) {
+final class Slice {
     private static final int BYTES = 4 << 20;
     private static final int MOST_MESSAGE_BYTES = 8 << 20;
 
-    /** Takes the first of the messages, up to the one at {@code endOffset}. */
-    static Slice read(List<ConsumerRecord<byte[], byte[]>> messages, long endOffset, Schema schema) {
-        JsonMessages rows = new JsonMessages(schema);
-        RejectedRows rejected = new RejectedRows();
-        int count = 0;
-        long bytes = 0;
-        while (count < messages.size() && messages.get(count).offset() < endOffset && bytes < BYTES) {
-            ConsumerRecord<byte[], byte[]> message = messages.get(count++);
-            String fault = add(message.value(), rows);
-            if (fault == null) {
-                bytes += message.value().length + schema.columns().size();
-            } else {
-                byte[] content = message.value() != null ? message.value() : message.key();
-                bytes += rejected.add(
-                        "kafka " + message.topic() + "/" + message.partition() + "/" + message.offset(),
-                        fault,
-                        content == null ? Bytes.EMPTY : Bytes.of(content));
-            }
+    private final Schema stream;
+    private final List<Mark> judged;
+    private final boolean skipsLost;
+    private final Map<Integer, RejectedRows> rejected = new TreeMap<>();
+
+    /** The first message decides how many columns judge them all. */
+    private int width;
+
+    private @Nullable JsonMessages rows;
+    private long bytes;
+    private boolean isFull;
+    private @Nullable ConnectorFailure failure;
+
+    /** @param judged by partition, the positions in the stream of rejected rows */
+    Slice(Schema stream, List<Mark> judged, boolean skipsLost) {
+        this.stream = stream;
+        this.judged = judged;
+        this.skipsLost = skipsLost;
+    }
+
+    /** False if the message must go in a later slice. */
+    boolean offer(ConsumerRecord<byte[], byte[]> message) {
+        Mark before = judged.get(message.partition());
+        boolean again = message.offset() < before.offset();
+        int columns = again && before.detail() != Mark.NO_DETAIL
+                ? before.detail()
+                : stream.columns().size();
+        if (rows == null) {
+            width = columns;
+            rows = new JsonMessages(firstColumns());
         }
-        return new Slice(count, rows.finish(), rejected.finish());
+        isFull = bytes >= BYTES || columns != width;
+        if (isFull) {
+            return false;
+        }
+        byte[] content = message.value() != null ? message.value() : message.key();
+        String fault = add(message, rows);
+        if (fault == null) {
+            bytes += content.length + width;
+        } else if (!again) {
+            if (isDeletion(message) && !skipsLost) {
+                failure = new ConnectorFailure("the tombstone at " + placeOf(message) + " names no row of the table: "
+                        + fault + ". To reject it and leave its row, start with --skip-lost");
+                return false;
+            }
+            bytes += rejected.computeIfAbsent(message.partition(), partition -> new RejectedRows())
+                    .add(placeOf(message), fault, content == null ? Bytes.EMPTY : Bytes.of(content));
+        }
+        return true;
+    }
+
+    boolean isFull() {
+        return isFull;
+    }
+
+    int width() {
+        return width;
+    }
+
+    /** Call it once. */
+    EncodedRows rows() {
+        return rows == null ? Source.NO_ROWS : rows.finish();
+    }
+
+    /** By partition. */
+    Map<Integer, RejectedRows> rejected() {
+        return rejected;
+    }
+
+    /** Throws if the slice ended at a message that the connector may not pass. */
+    void checkWayIsClear() {
+        if (failure != null) {
+            throw failure;
+        }
     }
 
     /** Returns why the message gave no row, or null. */
-    private static @Nullable String add(byte @Nullable [] value, JsonMessages rows) {
-        if (value == null) {
+    private @Nullable String add(ConsumerRecord<byte[], byte[]> message, JsonMessages into) {
+        byte[] value = message.value();
+        if (value == null && !isDeletion(message)) {
             return "the message has no value, so the content is its key";
         }
-        if (value.length > MOST_MESSAGE_BYTES) {
+        if ((value == null ? message.key() : value).length > MOST_MESSAGE_BYTES) {
             return "the message is over the limit of " + MOST_MESSAGE_BYTES + " bytes";
         }
         try {
-            rows.add(Bytes.of(value));
+            into.add(value == null ? Tombstones.deletion(message.key(), stream) : Bytes.of(value));
             return null;
         } catch (MillraceException fault) {
             return fault.getMessage();
         }
+    }
+
+    private boolean isDeletion(ConsumerRecord<byte[], byte[]> message) {
+        return message.value() == null && message.key() != null && stream.isTable();
+    }
+
+    private Schema firstColumns() {
+        if (width > stream.columns().size()) {
+            throw new MillraceException(ErrorCode.UNAVAILABLE, "a node has yet to hear of the stream's newest column");
+        }
+        return new Schema(stream.columns().subList(0, width), stream.ignoresUnknownFields(), 0, stream.key(), null);
+    }
+
+    private static String placeOf(ConsumerRecord<byte[], byte[]> message) {
+        return "kafka " + message.topic() + "/" + message.partition() + "/" + message.offset();
     }
 }

@@ -2,15 +2,14 @@ package dev.millrace.kafka;
 
 import dev.millrace.client.MillraceClient;
 import dev.millrace.client.Producer;
+import dev.millrace.records.Ack;
 import dev.millrace.records.Condition;
 import dev.millrace.records.EncodedRows;
 import dev.millrace.records.ErrorCode;
-import dev.millrace.records.MillraceException;
 import dev.millrace.records.wire.Bytes;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 
-/** One partition's position in one stream, as this process last knew it. */
+/** One position in one stream, as this process last knew it. */
 final class Source {
     /** A stream, and the way to it. */
     record Destination(MillraceClient client, String stream, Producer producer) {
@@ -23,35 +22,29 @@ final class Source {
 
     private final Destination destination;
     private final String name;
-    private volatile Mark mark = Mark.NONE;
+    private volatile String position = "";
 
     Source(Destination destination, String name) {
         this.destination = destination;
         this.name = name;
     }
 
-    Mark mark() {
-        return mark;
+    String position() {
+        return position;
     }
 
     CompletableFuture<Void> load() {
-        return destination.client().position(destination.stream(), name).thenAccept(text -> mark = Mark.parse(text));
+        return destination.client().position(destination.stream(), name).thenAccept(text -> position = text);
     }
 
-    /** Gives false, with nothing written, if another process has moved the position meanwhile. */
-    CompletableFuture<Boolean> move(EncodedRows rows, Mark to) {
+    /** Fails with {@link ErrorCode#POSITION_MOVED}, and writes nothing, if another process has moved it meanwhile. */
+    CompletableFuture<Ack> move(EncodedRows rows, String to) {
         return destination
                 .producer()
-                .send(rows, new Condition.Move(name, mark.text(), to.text()))
-                .handle((ack, failure) -> {
-                    if (failure == null) {
-                        mark = to;
-                        return true;
-                    }
-                    if (failure instanceof MillraceException refusal && refusal.code() == ErrorCode.POSITION_MOVED) {
-                        return false;
-                    }
-                    throw new CompletionException(failure);
+                .send(rows, new Condition.Move(name, position, to))
+                .thenApply(ack -> {
+                    position = to;
+                    return ack;
                 });
     }
 }

@@ -10,7 +10,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
  * at once: each write is taken only if it begins where the last one ended.
  *
  * @param fromNow whether the first start passes over what the topic already has
- * @param skipsLost whether to go on, and not stop, where Kafka no longer has the next message
+ * @param skipsLost whether to go on, and not stop, where messages may have been lost or a tombstone names no row
  */
 public record TopicImport(String topic, String stream, boolean fromNow, boolean skipsLost) {
     /** Runs until it meets a failure that waiting cannot mend. The log gets sentences for an operator. */
@@ -20,9 +20,12 @@ public record TopicImport(String topic, String stream, boolean fromNow, boolean 
                 new Source.Destination(client, client.rejectedOf(stream).name());
         Attempts.untilDone(
                 () -> {
-                    try (Admin admin = brokers.admin();
-                            KafkaConsumer<byte[], byte[]> consumer = brokers.consumer()) {
-                        new TopicReader(this, admin, consumer, rows, rejected, log).run(brokers.hasGroup());
+                    try (Admin admin = brokers.admin()) {
+                        SourceTopic source = SourceTopic.find(admin, topic);
+                        StreamWriter writer = new StreamWriter(source, rows, rejected, skipsLost);
+                        try (KafkaConsumer<byte[], byte[]> consumer = brokers.consumer(source.partitionCount())) {
+                            new TopicReader(this, source, consumer, writer, log).run(brokers.hasGroup());
+                        }
                     }
                 },
                 log);

@@ -1,6 +1,5 @@
 package dev.millrace.kafka;
 
-import dev.millrace.client.StreamDescription;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Schema;
@@ -9,240 +8,216 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /** One attempt of a {@link TopicImport}. It ends only by throwing. */
 final class TopicReader {
     private static final Duration POLL = Duration.ofMillis(250);
+    private static final long YIELD_MS = 2000;
     private static final long RECHECK_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long REPORT_WAIT_NANOS = 6 * Merge.IDLE_NANOS;
 
     private final TopicImport job;
-    private final Admin admin;
+    private final SourceTopic topic;
     private final KafkaConsumer<byte[], byte[]> consumer;
-    private final Source.Destination rows;
-    private final Source.Destination rejected;
+    private final StreamWriter writer;
     private final Consumer<String> log;
-    private final Uuid topicId;
-    private final long streamCreatedAt;
 
     /** By partition. */
     private final List<PartitionFeed> feeds = new ArrayList<>();
 
+    private final Merge merge;
     private long recheckedAtNanos = System.nanoTime();
+    private long unhinderedAtNanos = System.nanoTime();
+    private boolean hasBegun;
 
     TopicReader(
             TopicImport job,
-            Admin admin,
+            SourceTopic topic,
             KafkaConsumer<byte[], byte[]> consumer,
-            Source.Destination rows,
-            Source.Destination rejected,
+            StreamWriter writer,
             Consumer<String> log) {
         this.job = job;
-        this.admin = admin;
+        this.topic = topic;
         this.consumer = consumer;
-        this.rows = rows;
-        this.rejected = rejected;
+        this.writer = writer;
         this.log = log;
-        topicId = describeTopic().topicId();
-        streamCreatedAt = rows.client().describe(job.stream()).createdAt();
+        merge = new Merge(feeds, partitions -> Topics.endOffsets(topic.admin(), partitions), System.nanoTime());
     }
 
     void run(boolean showsProgress) {
-        checkTopic();
-        log.accept("Reading " + job.topic() + " into " + job.stream());
         while (true) {
-            ConsumerRecords<byte[], byte[]> polled = poll();
-            if (!polled.nextOffsets().isEmpty()) {
-                // Only now is it known that these messages came from the topic that the positions are for.
-                checkTopic();
-                polled.nextOffsets()
-                        .forEach((partition, next) -> feedOf(partition).take(polled.records(partition), Mark.of(next)));
-                writeAll();
-            }
-            if (System.nanoTime() - recheckedAtNanos > RECHECK_NANOS) {
-                recheckedAtNanos = System.nanoTime();
-                checkTopic();
-                resume(consumer.paused().stream().map(this::feedOf).toList());
-                if (showsProgress) {
-                    consumer.commitAsync(
-                            feeds.stream()
-                                    .collect(Collectors.toMap(
-                                            feed -> feed.partition,
-                                            feed -> feed.mark().toKafka())),
-                            null);
+            try {
+                takeOver();
+                announce();
+                followUntilPartitionsAreAdded(showsProgress);
+            } catch (MillraceException failure) {
+                if (failure.code() != ErrorCode.POSITION_MOVED) {
+                    throw failure;
                 }
+                announce();
+                writer.schema(); // It was another copy, unless the stream has been replaced.
+                Attempts.sleep(YIELD_MS);
             }
         }
     }
 
+    private void announce() {
+        if (!hasBegun) {
+            hasBegun = true;
+            log.accept("Reading " + job.topic() + " into " + job.stream());
+        }
+    }
+
+    private void takeOver() {
+        for (int count = topic.partitionCount(); feeds.size() < count; ) {
+            feeds.add(new PartitionFeed(new TopicPartition(job.topic(), feeds.size()), System.nanoTime()));
+        }
+        consumer.assign(feeds.stream().map(feed -> feed.partition).toList());
+        writer.takeOver(feeds.size());
+        if (writer.topicWasReplaced()) {
+            onLoss(
+                    "The topic " + job.topic()
+                            + " was deleted and created again, and the old one may have had unread messages",
+                    "the start of the new one");
+        }
+        markNewPartitions();
+        writer.adoptTopic();
+        feeds.forEach(this::seek);
+    }
+
+    /** Only the first start may begin past offset 0. After it, whatever Kafka has deleted unread shows as a loss. */
+    private void markNewPartitions() {
+        List<TopicPartition> unmarked = feeds.stream()
+                .map(feed -> feed.partition)
+                .filter(partition -> writer.mark(partition.partition()).equals(Mark.NONE))
+                .toList();
+        if (unmarked.isEmpty()) {
+            return;
+        }
+        boolean isFirstStart = writer.mark(0).equals(Mark.NONE) && !writer.topicWasReplaced();
+        Map<TopicPartition, Long> starts = !isFirstStart
+                ? Map.of()
+                : job.fromNow() ? consumer.endOffsets(unmarked) : consumer.beginningOffsets(unmarked);
+        writer.jumpTo(unmarked.stream()
+                .collect(Collectors.toMap(
+                        TopicPartition::partition, partition -> Mark.at(starts.getOrDefault(partition, 0L)))));
+    }
+
+    private void followUntilPartitionsAreAdded(boolean showsProgress) {
+        while (true) {
+            ConsumerRecords<byte[], byte[]> polled = poll();
+            boolean hasWork = !polled.nextOffsets().isEmpty() || feeds.stream().anyMatch(PartitionFeed::isWaiting);
+            boolean isDue = System.nanoTime() - recheckedAtNanos > RECHECK_NANOS;
+            // Only now is it known that the messages are this topic's, and that no new partition has earlier ones.
+            if ((hasWork || isDue) && topic.partitionCount() > feeds.size()) {
+                return;
+            }
+            if (!hasWork || write(polled) || merge.awaited() == null) {
+                unhinderedAtNanos = System.nanoTime();
+            }
+            if (isDue) {
+                recheckedAtNanos = System.nanoTime();
+                report(showsProgress);
+            }
+        }
+    }
+
+    /** A partition is fetched only when none of its messages wait, which bounds the memory that it takes. */
     private ConsumerRecords<byte[], byte[]> poll() {
+        Map<Boolean, List<TopicPartition>> byWaiting = feeds.stream()
+                .collect(Collectors.partitioningBy(
+                        PartitionFeed::isWaiting, Collectors.mapping(feed -> feed.partition, Collectors.toList())));
+        consumer.pause(byWaiting.get(true));
+        consumer.resume(byWaiting.get(false));
         try {
             return consumer.poll(POLL);
         } catch (OffsetOutOfRangeException gone) {
-            checkTopic();
-            gone.partitions().forEach(partition -> onOutOfRange(feedOf(partition), gone));
+            topic.partitionCount();
+            writer.jumpTo(Map.of()); // It fails if another copy has read on.
+            gone.partitions().forEach(partition -> onOutOfRange(feeds.get(partition.partition()), gone));
             return ConsumerRecords.empty();
         }
     }
 
-    private void writeAll() {
-        List<PartitionFeed> busy = feeds;
-        while (true) {
-            busy = busy.stream().filter(PartitionFeed::hasWork).toList();
-            if (busy.isEmpty()) {
-                return;
-            }
-            Schema schema = schema();
-            busy = winners(busy, feed -> feed.writeRejected(schema));
-            busy = winners(busy, PartitionFeed::writeRows);
-        }
+    private boolean write(ConsumerRecords<byte[], byte[]> polled) {
+        Schema schema = writer.schema();
+        long nowMs = System.currentTimeMillis();
+        long nowNanos = System.nanoTime();
+        polled.nextOffsets()
+                .forEach((partition, next) -> feeds.get(partition.partition())
+                        .take(polled.records(partition), Mark.of(next), schema, nowMs, nowNanos));
+        merge.findIdle(nowNanos);
+        return writer.write(merge, feeds, schema);
     }
 
-    /** Takes a step in all the partitions at once. One in which another copy got there first is left to it for a while. */
-    private List<PartitionFeed> winners(
-            List<PartitionFeed> among, Function<PartitionFeed, CompletableFuture<Boolean>> step) {
-        List<CompletableFuture<Boolean>> outcomes = among.stream().map(step).toList();
-        List<PartitionFeed> winners = new ArrayList<>();
-        for (int index = 0; index < among.size(); index++) {
-            PartitionFeed feed = among.get(index);
-            if (Brokers.await(outcomes.get(index))) {
-                winners.add(feed);
-            } else {
-                feed.take(List.of(), Mark.NONE);
-                consumer.pause(List.of(feed.partition));
-            }
+    private void report(boolean showsProgress) {
+        long late = writer.takeLateRows();
+        if (late > 0) {
+            log.accept(
+                    late + " rows were too late for windows on measured time. They are in " + job.stream() + "_late");
         }
-        return winners;
-    }
-
-    private void resume(List<PartitionFeed> some) {
-        some.stream().map(PartitionFeed::load).toList().forEach(Brokers::await);
-        for (PartitionFeed feed : some) {
-            if (feed.mark().equals(Mark.NONE)) {
-                throw new MillraceException(ErrorCode.POSITION_MOVED, feed.partition + " no longer has a position");
-            }
-            consumer.seek(feed.partition, feed.mark().toKafka());
-            consumer.resume(List.of(feed.partition));
+        if (System.nanoTime() - unhinderedAtNanos > REPORT_WAIT_NANOS) {
+            unhinderedAtNanos = System.nanoTime();
+            log.accept("Rows are waiting for " + merge.awaited() + ", whose stamps are behind or cannot be read yet");
         }
-    }
-
-    private Schema schema() {
-        StreamDescription stream = rows.client().describe(job.stream());
-        if (stream.createdAt() != streamCreatedAt) {
-            throw new ConnectorFailure(
-                    job.stream() + " was dropped and created again. Start again to read the topic into the new stream");
+        if (showsProgress) {
+            consumer.commitAsync(
+                    feeds.stream()
+                            .collect(Collectors.toMap(
+                                    feed -> feed.partition, feed -> markOf(feed).toKafka())),
+                    null);
         }
-        return stream.schema();
-    }
-
-    private void checkTopic() {
-        TopicDescription topic = describeTopic();
-        if (!topic.topicId().equals(topicId)) {
-            throw new ConnectorFailure("the topic " + job.topic()
-                    + " was deleted and created again, and the old one may have had unread messages."
-                    + " Start again to read the new one");
-        }
-        if (topic.partitions().size() > feeds.size()) {
-            addPartitions(topic.partitions().size());
-        }
-    }
-
-    private TopicDescription describeTopic() {
-        try {
-            return Objects.requireNonNull(
-                    Brokers.await(admin.describeTopics(List.of(job.topic())).allTopicNames())
-                            .get(job.topic()));
-        } catch (UnknownTopicOrPartitionException e) {
-            throw new KafkaException("there is no topic " + job.topic());
-        }
-    }
-
-    /** Where a partition begins is stored before any message is read, so that a later loss shows. */
-    private void addPartitions(int count) {
-        List<PartitionFeed> added =
-                IntStream.range(feeds.size(), count).mapToObj(this::newFeed).toList();
-        feeds.addAll(added);
-        consumer.assign(feeds.stream().map(feed -> feed.partition).toList());
-        added.stream().map(PartitionFeed::load).toList().forEach(Brokers::await);
-
-        // Partition 0 is marked last, so its mark shows that the first start is over. Later partitions are read whole.
-        boolean skipsOld = job.fromNow() && feeds.get(0).mark().equals(Mark.NONE);
-        List<TopicPartition> unmarked = added.stream()
-                .filter(feed -> feed.mark().equals(Mark.NONE))
-                .map(feed -> feed.partition)
-                .toList();
-        Map<TopicPartition, Long> starts =
-                skipsOld ? consumer.endOffsets(unmarked) : consumer.beginningOffsets(unmarked);
-        Stream.of(false, true)
-                .forEach(first -> winners(
-                        unmarked.stream()
-                                .filter(partition -> (partition.partition() == 0) == first)
-                                .map(this::feedOf)
-                                .toList(),
-                        feed -> feed.jumpTo(offsetIn(starts, feed))));
-        resume(added);
-    }
-
-    /** The topic's id tells it from another of the same name, and the stream's time does so for its companion. */
-    private PartitionFeed newFeed(int partition) {
-        String source = "kafka:" + topicId + ":" + partition;
-        return new PartitionFeed(
-                new TopicPartition(job.topic(), partition),
-                new Source(rows, source),
-                new Source(rejected, source + ":" + streamCreatedAt));
     }
 
     private void onOutOfRange(PartitionFeed feed, OffsetOutOfRangeException gone) {
-        Mark tried = feed.mark();
-        resume(List.of(feed));
-        if (!feed.mark().equals(tried)) {
-            return; // Another copy had read on.
-        }
+        long tried = markOf(feed).offset();
         long next = nextThatIsLeft(feed, gone);
-        String loss = next > tried.offset()
-                ? "Kafka deleted offsets " + tried.offset() + " to " + (next - 1) + " of " + feed.partition
-                        + " before they were read"
-                : "Kafka has lost " + feed.partition + " from offset " + next + ", which had been read up to "
-                        + tried.offset() + ", so what is there now may or may not be new";
+        onLoss(
+                next > tried
+                        ? "Kafka deleted offsets " + tried + " to " + (next - 1) + " of " + feed.partition
+                                + " before they were read"
+                        : "Kafka has lost " + feed.partition + " from offset " + next + ", which had been read up to "
+                                + tried + ", so what is there now may or may not be new",
+                "offset " + next);
+        writer.jumpTo(Map.of(feed.partition.partition(), Mark.at(next)));
+        seek(feed);
+    }
+
+    private void onLoss(String loss, String wayOn) {
         if (!job.skipsLost()) {
-            throw new ConnectorFailure(loss + ". To go on from offset " + next + ", start with --skip-lost");
+            throw new ConnectorFailure(loss + ". To go on from " + wayOn + ", start with --skip-lost");
         }
-        log.accept(loss + ". Going on from offset " + next);
-        Brokers.await(feed.jumpTo(next));
-        resume(List.of(feed));
+        log.accept(loss + ". Going on from " + wayOn);
     }
 
     private long nextThatIsLeft(PartitionFeed feed, OffsetOutOfRangeException gone) {
         long first = offsetIn(consumer.beginningOffsets(List.of(feed.partition)), feed);
-        if (first > feed.mark().offset()) {
+        if (first > markOf(feed).offset()) {
             return first;
         }
         OffsetAndMetadata fork = gone instanceof LogTruncationException cut
                 ? cut.divergentOffsets().get(feed.partition)
                 : null;
         long last = fork != null ? fork.offset() : offsetIn(consumer.endOffsets(List.of(feed.partition)), feed);
-        return Math.min(last, feed.mark().offset());
+        return Math.min(last, markOf(feed).offset());
     }
 
-    private PartitionFeed feedOf(TopicPartition partition) {
-        return feeds.get(partition.partition());
+    private void seek(PartitionFeed feed) {
+        feed.restartAt(markOf(feed));
+        consumer.seek(feed.partition, markOf(feed).toKafka());
+    }
+
+    private Mark markOf(PartitionFeed feed) {
+        return writer.mark(feed.partition.partition());
     }
 
     private static long offsetIn(Map<TopicPartition, Long> offsets, PartitionFeed feed) {

@@ -79,7 +79,10 @@ public final class KafkaCommand {
         @Option(names = "--from-now", description = "On the first start, pass over what the topic already has.")
         private boolean fromNow;
 
-        @Option(names = "--skip-lost", description = "Go on if Kafka no longer has the next message.")
+        @Option(
+                names = "--skip-lost",
+                description =
+                        "Go on past messages that Kafka has lost, a replaced topic, or a tombstone that names no row.")
         private boolean skipLost;
 
         @Override

@@ -1,0 +1,79 @@
+package dev.millrace.kafka;
+
+import dev.millrace.records.ColumnBatch;
+import dev.millrace.records.ColumnVector;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.Schema;
+import dev.millrace.records.Watermark;
+import dev.millrace.records.encoding.RowsReader;
+import dev.millrace.records.text.JsonMessages;
+import dev.millrace.records.wire.Bytes;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+
+/** Finds how far each of a partition's messages would move a stream's watermark. */
+final class MessageStamps {
+    /** Of a message that cannot move it, and so may be written at any time. */
+    static final long NONE = Long.MIN_VALUE;
+
+    /** How many of the following messages are searched for proof that a jump was one wrong clock. */
+    private static final int LOOKAHEAD = 100;
+
+    private MessageStamps() {}
+
+    /** @param before the highest stamp of the partition's earlier messages, or {@link #NONE} */
+    static long[] of(List<ConsumerRecord<byte[], byte[]>> messages, Schema stream, long before, long now) {
+        long[] stamps = new long[messages.size()];
+        Arrays.fill(stamps, NONE);
+        Watermark rule = stream.watermark();
+        if (rule == null || !rule.followsData()) {
+            return stamps;
+        }
+        read(messages, new Schema(List.of(stream.columns().get(rule.column())), true), stamps);
+        Arrays.setAll(stamps, at -> rule.isLate(stamps[at], now, 0) ? NONE : Math.min(stamps[at], now));
+        long highest = Math.max(0, before);
+        for (int at = 0; at < stamps.length; at++) {
+            if (stamps[at] > highest + rule.maxJumpMs() && comesBack(stamps, at, highest, rule)) {
+                stamps[at] = NONE;
+            }
+            highest = Math.max(highest, stamps[at]);
+        }
+        return stamps;
+    }
+
+    /** The stream would not believe such a stamp. Waiting for it would make the rows behind it late. */
+    private static boolean comesBack(long[] stamps, int jump, long highest, Watermark rule) {
+        return Arrays.stream(stamps, jump + 1, Math.min(stamps.length, jump + 1 + LOOKAHEAD))
+                .anyMatch(later -> later > rule.behind(highest) && later < stamps[jump] - rule.maxJumpMs());
+    }
+
+    private static void read(List<ConsumerRecord<byte[], byte[]>> messages, Schema stampAlone, long[] stamps) {
+        JsonMessages rows = new JsonMessages(stampAlone);
+        int[] messageOfRow = new int[stamps.length];
+        int rowCount = 0;
+        for (int at = 0; at < stamps.length; at++) {
+            if (add(messages.get(at), rows)) {
+                messageOfRow[rowCount++] = at;
+            }
+        }
+        RowsReader reader = new RowsReader(stampAlone.types());
+        reader.reset(rows.finish().bytes());
+        ColumnBatch batch = new ColumnBatch(stampAlone.types());
+        ColumnVector column = batch.column(0);
+        for (int first = 0; reader.next(batch, new boolean[] {true}); first += batch.rowCount()) {
+            for (int row = 0; row < batch.rowCount(); row++) {
+                stamps[messageOfRow[first + row]] = column.isNull(row) ? NONE : column.longs[row];
+            }
+        }
+    }
+
+    private static boolean add(ConsumerRecord<byte[], byte[]> message, JsonMessages rows) {
+        try {
+            rows.add(message.value() == null ? Bytes.EMPTY : Bytes.of(message.value()));
+            return true;
+        } catch (MillraceException bad) {
+            return false; // It is rejected when its turn comes.
+        }
+    }
+}

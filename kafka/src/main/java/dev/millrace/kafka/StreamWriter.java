@@ -1,0 +1,130 @@
+package dev.millrace.kafka;
+
+import dev.millrace.client.StreamDescription;
+import dev.millrace.records.Schema;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** Writes one topic's messages to a stream and its companion, and keeps the topic's positions in both. */
+final class StreamWriter {
+    private final Source.Destination rows;
+    private final Source.Destination rejectedRows;
+    private final boolean skipsLost;
+    private final String source;
+    private final long streamCreatedAt;
+    private final TopicPositions positions;
+
+    /** Holds the id of the topic that was last read under this name. */
+    private final Source lineage;
+
+    private final String topicId;
+
+    /** By partition. */
+    private final List<Source> rejected = new ArrayList<>();
+
+    private long lateRows;
+
+    StreamWriter(SourceTopic topic, Source.Destination rows, Source.Destination rejectedRows, boolean skipsLost) {
+        this.rows = rows;
+        this.rejectedRows = rejectedRows;
+        this.skipsLost = skipsLost;
+        topicId = topic.id().toString();
+        source = "kafka:" + topicId;
+        streamCreatedAt = rows.client().describe(rows.stream()).createdAt();
+        positions = new TopicPositions(rows, source);
+        lineage = new Source(rows, "kafka-name:" + topic.lineage());
+    }
+
+    /** Asks where the partitions stand, and makes any other copy's next write fail. */
+    void takeOver(int partitionCount) {
+        positions.takeOver(partitionCount);
+        while (rejected.size() < partitionCount) {
+            // The companion can outlive the stream.
+            rejected.add(new Source(rejectedRows, source + ":" + rejected.size() + ":" + streamCreatedAt));
+        }
+        Brokers.awaitAll(rejected.stream().map(Source::load).toList());
+        Brokers.await(lineage.load());
+    }
+
+    /** Whether the stream was last fed by another topic of this name. */
+    boolean topicWasReplaced() {
+        return !lineage.position().isEmpty() && !lineage.position().equals(topicId);
+    }
+
+    void adoptTopic() {
+        if (!lineage.position().equals(topicId)) {
+            Brokers.await(lineage.move(Source.NO_ROWS, topicId));
+        }
+    }
+
+    Mark mark(int partition) {
+        return positions.mark(partition);
+    }
+
+    /** Goes on from other offsets, by partition, without writing what lies between. */
+    void jumpTo(Map<Integer, Mark> targets) {
+        targets.forEach((partition, target) -> {
+            if (target.offset() < mark(partition).offset()) {
+                Brokers.await(rejected.get(partition).move(Source.NO_ROWS, target.text()));
+            }
+        });
+        positions.write(Source.NO_ROWS, targets);
+    }
+
+    /** Writes all the messages that are due, and returns whether any partition moved. */
+    boolean write(Merge merge, List<PartitionFeed> feeds, Schema schema) {
+        boolean moved = false;
+        Slice slice;
+        do {
+            List<Mark> judged =
+                    rejected.stream().map(at -> Mark.parse(at.position())).toList();
+            Slice filling = new Slice(schema, judged, skipsLost);
+            merge.drain(feed -> filling.offer(feed.head()));
+            slice = filling;
+            moved |= write(slice, feeds);
+            slice.checkWayIsClear();
+        } while (slice.isFull());
+        return moved;
+    }
+
+    /** How many of the rows written since the last call were late. */
+    long takeLateRows() {
+        long count = lateRows;
+        lateRows = 0;
+        return count;
+    }
+
+    Schema schema() {
+        StreamDescription stream = rows.client().describe(rows.stream());
+        if (stream.createdAt() != streamCreatedAt) {
+            throw new ConnectorFailure(rows.stream()
+                    + " was dropped and created again. Start again to read the topic into the new stream");
+        }
+        return stream.schema();
+    }
+
+    private boolean write(Slice slice, List<PartitionFeed> feeds) {
+        Map<Integer, Mark> targets = new TreeMap<>();
+        for (PartitionFeed feed : feeds) {
+            int partition = feed.partition.partition();
+            if (feed.hasPassedAny() && feed.reached().offset() > mark(partition).offset()) {
+                targets.put(partition, feed.reached());
+            }
+        }
+        if (targets.isEmpty()) {
+            return false;
+        }
+        Brokers.awaitAll(slice.rejected().entrySet().stream()
+                .map(bad -> {
+                    Mark judged = new Mark(feeds.get(bad.getKey()).reached().offset(), slice.width());
+                    return rejected.get(bad.getKey()).move(bad.getValue().finish(), judged.text());
+                })
+                .toList());
+        lateRows += Objects.requireNonNullElse(
+                positions.write(slice.rows(), targets).late(), 0);
+        return true;
+    }
+}

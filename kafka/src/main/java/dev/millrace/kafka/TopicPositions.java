@@ -1,0 +1,94 @@
+package dev.millrace.kafka;
+
+import dev.millrace.records.Ack;
+import dev.millrace.records.EncodedRows;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Moves any number of a topic's partitions on together with one request of rows, although a request moves one position.
+ *
+ * <p>A round has a random name. It first notes in each partition's position where it will take it, and then writes its
+ * rows while moving the topic's position to that name. A note counts only while the topic's position names its round, so
+ * the next round first turns it into a plain mark.
+ *
+ * <pre>
+ * position of    text
+ * the topic      partitions "/" round
+ * a partition    mark, or a note: mark after the round "/" round "/" mark before it
+ * </pre>
+ *
+ * After any failure, such as that another copy has moved a position, go on with {@link #takeOver}.
+ */
+final class TopicPositions {
+    private static final String SEPARATOR = "/";
+
+    private final Source topic;
+    private final Function<Integer, Source> sourceOfPartition;
+    private final List<Source> partitions = new ArrayList<>();
+    private final List<Mark> marks = new ArrayList<>();
+
+    /** The last that was written. */
+    private String round = "";
+
+    TopicPositions(Source.Destination stream, String name) {
+        topic = new Source(stream, name);
+        sourceOfPartition = partition -> new Source(stream, name + ":" + partition);
+    }
+
+    Mark mark(int partition) {
+        return marks.get(partition);
+    }
+
+    /** Reads the positions. Its empty round proves that none was written meanwhile, and dooms any that is under way. */
+    void takeOver(int partitionCount) {
+        Brokers.await(topic.load());
+        int count = partitionCount;
+        if (!topic.position().isEmpty()) {
+            String[] parts = topic.position().split(SEPARATOR, -1);
+            if (parts.length != 2 || !parts[0].matches("\\d{1,6}")) {
+                throw Mark.foreign(topic.position());
+            }
+            // The last round may have known of more partitions, and their notes must not be left behind.
+            count = Math.max(count, Integer.parseInt(parts[0]));
+            round = parts[1];
+        }
+        while (partitions.size() < count) {
+            partitions.add(sourceOfPartition.apply(partitions.size()));
+        }
+        Brokers.awaitAll(partitions.stream().map(Source::load).toList());
+        marks.clear();
+        partitions.forEach(partition -> marks.add(markIn(partition.position())));
+        write(Source.NO_ROWS, Map.of());
+    }
+
+    /** Writes the rows and moves the partitions, all or nothing. */
+    Ack write(EncodedRows rows, Map<Integer, Mark> targets) {
+        String next = UUID.randomUUID().toString();
+        List<CompletableFuture<Ack>> notes = new ArrayList<>();
+        for (int index = 0; index < partitions.size(); index++) {
+            Source partition = partitions.get(index);
+            Mark target = targets.get(index);
+            String present = mark(index).text();
+            if (target != null) {
+                notes.add(partition.move(Source.NO_ROWS, String.join(SEPARATOR, target.text(), next, present)));
+            } else if (partition.position().contains(SEPARATOR + round + SEPARATOR)) {
+                notes.add(partition.move(Source.NO_ROWS, present));
+            }
+        }
+        Brokers.awaitAll(notes);
+        Ack ack = Brokers.await(topic.move(rows, partitions.size() + SEPARATOR + next));
+        round = next;
+        targets.forEach(marks::set);
+        return ack;
+    }
+
+    private Mark markIn(String position) {
+        String[] note = position.split(SEPARATOR, -1);
+        return Mark.parse(note.length != 3 ? position : note[1].equals(round) ? note[0] : note[2]);
+    }
+}

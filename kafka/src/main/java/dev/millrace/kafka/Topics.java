@@ -1,0 +1,48 @@
+package dev.millrace.kafka;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+
+/** Questions to the brokers about topics. */
+final class Topics {
+    private Topics() {}
+
+    static TopicDescription describe(Admin admin, String topic) {
+        try {
+            return Objects.requireNonNull(
+                    Brokers.await(admin.describeTopics(List.of(topic)).allTopicNames())
+                            .get(topic));
+        } catch (UnknownTopicOrPartitionException e) {
+            throw new KafkaException("there is no topic " + topic);
+        }
+    }
+
+    static String cleanupPolicy(Admin admin, String topic) {
+        ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+        return Objects.requireNonNull(
+                        Brokers.await(admin.describeConfigs(List.of(resource)).all())
+                                .get(resource))
+                .get(TopicConfig.CLEANUP_POLICY_CONFIG)
+                .value();
+    }
+
+    /** They count open transactions too. */
+    static Map<TopicPartition, Long> endOffsets(Admin admin, Collection<TopicPartition> partitions) {
+        Map<TopicPartition, OffsetSpec> asked =
+                partitions.stream().collect(Collectors.toMap(partition -> partition, partition -> OffsetSpec.latest()));
+        return Brokers.await(admin.listOffsets(asked).all()).entrySet().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, end -> end.getValue().offset()));
+    }
+}

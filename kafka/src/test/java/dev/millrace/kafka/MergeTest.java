@@ -1,0 +1,144 @@
+package dev.millrace.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.records.Column;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.Name;
+import dev.millrace.records.Schema;
+import dev.millrace.records.Watermark;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+
+/** Two partitions under a clock that the test moves. Stamps are given in seconds from the start of 2020. */
+class MergeTest {
+    private static final long START_MS = 1_577_836_800_000L;
+    private static final int DAY = 86_400;
+    private static final int NOW = 1000 * DAY;
+    private static final int NO_STAMP = Integer.MIN_VALUE;
+
+    private final List<PartitionFeed> feeds = IntStream.range(0, 2)
+            .mapToObj(partition -> new PartitionFeed(new TopicPartition("t", partition), 0))
+            .toList();
+    private final Map<TopicPartition, Long> ends = new HashMap<>();
+    private final Merge merge = new Merge(feeds, asked -> ends, 0);
+    private boolean followsData = true;
+    private long nowNanos;
+
+    MergeTest() {
+        for (PartitionFeed feed : feeds) {
+            feed.restartAt(Mark.at(0));
+            ends.put(feed.partition, 0L);
+        }
+    }
+
+    @Test
+    void aQuietPartitionDoesNotRaceAhead() {
+        fetch(0, 1, 50, 90);
+        fetch(1, 2, 3);
+        assertThat(due()).containsExactly(1, 2, 3);
+        fetch(1, 4, 50, 60);
+        assertThat(due()).containsExactly(4, 50, 50, 60);
+        assertThat(merge.awaited()).isEqualTo(feeds.get(1).partition);
+    }
+
+    @Test
+    void anEmptyPartitionIsPassedOnlyOnceItIsIdle() {
+        fetch(0, 1);
+        assertThat(dueAfter(4)).isEmpty();
+        assertThat(dueAfter(1)).containsExactly(1);
+        fetch(0, 2);
+        assertThat(due()).containsExactly(2);
+    }
+
+    @Test
+    void aPartitionWithUnreadMessagesIsNeverIdle() {
+        fetch(0, 9);
+        ends.put(feeds.get(1).partition, 1L);
+        assertThat(dueAfter(600)).isEmpty();
+        fetch(1, 1, 10);
+        assertThat(due()).containsExactly(1, 9);
+    }
+
+    @Test
+    void aLullInTheWholeTopicMakesNoPartitionIdle() {
+        assertThat(dueAfter(600)).isEmpty();
+        fetch(0, 9);
+        assertThat(dueAfter(1)).isEmpty();
+        fetch(1, 1);
+        assertThat(due()).containsExactly(1);
+    }
+
+    @Test
+    void aPartitionThatWakesHoldsTheOthersAgain() {
+        fetch(0, 1);
+        assertThat(dueAfter(5)).containsExactly(1);
+        fetch(1, 2);
+        fetch(0, 9);
+        assertThat(dueAfter(4)).containsExactly(2);
+    }
+
+    @Test
+    void aMissingOrWildStampHoldsNothingUp() {
+        fetch(0, 1, NO_STAMP, 500 * DAY, 3, NOW + DAY, 5);
+        fetch(1, 2, 4, 6);
+        assertThat(due()).containsExactly(1, NO_STAMP, 500 * DAY, 2, 3, NOW + DAY, 4, 5);
+    }
+
+    @Test
+    void aHoleInOnePartitionsHistoryIsWaitedOut() {
+        fetch(0, 1, 500 * DAY, 500 * DAY + 1);
+        fetch(1, 2, 3);
+        assertThat(due()).containsExactly(1, 2, 3);
+    }
+
+    @Test
+    void nothingWaitsForAWatermarkOnTheClock() {
+        followsData = false;
+        fetch(0, 9, 10);
+        assertThat(due()).containsExactly(9, 10);
+    }
+
+    private void fetch(int partition, int... seconds) {
+        PartitionFeed feed = feeds.get(partition);
+        long offset = feed.reached().offset();
+        List<ConsumerRecord<byte[], byte[]>> messages = new ArrayList<>();
+        for (int second : seconds) {
+            String value = second == NO_STAMP ? "{" : "{\"ts\": " + (START_MS + 1000L * second) + "}";
+            messages.add(new ConsumerRecord<>("t", partition, offset++, utf8("" + second), utf8(value)));
+        }
+        Watermark rule = new Watermark(0, followsData, 0, 60_000, 1000L * DAY);
+        Schema schema =
+                new Schema(List.of(new Column(Name.unquoted("ts"), ColumnType.TIMESTAMP)), false, 0, List.of(), rule);
+        feed.take(messages, Mark.at(offset), schema, START_MS + 1000L * NOW, nowNanos);
+        ends.put(feed.partition, offset);
+    }
+
+    private List<Integer> dueAfter(int seconds) {
+        List<Integer> all = due();
+        for (int second = 0; second < seconds; second++) {
+            nowNanos += TimeUnit.SECONDS.toNanos(1);
+            all.addAll(due());
+        }
+        return all;
+    }
+
+    private List<Integer> due() {
+        List<Integer> seconds = new ArrayList<>();
+        merge.findIdle(nowNanos);
+        merge.drain(feed -> seconds.add(Integer.valueOf(new String(feed.head().key(), StandardCharsets.UTF_8))));
+        return seconds;
+    }
+
+    private static byte[] utf8(String text) {
+        return text.getBytes(StandardCharsets.UTF_8);
+    }
+}

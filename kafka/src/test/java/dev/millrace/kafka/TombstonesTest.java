@@ -1,0 +1,46 @@
+package dev.millrace.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.records.Column;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.Name;
+import dev.millrace.records.Schema;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class TombstonesTest {
+    @Test
+    void oneKeyColumnTakesPlainTextOrJson() {
+        assertThat(deletion("17", ColumnType.INT)).isEqualTo("{'_deleted':true,'k0':17}");
+        assertThat(deletion("17", ColumnType.VARCHAR)).isEqualTo("{'_deleted':true,'k0':'17'}");
+        assertThat(deletion("\"17\"", ColumnType.VARCHAR)).isEqualTo("{'_deleted':true,'k0':'17'}");
+        assertThat(deletion("a\"b", ColumnType.VARCHAR)).isEqualTo("{'_deleted':true,'k0':'a\\'b'}");
+    }
+
+    @Test
+    void severalNeedAnObject() {
+        assertThat(deletion("{\"k0\":1,\"k1\":2}", ColumnType.INT, ColumnType.INT))
+                .isEqualTo("{'_deleted':true,'k0':1,'k1':2}");
+        assertThatThrownBy(() -> deletion("1", ColumnType.INT, ColumnType.INT)).hasMessageContaining("JSON object");
+    }
+
+    @Test
+    void aBinaryKeyIsNotTakenForText() {
+        assertThatThrownBy(() -> deletion("\0\0\0A", ColumnType.VARCHAR)).hasMessageContaining("not text");
+    }
+
+    private static String deletion(String key, ColumnType... types) {
+        List<Integer> places = IntStream.range(0, types.length).boxed().toList();
+        List<Column> columns = places.stream()
+                .map(place -> new Column(Name.unquoted("k" + place), types[place]))
+                .toList();
+        byte[] change = Tombstones.deletion(
+                        key.getBytes(StandardCharsets.UTF_8), Schema.ofTable(columns, false, places))
+                .toArray();
+        return new String(change, StandardCharsets.UTF_8).replace('"', '\'');
+    }
+}
