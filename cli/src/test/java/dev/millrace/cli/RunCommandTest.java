@@ -95,6 +95,7 @@ class RunCommandTest {
                             "1,cleared,1970-01-01T00:00:20.000Z,1970-01-01T00:00:20.000Z,230.0");
             assertThat(csv(sag, data, "--epoch=s", "--until=1970-01-01T00:00:24.001Z"))
                     .hasSize(3);
+            assertThat(csv(sag, data, "--epoch=s", "--until=1970-01-01T00:01Z")).hasSize(3);
             String dead =
                     READINGS.formatted(watermark) + "CREATE ALARM dead ON r PER k RAISE WHEN SILENT FOR 18 SECONDS";
             assertThat(csv(dead, data, "--epoch=s"))
@@ -135,6 +136,19 @@ class RunCommandTest {
                     .isEqualTo("{\"query\":\"q\",\"window_start\":31000,\"window_end\":31001,\"rows\":[{\"k\":3}]}\n");
             assertThat(outcome.err()).contains("on measured time: 1", "r_late");
         }
+    }
+
+    @Test
+    void aWindowThatALogLeftOpenIsPartialAndRaisesNoAlarm() throws IOException {
+        String data = write("log.csv", "accepted_at,ts,v\n9000,10,1\n9001,70,1\n");
+        String window = "TUMBLE(r, ts, INTERVAL '1' MINUTE)";
+        String sql = READINGS.formatted(WATERMARKS.get(1))
+                + "CREATE QUERY q AS SELECT SUM(v) AS v FROM " + window + " GROUP BY window_end;"
+                + "CREATE ALARM low ON " + window + " RAISE WHEN SUM(v) < 2 CLEAR WHEN SUM(v) > 2";
+        assertThat(csv(sql, data, "--epoch=s", "-q", "q").stream().map(line -> line.split(",", 4)[2]))
+                .containsExactly("false", "true");
+        assertThat(csv(sql, write("short.csv", "accepted_at,ts,v\n9000,10,1\n"), "--epoch=s", "-q", "low"))
+                .isEmpty();
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.millrace.client;
 import dev.millrace.records.Column;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.EncodedRows;
+import dev.millrace.records.EpochMillis;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Schema;
@@ -51,7 +52,9 @@ final class RowBatcher {
         } else if (type == ColumnType.BOOLEAN && value instanceof Boolean flag) {
             writer.putLong(index, flag ? 1 : 0);
         } else if (type == ColumnType.TIMESTAMP && value instanceof Instant time) {
-            writer.putLong(index, time.toEpochMilli());
+            writer.putLong(index, EpochMillis.checked(time.toEpochMilli()));
+        } else if (type == ColumnType.TIMESTAMP && integral) {
+            writer.putLong(index, EpochMillis.checked(((Number) value).longValue()));
         } else if (type != ColumnType.BOOLEAN && integral) {
             writer.putLong(index, ((Number) value).longValue());
         } else if (value instanceof String text) {

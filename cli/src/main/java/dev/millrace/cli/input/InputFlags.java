@@ -1,6 +1,7 @@
 package dev.millrace.cli.input;
 
 import dev.millrace.cli.CommandFailure;
+import dev.millrace.records.MillraceException;
 import dev.millrace.records.Schema;
 import dev.millrace.records.text.DateOrder;
 import dev.millrace.records.text.Dialect;
@@ -68,7 +69,7 @@ public final class InputFlags {
             names = "--column",
             paramLabel = "COLUMN=FIELD",
             description =
-                    "Where a column is in the file: a field's name, or a place such as '#1'. Name a time's column twice to join a date and a time of day.")
+                    "Where a column is in the file: a field's name, a path such as ENERGY.Power, or a place such as '#1'. Name a time's column twice to join a date and a time of day.")
     private List<String> sources = new ArrayList<>();
 
     @Option(names = "--skip-unknown", description = "Leave out the fields that are not columns.")
@@ -78,8 +79,20 @@ public final class InputFlags {
     Dialect dialectFor(Schema schema) {
         List<Dialect.Source> own =
                 sources().filter(source -> has(schema, source)).toList();
-        return new Dialect(
-                Set.copyOf(nullMarks), decimalMark, own, new FileTimes(zone, dateOrder, epochUnit, repeatedHour));
+        return Dialect.ofFile(Set.copyOf(nullMarks), decimalMark, own, newTimes());
+    }
+
+    /** Reads an option's time as a record's would be read. */
+    public long parseTime(String option, String text) {
+        try {
+            return newTimes().parse(text);
+        } catch (MillraceException error) {
+            throw new CommandFailure(option + ": " + error.getMessage());
+        }
+    }
+
+    private FileTimes newTimes() {
+        return new FileTimes(zone, dateOrder, epochUnit, repeatedHour);
     }
 
     /** Refuses a {@code --column} that none of the command's streams has. */

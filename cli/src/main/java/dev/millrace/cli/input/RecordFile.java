@@ -1,7 +1,9 @@
 package dev.millrace.cli.input;
 
+import dev.millrace.records.Column;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.EncodedRows;
+import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Futures;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Schema;
@@ -13,6 +15,7 @@ import java.io.BufferedInputStream;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +25,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +43,7 @@ public final class RecordFile<T> implements AutoCloseable {
 
     private record Pending<T>(long firstLine, CompletableFuture<Part<T>> part) {}
 
+    private final @Nullable Path path;
     private final InputStream in;
     private final @Nullable FileChannel regularFile;
     private final Schema schema;
@@ -57,9 +61,16 @@ public final class RecordFile<T> implements AutoCloseable {
             throws IOException {
         this.prepare = prepare;
         String name = path == null ? "-" : path.toString().toLowerCase(Locale.ROOT);
+        this.path = path;
         InputStream raw = open(path);
         regularFile = isRegular(path) ? ((FileInputStream) raw).getChannel() : null;
-        in = new BufferedInputStream(name.endsWith(".gz") ? new GZIPInputStream(raw, BUFFER_BYTES) : raw);
+        try {
+            checkPacking();
+        } catch (MillraceException damage) {
+            raw.close();
+            throw damage;
+        }
+        in = new BufferedInputStream(unpacked(path, raw));
         schema = flags.skipsUnknown
                 ? new Schema(stream.columns(), true, stream.version(), stream.key(), stream.watermark())
                 : stream;
@@ -70,6 +81,36 @@ public final class RecordFile<T> implements AutoCloseable {
 
     static InputStream open(@Nullable Path path) throws IOException {
         return path == null || path.toString().equals("-") ? System.in : new FileInputStream(path.toFile());
+    }
+
+    /** The JDK's own reader takes a damaged later member for the end of the file. */
+    private static InputStream unpacked(@Nullable Path path, InputStream raw) throws IOException {
+        return isPacked(path)
+                ? GzipCompressorInputStream.builder()
+                        .setInputStream(new BufferedInputStream(raw, BUFFER_BYTES))
+                        .setDecompressConcatenated(true)
+                        .get()
+                : raw;
+    }
+
+    private static boolean isPacked(@Nullable Path path) {
+        return String.valueOf(path).toLowerCase(Locale.ROOT).endsWith(".gz");
+    }
+
+    /** A member's checksum comes last, so no record of a compressed file can be trusted until this has passed. */
+    private void checkPacking() throws IOException {
+        if (regularFile != null && isPacked(path)) {
+            try (InputStream raw = open(path)) {
+                try (InputStream text = unpacked(path, raw)) {
+                    text.transferTo(OutputStream.nullOutputStream());
+                } catch (IOException damage) {
+                    throw new MillraceException(
+                            ErrorCode.BAD_RECORD,
+                            "the file is not whole, valid gzip data: "
+                                    + Objects.requireNonNullElse(damage.getMessage(), "it is cut off"));
+                }
+            }
+        }
     }
 
     /** Whether it is cut into the same parts each time, as a pipe is not. */
@@ -90,10 +131,61 @@ public final class RecordFile<T> implements AutoCloseable {
             readAhead();
         }
         if (ahead.isEmpty()) {
+            checkSourcesMet();
             return null;
         }
         line = ahead.element().firstLine;
-        return Futures.join(ahead.remove().part);
+        if (times().needsFileOrder()) {
+            settleRepeatedHour();
+        }
+        Part<T> part = Futures.join(ahead.remove().part);
+        if (regularFile != null) {
+            seekUnmetSources();
+        }
+        return part;
+    }
+
+    /** A part that ends in a repeated hour waits until the rows after it have proved its times. */
+    private void settleRepeatedHour() throws IOException {
+        Futures.join(ahead.getLast().part);
+        while (!ended && times().isInDoubt()) {
+            readAhead();
+            Futures.join(ahead.getLast().part);
+        }
+        if (ended) {
+            times().checkEnd();
+        }
+    }
+
+    /** JSON has no header, so a misspelt field shows only when no record has it. That must be known before any is used. */
+    private void seekUnmetSources() throws IOException {
+        if (format == RecordFormat.NDJSON && !dialect.unmet().isEmpty()) {
+            try (InputStream raw = open(path);
+                    InputStream again = unpacked(path, raw)) {
+                RecordSplitter pieces = new RecordSplitter(again, schema, format, dialect, false, PART_BYTES);
+                Schema untimed = new Schema(
+                        schema.columns().stream()
+                                .map(column -> new Column(column.name(), ColumnType.VARCHAR))
+                                .toList(),
+                        true);
+                for (RecordSplitter.Piece piece = pieces.next();
+                        piece != null && !dialect.unmet().isEmpty();
+                        piece = pieces.next()) {
+                    parse(piece, untimed, dialect.forOnly(times()));
+                }
+            }
+            checkSourcesMet();
+        }
+    }
+
+    private void checkSourcesMet() {
+        for (Dialect.Source source : dialect.sources()) {
+            if (begun && format == RecordFormat.NDJSON && dialect.unmet().contains(source)) {
+                throw new MillraceException(
+                        ErrorCode.BAD_RECORD,
+                        "--column names the field '" + source.field() + "', and no record has it");
+            }
+        }
     }
 
     /** The first line of the part that was last given, or refused. */
@@ -151,7 +243,8 @@ public final class RecordFile<T> implements AutoCloseable {
                 && DateOrder.mayMatterIn(piece.body())) {
             long dayFirst = linesRead(piece, DateOrder.DMY);
             long monthFirst = linesRead(piece, DateOrder.MDY);
-            if (dayFirst != monthFirst) {
+            // Where both orders fail, either lets the real fault be named.
+            if (Math.min(dayFirst, monthFirst) < Long.MAX_VALUE) {
                 dialect = dialect.withTimes(times().withOrder(dayFirst > monthFirst ? DateOrder.DMY : DateOrder.MDY));
             }
         }
@@ -159,7 +252,7 @@ public final class RecordFile<T> implements AutoCloseable {
 
     private long linesRead(RecordSplitter.Piece piece, DateOrder order) {
         try {
-            format.parse(schema, piece.body(), dialect.withTimes(times().toTry(order)));
+            format.parse(new Schema(schema.columns(), true), piece.body(), dialect.forOnly(times().toTry(order)));
             return Long.MAX_VALUE;
         } catch (MillraceException error) {
             return RecordSplitter.lineOf(error.getMessage());
@@ -167,9 +260,13 @@ public final class RecordFile<T> implements AutoCloseable {
     }
 
     private Part<T> parse(RecordSplitter.Piece piece) {
+        EncodedRows rows = parse(piece, schema, dialect);
+        return new Part<>(prepare.apply(rows), rows.rowCount(), piece.body().checksum());
+    }
+
+    private EncodedRows parse(RecordSplitter.Piece piece, Schema columns, Dialect spelling) {
         try {
-            EncodedRows rows = format.parse(schema, piece.body(), dialect);
-            return new Part<>(prepare.apply(rows), rows.rowCount(), piece.body().checksum());
+            return format.parse(columns, piece.body(), spelling);
         } catch (MillraceException error) {
             throw new MillraceException(error.code(), piece.locate(error.getMessage()));
         }

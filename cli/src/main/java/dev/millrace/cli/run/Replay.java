@@ -94,7 +94,11 @@ final class Replay {
 
     /** Queries give their open windows. Alarms stop where the files do, or else every key would fall silent there. */
     void finish(Consumer<String> notes, Consumer<String> stops) {
-        moveWatermarks(endsAt, endsAt);
+        for (StreamClock stream : streams) {
+            if (stream.end(endsAt)) {
+                announce(stream, endsAt);
+            }
+        }
         // A shard forgets what became of a query when it ends, so that is read first, too.
         lanes.values().forEach(lane -> lane.reach(endsAt));
         Map<Long, QueryStop> stopped = new TreeMap<>();
@@ -102,7 +106,8 @@ final class Replay {
         gatherTroubles(stopped, faults);
         for (RegisteredQuery query : registered) {
             if (query.isAlarm()) {
-                laneOf(query.lane()).shard.end(query.id(), endsAt + lagOf(query.wholePlan()));
+                long lag = streams.get(query.streamId()).isInStampOrder() ? lagOf(query.wholePlan()) : 0;
+                laneOf(query.lane()).shard.end(query.id(), endsAt + lag);
             }
         }
         long far = endsAt + BEYOND_WINDOWS_MS;
@@ -182,8 +187,12 @@ final class Replay {
             int id = (int) block.queryIds()[window];
             ResultShape shape = shapes.get(id);
             WindowNote bounds = block.describe(window, shape.sizeMs());
+            RegisteredQuery query = registered.get(id);
+            long completeUntil = Timing.of(shape.query().plan()).watermark() == null
+                    ? endsAt
+                    : streams.get(query.streamId()).completeUntil();
             boolean partial =
-                    shape.hasWindows() && (bounds.start() < registered.get(id).completeFrom() || bounds.end() > endsAt);
+                    shape.hasWindows() && (bounds.start() < query.completeFrom() || bounds.end() > completeUntil);
             results.accept(new ResultWindow(
                     shape, bounds.start(), bounds.end(), partial, block.rowCounts()[window], block.rowsOf(window)));
         }

@@ -10,7 +10,6 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -85,7 +84,7 @@ public final class RunCommand implements Callable<Integer> {
             paramLabel = "TIME",
             description =
                     "Let the clock run on to this time, such as 2027-01-31T08:30:00Z. Default: the last record's.")
-    private @Nullable Instant until;
+    private @Nullable String until;
 
     @Mixin
     private InputFlags input = new InputFlags();
@@ -104,14 +103,15 @@ public final class RunCommand implements Callable<Integer> {
         List<DataFile> data =
                 files.stream().map(file -> DataFile.of(file, script)).toList();
         checkOutput(data);
+        Long lastTime = until == null ? null : input.parseTime("--until", until);
         try (Timeline timeline = new Timeline();
                 Progress progress = new Progress(command.getErr())) {
             for (DataFile file : data) {
                 timeline.read(file.path(), arrivals.get(file.source().id()), input, progress);
             }
             Trial trial = new Trial(script, shapes, arrivals, timeline);
-            if (until != null) {
-                trial.lastUntil(until.toEpochMilli());
+            if (lastTime != null) {
+                trial.lastUntil(lastTime);
             }
             return report(trial, shapes, progress, command);
         }

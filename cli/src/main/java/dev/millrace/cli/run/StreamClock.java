@@ -17,13 +17,16 @@ final class StreamClock {
     /** Null unless the watermark follows stamps that can be out of order, since the rows arrive by another time. */
     private final @Nullable DataClock disordered;
 
+    private final boolean inStampOrder;
     private long offset;
     private long lateRows;
     private long watermark;
+    private long completeUntil = Long.MAX_VALUE;
 
     /** @param inStampOrder whether the rows arrive at the times in the watermark's column */
     StreamClock(Script.Source source, boolean inStampOrder) {
         this.source = source;
+        this.inStampOrder = inStampOrder;
         rule = source.schema().watermark();
         disordered = rule != null && rule.followsData() && !inStampOrder ? new DataClock(rule) : null;
     }
@@ -51,6 +54,26 @@ final class StreamClock {
             return moveTo(disordered.watermark());
         }
         return rule != null && moveTo(rule.behind(acceptedAt));
+    }
+
+    /**
+     * Stamps that are the files' clock are complete up to its end. Others are complete only up to their watermark.
+     *
+     * @return whether a watermark that follows the data has moved
+     */
+    boolean end(long endsAt) {
+        boolean moved = inStampOrder ? moveTo(endsAt) : tick(endsAt - 1);
+        completeUntil = inStampOrder || rule == null ? endsAt : rule.followsData() ? watermark : rule.behind(endsAt);
+        return moved;
+    }
+
+    /** A window on measured time that ends after this was still open when the files ended. */
+    long completeUntil() {
+        return completeUntil;
+    }
+
+    boolean isInStampOrder() {
+        return inStampOrder;
     }
 
     boolean moveTo(long time) {

@@ -12,12 +12,14 @@ import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
 import dev.millrace.records.encoding.RowsReader;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
@@ -56,6 +58,12 @@ class RecordFileTest {
             a,b,mean_kw~2027-01-31,08:30Z,1     | --column ts=a --column ts=#2     | 2027-01-31T08:30:00Z
             ts~2026-10-25 02:30                 | --zone CET --repeated-hour second | 2026-10-25T01:30:00Z
             ts~2026-10-25 2:30~2026-10-25 2:00  | --zone CET --repeated-hour infer | 2026-10-25T00:30:00Z 2026-10-25T01:00:00Z
+            ts~2016-12-31T23:59:60.5Z           |                                  | 2016-12-31T23:59:59.999Z
+            ts~1.801384200001e12                |                                  | 2027-01-31T08:30:00.001Z
+            {"ts": 1.8013842e+12}               |                                  | 2027-01-31T08:30:00Z
+            {"at": {"utc": 1801384200000}}      | --column ts=at.utc               | 2027-01-31T08:30:00Z
+            a;b;c;d~1;2;3;4~ts;mean_kw~2027-01-31T08:30Z;1 |                       | 2027-01-31T08:30:00Z
+            Meter,17~ts,mean_kw~2027-01-31T08:30Z,1 |                              | 2027-01-31T08:30:00Z
             """)
     void timesAreReadAsStatedOrAsTheFileShows(String lines, String options, String times) throws IOException {
         assertThat(read(write(lines), options, 0).stream()
@@ -83,11 +91,68 @@ class RecordFileTest {
             mean_kw~-                    |            | give --null '-'
             mean_kw,note~1,a             |            | or else --skip-unknown
             mean_kw~1                    | --column ts=when | the header has no field 'when'
+            {"mean_kw": 1}               | --column ts=when | the field 'when', and no record has it
+            ts;mean_kw~20/06/2026;3,120  | --zone UTC | Give --decimal
+            ts;mean_kw~06/01/2026;3,120~06/20/2026;3,120 | --zone UTC | Give --decimal
+            ts~1.80138E+12               |            | '1.80138E+12' is not a date and time
             """)
     void aDoubtIsNamedWithTheOptionThatSettlesIt(String lines, String options, String message) {
         assertThatThrownBy(() -> read(write(lines), options, 0))
                 .isInstanceOf(MillraceException.class)
                 .hasMessageContaining(message);
+    }
+
+    /** Paris is two hours ahead of UTC in the first copy of 02:00 to 03:00, and one in the second. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            01:00 02:00 02:00 03:00                   | 23:00 00:00 01:00 02:00
+            01:30 02:00 02:00 02:30 02:30 03:00       | 23:30 00:00 01:00 00:30 01:30 02:00
+            02:00 02:00 02:30 02:30 02:00 02:00 03:00 | 00:00 00:00 00:30 00:30 01:00 01:00 02:00
+            03:00 02:30 02:00 02:30 02:00 01:30       | 02:00 01:30 01:00 00:30 00:00 23:30
+            01:00 02:00 02:00 03:00 01:00 02:00 02:00 | 23:00 00:00 01:00 02:00 23:00 00:00 01:00
+            01:00 01:00 02:00 02:00 02:00 02:00 03:00 |
+            01:00 02:00 02:00 02:00 03:00             |
+            01:30 02:00 02:30 03:00                   |
+            01:30 02:00 02:30                         |
+            02:30 02:00 02:30 02:00                   |
+            """)
+    void theRepeatedHourIsInferredOnlyWhereTheOrderProvesIt(String local, String utc) throws IOException {
+        Path file = write("ts" + (" " + local).replace(" ", "~2026-10-25 "));
+        String options = "--zone Europe/Paris --repeated-hour infer";
+        if (utc == null) {
+            assertThatThrownBy(() -> read(file, options, 0)).hasMessageContaining("does not show which copy");
+        } else {
+            assertThat(read(file, options, 0).stream()
+                            .map(time ->
+                                    Instant.ofEpochMilli((Long) time).toString().substring(11, 16)))
+                    .containsExactly(utc.split(" ", -1));
+        }
+    }
+
+    @Test
+    void aFieldMayFirstAppearLateInTheFile() throws IOException {
+        Path file = write(("{\"mean_kw\": 1}" + " ".repeat(5000) + "~").repeat(1000) + "{\"when\": 1801384200000}");
+        assertThat(read(file, "--column ts=when", 1)).containsOnly(1.0);
+    }
+
+    @Test
+    void aLaterMemberOfACompressedFileIsReadWholeOrRefused() throws IOException {
+        ByteArrayOutputStream packed = new ByteArrayOutputStream();
+        for (int member = 0; member < 2; member++) {
+            try (OutputStream out = new GZIPOutputStream(packed)) {
+                out.write("{\"mean_kw\": 1}\n".getBytes(StandardCharsets.UTF_8));
+            }
+        }
+        Path file = dir.resolve("data.gz");
+        assertThat(read(Files.write(file, packed.toByteArray()), null, 1)).containsExactly(1.0, 1.0);
+        for (int length = packed.size() / 2 + 1; length < packed.size(); length++) {
+            Files.write(file, Arrays.copyOf(packed.toByteArray(), length));
+            assertThatThrownBy(() -> read(file, null, 1)).hasMessageContaining("not whole, valid gzip");
+        }
+        byte[] damaged = packed.toByteArray();
+        damaged[damaged.length / 2] = 0;
+        assertThatThrownBy(() -> read(Files.write(file, damaged), null, 1))
+                .hasMessageContaining("not whole, valid gzip");
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.millrace.records.encoding;
 import dev.millrace.records.Column;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.EncodedRows;
+import dev.millrace.records.EpochMillis;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
@@ -47,7 +48,7 @@ public final class RowsChecker {
                 checkColumn(columns.get(index).type(), rows);
             }
             rowCount += rows;
-        } catch (MalformedBytesException e) {
+        } catch (MalformedBytesException | MillraceException e) {
             String place = "the chunk from row " + (rowCount + 1)
                     + (index < 0 ? "" : ", column " + columns.get(index).name().written());
             throw new MillraceException(ErrorCode.BAD_RECORD, place + ": " + e.getMessage());
@@ -68,8 +69,8 @@ public final class RowsChecker {
         switch (type) {
             case DOUBLE -> checkDoubles();
             case VARCHAR -> checkTexts();
-            case BIGINT, INT, BOOLEAN, TIMESTAMP ->
-                checkRange(ChunkFormat.least(type), ChunkFormat.greatest(type), "value");
+            case TIMESTAMP -> checkTimes();
+            case BIGINT, INT, BOOLEAN -> checkRange(ChunkFormat.least(type), ChunkFormat.greatest(type), "value");
         }
     }
 
@@ -82,6 +83,15 @@ public final class RowsChecker {
             long value = values.get(i);
             if (value < least || value > greatest) {
                 throw new MalformedBytesException(what + " " + value + " is not from " + least + " to " + greatest);
+            }
+        }
+    }
+
+    private void checkTimes() {
+        PackedLongs values = column.values();
+        if (!values.provenWithin(EpochMillis.FIRST_BEYOND_DOUBT, EpochMillis.LAST_BEYOND_DOUBT)) {
+            for (int i = 0; i < values.count(); i++) {
+                EpochMillis.checked(values.get(i));
             }
         }
     }

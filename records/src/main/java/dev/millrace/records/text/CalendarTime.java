@@ -105,6 +105,10 @@ record CalendarTime(LocalDateTime local, @Nullable ZoneOffset offset) {
         int second = number(parts, "second");
         String fraction = parts.group("fraction");
         int ms = fraction == null ? 0 : Integer.parseInt(fraction + "00", 0, 3, 10);
+        // The epoch's count has no leap seconds, so one stays at the end of its minute. Offsets go by quarter hours.
+        if (second == 60 && minute % 15 == 14) {
+            return date.atTime(hour, minute, 59, 999_000_000);
+        }
         // Meters that stamp the end of each interval call the day's last 24:00.
         return hour == 24 && minute + second + ms == 0
                 ? date.plusDays(1).atStartOfDay()

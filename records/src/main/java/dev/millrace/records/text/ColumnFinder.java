@@ -59,6 +59,7 @@ final class ColumnFinder {
     private int findInFile(String field) {
         for (Dialect.Source source : dialect.sources()) {
             if (source.field().equalsIgnoreCase(field)) {
+                dialect.unmet().remove(source);
                 return columnNamed(source.column());
             }
         }

@@ -45,8 +45,8 @@ record CsvHeader(int line, int end, char separator, boolean padded, List<String>
     }
 
     /**
-     * Lines above the header are a title, but only if each has fewer fields. One that is as wide could be a record, and
-     * must not be dropped. Adds the lines that it passes to {@code above}.
+     * Lines above the header are a title, unless one could be a record, which must not be dropped.
+     * Adds the lines that it passes to {@code above}.
      */
     static @Nullable CsvHeader search(Schema schema, Bytes body, ColumnFinder finder, List<String> above) {
         CsvHeader best = null;
@@ -63,7 +63,8 @@ record CsvHeader(int line, int end, char separator, boolean padded, List<String>
                     continue;
                 }
                 CsvHeader candidate = read(text, line, start, separator, finder);
-                if (candidate.named() > (best == null ? 0 : best.named()) && candidate.isWiderThan(above)) {
+                if (candidate.named() > (best == null ? 0 : best.named())
+                        && above.stream().noneMatch(title -> candidate.couldHold(schema, title))) {
                     best = candidate;
                 }
             }
@@ -149,8 +150,20 @@ record CsvHeader(int line, int end, char separator, boolean padded, List<String>
         return named() == schema.columns().size() || (named() > 1 && 2 * named() > names.size());
     }
 
-    private boolean isWiderThan(List<String> lines) {
-        return lines.isEmpty() || lines.stream().allMatch(text -> width(split(text, separator, padded)) < width(names));
+    private boolean couldHold(Schema schema, String text) {
+        List<String> fields = split(text, separator, padded);
+        return width(fields) >= width(names)
+                && width(fields) <= names.size()
+                && IntStream.range(0, width(fields)).noneMatch(index -> isLabel(schema, index, fields.get(index)));
+    }
+
+    /** A word where a record would have its time. */
+    private boolean isLabel(Schema schema, int index, String field) {
+        return columns[index] != ColumnFinder.NONE
+                && schema.columns().get(columns[index]).type() == ColumnType.TIMESTAMP
+                && field.chars().anyMatch(Character::isLetter)
+                && field.chars().noneMatch(Character::isDigit)
+                && !CsvParser.isNullWord(field.toCharArray(), 0, field.length());
     }
 
     /** A spreadsheet pads a title with empty fields, which do not count. */

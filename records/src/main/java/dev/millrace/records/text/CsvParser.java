@@ -117,7 +117,8 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
             }
             return;
         }
-        if (isNullMark(text, start, end - start) && !(quoted && types[column] == ColumnType.VARCHAR)) {
+        if (dialect.passesOver(types[column])
+                || (isNullMark(text, start, end - start) && !(quoted && types[column] == ColumnType.VARCHAR))) {
             return;
         }
         try {
@@ -197,7 +198,7 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
 
     /** Many meters report at each instant, so a time is often the one above it. */
     private long parseTime(int column, char[] text, int offset, int length) {
-        if (length <= EPOCH_MS_DIGITS) {
+        if (length <= EPOCH_MS_DIGITS || dialect.countsTimes()) {
             return dialect.parseTime(column, text, offset, length);
         }
         if (column != lastTimeColumn
@@ -241,7 +242,7 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
         return header.line() + getStartingLineNumber();
     }
 
-    private static boolean isNullWord(char[] text, int offset, int length) {
+    static boolean isNullWord(char[] text, int offset, int length) {
         return text[offset] > '9' && NULL_WORDS.contains(new String(text, offset, length).toLowerCase(Locale.ROOT));
     }
 

@@ -1,7 +1,9 @@
 package dev.millrace.records.text;
 
+import dev.millrace.records.ColumnType;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,13 +14,17 @@ import org.jspecify.annotations.Nullable;
  * @param decimalMark null if the numbers must show it themselves
  * @param sources the fields that columns come from, where their names do not say
  * @param fileTimes null only in the plain dialect
+ * @param unmet the sources that no field has matched yet. Any thread may take from it
+ * @param readsOnlyTimes whether all other values are passed over, so that only a time can be at fault
  */
 public record Dialect(
         Set<String> nullMarks,
         @Nullable DecimalMark decimalMark,
         List<Source> sources,
-        @Nullable FileTimes fileTimes) {
-    public static final Dialect PLAIN = new Dialect(Set.of(), null, List.of(), null);
+        @Nullable FileTimes fileTimes,
+        Set<Source> unmet,
+        boolean readsOnlyTimes) {
+    public static final Dialect PLAIN = new Dialect(Set.of(), null, List.of(), null, Set.of(), false);
 
     /** Once one is stated, the other may separate thousands. */
     public enum DecimalMark {
@@ -29,8 +35,34 @@ public record Dialect(
     /** A field is given by its name, or in CSV by its place, as in {@code #1}. */
     public record Source(String column, String field) {}
 
+    public static Dialect ofFile(
+            Set<String> nullMarks, @Nullable DecimalMark decimalMark, List<Source> sources, FileTimes times) {
+        Set<Source> unmet = ConcurrentHashMap.newKeySet();
+        unmet.addAll(sources);
+        return new Dialect(nullMarks, decimalMark, sources, times, unmet, false);
+    }
+
     public Dialect withTimes(FileTimes times) {
-        return new Dialect(nullMarks, decimalMark, sources, times);
+        return new Dialect(nullMarks, decimalMark, sources, times, unmet, false);
+    }
+
+    public Dialect forOnly(FileTimes times) {
+        return new Dialect(nullMarks, decimalMark, sources, times, unmet, true);
+    }
+
+    boolean passesOver(ColumnType type) {
+        return readsOnlyTimes && type != ColumnType.TIMESTAMP;
+    }
+
+    /** Whether a time's meaning can depend on how often it has been read. */
+    boolean countsTimes() {
+        return fileTimes != null && fileTimes.needsFileOrder();
+    }
+
+    /** Whether a source is a field of this object, as {@code ENERGY.Voltage} is of {@code ENERGY}. */
+    boolean looksInto(String object) {
+        String path = object + ".";
+        return sources.stream().anyMatch(source -> source.field().regionMatches(true, 0, path, 0, path.length()));
     }
 
     boolean isOfFile() {
@@ -39,7 +71,7 @@ public record Dialect(
 
     long parseTime(int column, char[] text, int offset, int length) {
         return fileTimes == null
-                ? Timestamps.parse(text, offset, length)
+                ? Timestamps.parseInRecord(text, offset, length)
                 : fileTimes.parse(column, text, offset, length);
     }
 

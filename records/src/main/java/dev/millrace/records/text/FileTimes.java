@@ -36,19 +36,16 @@ public final class FileTimes {
     public enum RepeatedHour {
         FIRST,
         SECOND,
-        /** The first, until a time is below the one before it. */
+        /** As the rows' order proves. See {@link RepeatedHours}. */
         INFER
     }
-
-    private record Passage(LocalDateTime latest, boolean isSecond) {}
 
     private final @Nullable ZoneId zone;
     private final @Nullable DateOrder order;
     private final @Nullable EpochUnit unit;
     private final @Nullable RepeatedHour repeatedHour;
 
-    /** The columns whose latest time was in a repeated hour. */
-    private final Map<Integer, Passage> passages = new HashMap<>();
+    private final Map<Integer, RepeatedHours> passages = new HashMap<>();
 
     public FileTimes(
             @Nullable ZoneId zone,
@@ -79,6 +76,22 @@ public final class FileTimes {
         return repeatedHour == RepeatedHour.INFER;
     }
 
+    /** Whether the last time that was read is in a repeated hour, which the rows to come may show to be ambiguous. */
+    public boolean isInDoubt() {
+        return passages.values().stream().anyMatch(RepeatedHours::isInDoubt);
+    }
+
+    /** To be called at the file's end. */
+    public void checkEnd() {
+        passages.values().forEach(passage -> passage.leave(null));
+    }
+
+    /** Reads a time that stands alone, such as an option's. */
+    public long parse(String text) {
+        return new FileTimes(zone, order, unit, needsFileOrder() ? null : repeatedHour)
+                .parse(0, text.toCharArray(), 0, text.length());
+    }
+
     long parse(int column, char[] text, int offset, int length) {
         if ((unit == null || unit == EpochUnit.MS) && length == 13 && Timestamps.isWholeNumber(text, offset, length)) {
             long ms = TextValues.parseLong(text, offset, length);
@@ -87,7 +100,8 @@ public final class FileTimes {
             }
         }
         String written = new String(text, offset, length);
-        return NUMBER.matcher(written).matches() ? parseNumber(column, written) : parseCalendar(column, written);
+        String plain = TextValues.withoutExponent(written);
+        return NUMBER.matcher(plain).matches() ? parseNumber(column, plain) : parseCalendar(column, written);
     }
 
     private long parseNumber(int column, String text) {
@@ -157,24 +171,25 @@ public final class FileTimes {
                             + zone.getRules().getTransition(local).getOffsetBefore());
         }
         if (offsets.size() == 1 && needsFileOrder()) {
-            passages.remove(column);
+            passageOf(column).pass(local);
         }
-        boolean second = offsets.size() > 1 && isSecondPassage(column, text, local);
+        boolean second = offsets.size() > 1 && isSecondPassage(column, text, local, zone);
         return local.toInstant(offsets.get(second ? 1 : 0)).toEpochMilli();
     }
 
-    private boolean isSecondPassage(int column, String text, LocalDateTime local) {
+    private boolean isSecondPassage(int column, String text, LocalDateTime local, ZoneId place) {
         if (repeatedHour == null) {
             throw TextValues.refuse(
                     text,
-                    "came twice in " + zone + ", where the clocks went back. Give --repeated-hour infer if the file"
+                    "came twice in " + place + ", where the clocks went back. Give --repeated-hour infer if the file"
                             + " has that hour twice in order, or else first or second");
         } else if (repeatedHour != RepeatedHour.INFER) {
             return repeatedHour == RepeatedHour.SECOND;
         }
-        Passage before = passages.get(column);
-        boolean second = before != null && (before.isSecond || local.isBefore(before.latest));
-        passages.put(column, new Passage(local, second));
-        return second;
+        return passageOf(column).isSecond(text, local, place.getRules().getTransition(local));
+    }
+
+    private RepeatedHours passageOf(int column) {
+        return passages.computeIfAbsent(column, unused -> new RepeatedHours());
     }
 }

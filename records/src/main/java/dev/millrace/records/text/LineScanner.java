@@ -124,22 +124,36 @@ final class LineScanner {
         return Arrays.copyOfRange(bytes, span.start, span.end);
     }
 
-    /** A measurement, a key or a tag's value. */
+    /**
+     * A measurement, a key or a tag's value. Clients differ on whether to double a backslash, so two count as one only where
+     * they must: before a delimiter.
+     */
     String name(Span span) {
-        return unescape(span, ", =");
+        return unescape(span, ", =", true);
     }
 
     String string(Span span) {
-        return unescape(span, "\"\\");
+        return unescape(span, "\"\\", false);
     }
 
-    private String unescape(Span span, String escaped) {
+    private String unescape(Span span, String escaped, boolean isName) {
         String raw = new String(bytes, span.start, span.end - span.start, StandardCharsets.UTF_8);
         if (raw.indexOf('\\') < 0) {
             return raw;
         }
         StringBuilder text = new StringBuilder(raw.length());
         for (int index = 0; index < raw.length(); index++) {
+            if (isName && raw.startsWith("\\\\", index)) {
+                int end = index;
+                while (end < raw.length() && raw.charAt(end) == '\\') {
+                    end++;
+                }
+                int pairs = (end - index) / 2;
+                boolean doubled = end == raw.length() || escaped.indexOf(raw.charAt(end)) >= 0;
+                text.append("\\".repeat(doubled ? pairs : 2 * pairs));
+                index += 2 * pairs - 1;
+                continue;
+            }
             if (raw.charAt(index) == '\\' && index + 1 < raw.length() && escaped.indexOf(raw.charAt(index + 1)) >= 0) {
                 index++;
             }
@@ -189,6 +203,11 @@ final class LineScanner {
         if (isTag) {
             pair.kind = Kind.TAG;
             readName(pair.value, ' ');
+            if (hidesPair(pair.value)) {
+                return "tag " + TextBody.quote(name(pair.key))
+                        + " runs into the next key. Double a backslash at the end"
+                        + " of a tag, or put one before an = that is part of it";
+            }
         } else if (take('"')) {
             pair.kind = Kind.STRING;
             return readString(pair.value) ? null : "a string has no closing quote";
@@ -201,14 +220,27 @@ final class LineScanner {
 
     private void readName(Span span, char alsoEndedBy) {
         int position = at;
-        for (; position < limit; position++) {
+        for (boolean escaped = false; position < limit; position++) {
             byte next = bytes[position];
             boolean delimits = next == ',' || next == ' ' || next == alsoEndedBy;
-            if (next == '\n' || (delimits && (position == at || bytes[position - 1] != '\\'))) {
+            if (next == '\n' || (delimits && !escaped)) {
                 break;
             }
+            escaped = next == '\\' && !escaped;
         }
         advance(span, position);
+    }
+
+    /** Whether a bare = follows an escaped delimiter, as it does when a tag such as {@code D:\} swallows the next. */
+    private boolean hidesPair(Span tag) {
+        boolean delimited = false;
+        for (int position = tag.start; position < tag.end; position++) {
+            if (delimited && bytes[position] == '=' && bytes[position - 1] != '\\') {
+                return true;
+            }
+            delimited |= bytes[position] == ',' || bytes[position] == ' ';
+        }
+        return false;
     }
 
     private void readBare(Span span) {

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.JsonEOFException;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.EncodedRows;
+import dev.millrace.records.EpochMillis;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Schema;
@@ -34,6 +35,10 @@ final class NdjsonParser {
     private final int[] lastNamedIn;
 
     private int records;
+
+    /** Such a record goes on in binary among others, so it must now meet any check that would refuse them all. */
+    private boolean standsAlone;
+
     private JsonParser parser;
 
     /** The line on which the record being read began, or 0 between records. */
@@ -62,6 +67,7 @@ final class NdjsonParser {
 
     /** Puts the values of a text that must be one record, and leaves the row for the caller to end or discard. */
     void readOne(Bytes message) {
+        standsAlone = true;
         read(message, () -> {
             if (!readRecord() || parser.nextToken() != null) {
                 throw new MillraceException(ErrorCode.BAD_RECORD, "expected exactly one JSON object");
@@ -99,18 +105,23 @@ final class NdjsonParser {
         if (token != JsonToken.START_OBJECT) {
             throw TextBody.fault(line, "expected one JSON object on each line, and found " + describe(token));
         }
-        readFields();
+        records++;
+        readFields("");
         line = 0;
         return true;
     }
 
-    private void readFields() throws IOException {
-        int row = ++records;
+    /** @param path the names of the objects around these fields, each followed by a dot */
+    private void readFields(String path) throws IOException {
+        int row = records;
         int likelyColumn = 0;
-        for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+        for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
+            String name = path.isEmpty() ? field : path + field;
             int column = finder.find(name, likelyColumn);
             JsonToken value = parser.nextToken();
-            if (column == ColumnFinder.NONE) {
+            if (value == JsonToken.START_OBJECT && dialect.looksInto(name)) {
+                readFields(name + ".");
+            } else if (column == ColumnFinder.NONE) {
                 if (!schema.ignoresUnknownFields()) {
                     throw TextBody.fault(line, name, finder.noSuchColumn());
                 }
@@ -127,7 +138,9 @@ final class NdjsonParser {
 
     private void put(int column, JsonToken value) throws IOException {
         try {
-            if (value != JsonToken.VALUE_NULL && !isNullMark()) {
+            if (dialect.passesOver(types[column])) {
+                parser.skipChildren();
+            } else if (value != JsonToken.VALUE_NULL && !isNullMark()) {
                 putPresent(column, value);
             }
         } catch (MillraceException e) {
@@ -142,28 +155,35 @@ final class NdjsonParser {
     private void putPresent(int column, JsonToken value) throws IOException {
         ColumnType type = types[column];
         boolean accepted = switch (type) {
-            case INT, DOUBLE -> value.isNumeric() || (value == JsonToken.VALUE_STRING && dialect.isOfFile());
-            case BIGINT, TIMESTAMP -> value.isNumeric() || value == JsonToken.VALUE_STRING;
-            case BOOLEAN -> value.isBoolean();
+            case INT, DOUBLE, BIGINT, TIMESTAMP -> value.isNumeric() || value == JsonToken.VALUE_STRING;
+            case BOOLEAN -> value.isBoolean() || value == JsonToken.VALUE_STRING;
             case VARCHAR -> value == JsonToken.VALUE_STRING;
         };
         if (!accepted) {
             throw new MillraceException(ErrorCode.BAD_RECORD, "expected " + type + ", and found " + describe(value));
         }
         if (type == ColumnType.BOOLEAN) {
-            rows.putLong(column, value == JsonToken.VALUE_TRUE ? 1 : 0);
+            rows.putLong(
+                    column,
+                    (value.isBoolean() ? value == JsonToken.VALUE_TRUE : TextValues.parseBoolean(parser.getText()))
+                            ? 1
+                            : 0);
         } else if (type == ColumnType.VARCHAR) {
             rows.putText(column, parser.getText());
+        } else if (value == JsonToken.VALUE_NUMBER_FLOAT && type != ColumnType.DOUBLE) {
+            char[] plain = TextValues.ofDouble(parser.getText()).toCharArray();
+            putNumber(column, plain, 0, plain.length);
         } else {
-            putNumber(column, value, parser.getTextCharacters(), parser.getTextOffset(), parser.getTextLength());
+            putNumber(column, parser.getTextCharacters(), parser.getTextOffset(), parser.getTextLength());
         }
     }
 
-    private void putNumber(int column, JsonToken value, char[] text, int offset, int length) {
+    private void putNumber(int column, char[] text, int offset, int length) {
         if (types[column] == ColumnType.DOUBLE) {
             rows.putDouble(column, TextValues.parseDouble(text, offset, length));
-        } else if (types[column] == ColumnType.TIMESTAMP && (!value.isNumeric() || dialect.isOfFile())) {
-            rows.putLong(column, dialect.parseTime(column, text, offset, length));
+        } else if (types[column] == ColumnType.TIMESTAMP) {
+            long time = dialect.parseTime(column, text, offset, length);
+            rows.putLong(column, standsAlone ? EpochMillis.checked(time) : time);
         } else {
             rows.putLong(column, TextValues.parseLong(text, offset, length));
         }

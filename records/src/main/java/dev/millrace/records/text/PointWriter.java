@@ -2,6 +2,7 @@ package dev.millrace.records.text;
 
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.EncodedRows;
+import dev.millrace.records.EpochMillis;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
@@ -60,8 +61,9 @@ final class PointWriter {
             for (int index = 0; index < line.pairCount(); index++) {
                 put(index, line.pair(index));
             }
-            long time = line.stamp.isEmpty() ? nowMs : stampMs(precision);
-            if (timeColumn >= 0 && !rows.has(timeColumn)) {
+            boolean keepsTime = timeColumn >= 0 && !rows.has(timeColumn);
+            long time = line.stamp.isEmpty() ? nowMs : stampMs(precision, keepsTime);
+            if (keepsTime) {
                 rows.putLong(timeColumn, time);
             }
             KeyChecker.check(schema, rows);
@@ -80,9 +82,10 @@ final class PointWriter {
         return rows.finish();
     }
 
-    private long stampMs(Precision precision) {
+    private long stampMs(Precision precision, boolean isKept) {
         try {
-            return precision.toMillis(parseLong(line.stamp, 0));
+            long stamp = parseLong(line.stamp, 0);
+            return isKept ? precision.toCheckedMillis(stamp) : precision.toMillis(stamp);
         } catch (MillraceException fault) {
             throw new MillraceException(ErrorCode.BAD_RECORD, "the timestamp " + fault.getMessage());
         }
@@ -130,8 +133,8 @@ final class PointWriter {
             case VARCHAR -> rows.putText(column, pair.kind == Kind.TAG ? line.name(value) : line.string(value));
             case BOOLEAN -> rows.putLong(column, parseBoolean(pair) ? 1 : 0);
             case DOUBLE -> rows.putDouble(column, parseDouble(pair));
-            case INT, BIGINT -> rows.putLong(column, parseLong(value, suffixLength(pair)));
-            case TIMESTAMP -> rows.putLong(column, parseTime(pair));
+            case INT, BIGINT -> rows.putLong(column, parseWhole(pair));
+            case TIMESTAMP -> rows.putLong(column, EpochMillis.checked(parseTime(pair)));
         }
     }
 
@@ -153,10 +156,19 @@ final class PointWriter {
 
     private long parseTime(Pair pair) {
         if (pair.kind == Kind.BARE) {
-            return parseLong(pair.value, suffixLength(pair));
+            return parseWhole(pair);
         }
         char[] text = line.name(pair.value).toCharArray();
         return Timestamps.parse(text, 0, text.length);
+    }
+
+    private long parseWhole(Pair pair) {
+        int length = copyDigits(pair.value, suffixLength(pair));
+        if (pair.kind != Kind.BARE || Timestamps.isWholeNumber(digits, 0, length)) {
+            return TextValues.parseLong(digits, 0, length);
+        }
+        char[] plain = TextValues.ofDouble(new String(digits, 0, length)).toCharArray();
+        return TextValues.parseLong(plain, 0, plain.length);
     }
 
     private long parseLong(Span value, int suffixLength) {

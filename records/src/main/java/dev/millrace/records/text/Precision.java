@@ -1,7 +1,10 @@
 package dev.millrace.records.text;
 
+import dev.millrace.records.EpochMillis;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
+import java.time.Instant;
+import java.util.List;
 
 /** The unit of the timestamps in a body of line protocol. */
 public enum Precision {
@@ -33,6 +36,25 @@ public enum Precision {
                 throw new MillraceException(
                         ErrorCode.BAD_REQUEST, "precision must be ns, us, ms, s, m or h, not " + TextBody.quote(name));
         };
+    }
+
+    /** Refuses a stamp that is a recent time in another precision, and not in this one. */
+    long toCheckedMillis(long stamp) {
+        long ms = toMillis(stamp);
+        if (EpochMillis.isRecent(ms)) {
+            return ms;
+        }
+        for (String name : List.of("s", "ms", "us", "ns")) {
+            Precision other = named(name);
+            long otherMs = (long) ((double) stamp / other.divisor * other.factor);
+            if (EpochMillis.isRecent(otherMs)) {
+                throw TextValues.refuse(
+                        Long.toString(stamp),
+                        "is " + Instant.ofEpochMilli(ms) + " at this precision. If it means "
+                                + Instant.ofEpochMilli(otherMs) + ", give precision=" + name);
+            }
+        }
+        return EpochMillis.checked(ms);
     }
 
     long toMillis(long stamp) {

@@ -3,6 +3,7 @@ package dev.millrace.records.text;
 import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
+import java.math.BigDecimal;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -14,6 +15,12 @@ public final class TextValues {
 
     /** Spreadsheets and data frames write 17 as 17.0. Three zeros are left out, since 17.000 may mean thousands. */
     private static final Pattern WHOLE_NUMBER = Pattern.compile("[+-]?[0-9]+(\\.00?)?");
+
+    private static final Pattern WITH_EXPONENT =
+            Pattern.compile("[+-]?[0-9]{1,20}(\\.[0-9]{1,20})?[eE][+-]?[0-9]{1,2}");
+
+    /** Past this, a double is no longer the whole number that its writer had. */
+    private static final BigDecimal MOST_EXACT = BigDecimal.valueOf(1L << 53);
 
     private static final Set<String> TRUE = Set.of("true", "t", "yes", "y", "on", "1");
     private static final Set<String> FALSE = Set.of("false", "f", "no", "n", "off", "0");
@@ -35,9 +42,23 @@ public final class TextValues {
         return negative ? -value : value;
     }
 
-    private static long parseUnusualLong(String text) {
+    /** Writes out 1.25e2, which has all its digits. A spreadsheet's 1.23457E+11 has lost some, and stays as it is. */
+    static String withoutExponent(String text) {
+        boolean isComplete = WITH_EXPONENT.matcher(text).matches() && new BigDecimal(text).scale() >= 0;
+        return isComplete ? new BigDecimal(text).stripTrailingZeros().toPlainString() : text;
+    }
+
+    /** Writes out a number that a program printed from a double, which leaves out only zeros. */
+    static String ofDouble(String text) {
+        boolean isExact = WITH_EXPONENT.matcher(text).matches()
+                && new BigDecimal(text).abs().compareTo(MOST_EXACT) <= 0;
+        return isExact ? new BigDecimal(text).stripTrailingZeros().toPlainString() : text;
+    }
+
+    private static long parseUnusualLong(String written) {
+        String text = withoutExponent(written);
         if (!WHOLE_NUMBER.matcher(text).matches()) {
-            throw refuse(text, "is not a whole number written out in digits");
+            throw refuse(written, "is not a whole number written out in digits");
         }
         int point = text.indexOf('.');
         try {

@@ -1,16 +1,40 @@
 package dev.millrace.records.text;
 
+import dev.millrace.records.EpochMillis;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.time.ZoneOffset;
 import java.util.Objects;
+import java.util.regex.Pattern;
 
 /** Reads the times of requests and statements: epoch milliseconds, or a date and time. One with no offset is in UTC. */
 public final class Timestamps {
+    private static final Pattern WITH_FRACTION = Pattern.compile("-?\\d{1,18}\\.\\d{1,20}");
+
     private Timestamps() {}
 
     public static long parse(char[] text, int offset, int length) {
         return isWholeNumber(text, offset, length)
                 ? TextValues.parseLong(text, offset, length)
                 : parseCalendar(new String(text, offset, length));
+    }
+
+    /** As {@link #parse}, for a record. Its number may have been a float, and must not be plainly in another unit. */
+    static long parseInRecord(char[] text, int offset, int length) {
+        if (isWholeNumber(text, offset, length)) {
+            return EpochMillis.checked(TextValues.parseLong(text, offset, length));
+        }
+        String written = new String(text, offset, length);
+        String plain = TextValues.withoutExponent(written);
+        if (isWholeNumber(plain.toCharArray(), 0, plain.length())) {
+            return parseInRecord(plain.toCharArray(), 0, plain.length());
+        } else if (!WITH_FRACTION.matcher(plain).matches()) {
+            return parseCalendar(written);
+        }
+        long ms = EpochMillis.checked(
+                new BigDecimal(plain).setScale(0, RoundingMode.FLOOR).longValue());
+        // A small number with a fraction is more likely a spreadsheet's day than an instant of 1970.
+        return EpochMillis.isRecent(ms) ? ms : TextValues.parseLong(text, offset, length);
     }
 
     static boolean isWholeNumber(char[] text, int offset, int length) {

@@ -5,6 +5,7 @@ import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.EncodedRows;
+import dev.millrace.records.EpochMillis;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
 import dev.millrace.records.wire.Bytes;
@@ -13,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Seeded rows of every type, with the values that strain an encoding. NULL is null, and BOOLEAN is 0 or 1. */
@@ -52,12 +54,18 @@ public final class RandomRows {
     private static Object value(ColumnType type, int bits, SplittableRandom random) {
         long integer = bits == 0 ? 7 : random.nextLong() >> (Long.SIZE - bits);
         return switch (type) {
-            case BIGINT, TIMESTAMP -> integer;
+            case BIGINT -> integer;
+            // A time that is plainly in another unit is refused, and no negative one is.
+            case TIMESTAMP -> isInAnotherUnit(integer) ? -integer : integer;
             case INT -> (long) (int) integer;
             case BOOLEAN -> integer & 1;
             case VARCHAR -> bits % 2 == 0 ? TEXTS[random.nextInt(TEXTS.length)] : "t" + integer;
             case DOUBLE -> bits % 7 == 0 ? DOUBLES[random.nextInt(DOUBLES.length)] : integer / Math.pow(10, bits % 17);
         };
+    }
+
+    private static boolean isInAnotherUnit(long time) {
+        return LongStream.of(time * 1000, time / 1000, time / 1_000_000).anyMatch(EpochMillis::isRecent);
     }
 
     public static EncodedRows encode(RowsWriter writer, List<List<Object>> rows) {

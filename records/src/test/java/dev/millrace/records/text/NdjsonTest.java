@@ -6,6 +6,7 @@ import static dev.millrace.records.ColumnType.DOUBLE;
 import static dev.millrace.records.ColumnType.INT;
 import static dev.millrace.records.ColumnType.TIMESTAMP;
 import static dev.millrace.records.ColumnType.VARCHAR;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +14,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.SerializableString;
 import dev.millrace.records.Column;
 import dev.millrace.records.ColumnBatch;
+import dev.millrace.records.ColumnType;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
 import dev.millrace.records.ResultValues;
@@ -97,6 +99,16 @@ class NdjsonTest {
     }
 
     @Test
+    void aDeviceMayQuoteItsValuesOrPrintWholeNumbersAsFloats() {
+        Schema schema = RandomRows.schemaOf(ColumnType.DOUBLE, ColumnType.INT, ColumnType.BOOLEAN, ColumnType.BIGINT);
+        Bytes body = Bytes.of("""
+                {"c0":"19.5","c1":"40","c2":"ON","c3":2e+10}""".getBytes(UTF_8));
+        assertThat(RandomRows.decode(
+                        schema, RecordFormat.NDJSON.parse(schema, body).bytes()))
+                .containsExactly(List.of(19.5, 40L, 1L, 20_000_000_000L));
+    }
+
+    @Test
     void aQuotedNameKeepsItsCaseAndUnknownFieldsCanBeIgnored() {
         Schema schema = new Schema(List.of(new Column(new Name("kw", true), INT)), true);
         assertThat(parse(schema, "{\"KW\":{\"kw\":[1]},\"kw\":2}")).containsExactly(List.of(2L));
@@ -110,7 +122,7 @@ class NdjsonTest {
             {"c1":2147483648}          | field 'c1': 2147483648 does not fit the type INT
             {"c2":1e999}               | field 'c2': '1e999' is not a finite number
             {"c2":NaN}                 | Non-standard token 'NaN', at or after field 'c2'
-            {"c2":"1.5"}               | field 'c2': expected DOUBLE, and found the string '1.5'
+            {"c2":"1,5"}               | field 'c2': '1,5' is not a finite number
             {"c3":1}                   | field 'c3': expected BOOLEAN
             {"c4":[1]}                 | field 'c4': expected VARCHAR, and found an array
             {"c4":"\\ud800"}           | field 'c4': the text has half of a surrogate pair

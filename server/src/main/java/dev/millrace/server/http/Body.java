@@ -12,7 +12,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /** Gathers one request's body within its limit and the node's budget. Its methods throw {@link MillraceException}. */
 final class Body {
@@ -61,13 +61,16 @@ final class Body {
         size = 0;
     }
 
-    /** Netty's own decompressor is no use here, since it takes a cut-off stream for a whole one. */
+    /** Netty's decompressor takes a cut-off stream for a whole one, and the JDK's drops a damaged later member. */
     private void inflate() {
         InputStream packed = new ByteArrayInputStream(array, 0, size);
         release();
         declaredLength = 0;
         byte[] step = new byte[INFLATE_STEP_BYTES];
-        try (InputStream in = new GZIPInputStream(packed, INFLATE_STEP_BYTES)) {
+        try (InputStream in = GzipCompressorInputStream.builder()
+                .setInputStream(packed)
+                .setDecompressConcatenated(true)
+                .get()) {
             for (int count = in.read(step); count >= 0; count = in.read(step)) {
                 append(Unpooled.wrappedBuffer(step, 0, count));
             }
