@@ -41,6 +41,7 @@ import java.util.stream.Stream;
 /** Builds a node's parts and connects them. None of them knows of this class. */
 final class Parts {
     final Messenger messenger;
+    final Sequencer sequencer;
     final TickLink ticks;
     final Consensus consensus;
 
@@ -76,7 +77,7 @@ final class Parts {
     Parts(Environment environment, NodeOptions options) {
         long memory = environment.memory().plannedBytes();
         messenger = new Messenger(environment);
-        Sequencer sequencer = new Sequencer(environment, messenger, options.shardBudget());
+        sequencer = new Sequencer(environment, messenger, options.shardBudget());
         ticks = new TickLink(environment, messenger, sequencer, options.join());
         log = new Log(environment, messenger, ticks);
         Transfers transfers = new Transfers(environment, messenger);

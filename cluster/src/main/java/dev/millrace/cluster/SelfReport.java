@@ -2,6 +2,7 @@ package dev.millrace.cluster;
 
 import dev.millrace.cluster.reserve.Reserve;
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.sequencer.SteadiedClock;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.cluster.ticks.NodeReport;
 import java.util.List;
@@ -26,13 +27,15 @@ final class SelfReport {
     NodeReport make(long startId, boolean joining, Reserve reserve) {
         health = measure(isReady(reserve));
         parts.chronicle.onHealth(health);
+        SteadiedClock.Reading clock = readClock();
         return new NodeReport(
                 environment.address(),
                 rack,
                 startId,
                 joining,
                 parts.ticks.self() != null,
-                environment.clock().wallMs(),
+                clock.timeMs(),
+                clock.heldStepMs(),
                 parts.log.history().syncedThrough(),
                 reserve.service(),
                 environment.cpuCount(),
@@ -46,6 +49,12 @@ final class SelfReport {
 
     boolean isReady(Reserve reserve) {
         return reserve.isReady(this::isCaughtUp);
+    }
+
+    private SteadiedClock.Reading readClock() {
+        long tickTime = parts.ticks.view().time();
+        SteadiedClock own = parts.sequencer.ownClock();
+        return tickTime == 0 ? own.read() : own.readAgainst(tickTime + parts.ticks.silenceMs());
     }
 
     private boolean isCaughtUp() {

@@ -13,6 +13,8 @@ final class GapFiller implements SpanCopy.Owner {
     private final SpanCopy.Context context;
     private boolean awake;
     private Spans reported = Spans.NONE;
+
+    /** In running time. */
     private long reportUntil;
 
     GapFiller(SpanCopy.Context context) {
@@ -30,7 +32,7 @@ final class GapFiller implements SpanCopy.Owner {
     /** Says what no replica has, for as long as some query's retention would have kept it. */
     @Nullable
     String problem() {
-        if (reported.spans().isEmpty() || context.view().time() > reportUntil) {
+        if (reported.spans().isEmpty() || isPastReporting()) {
             return null;
         }
         return "Every replica of shard " + context.shard() + " has lost results that end between "
@@ -55,8 +57,12 @@ final class GapFiller implements SpanCopy.Owner {
         context.loop().schedule(RETRY_MS, tryAgain);
     }
 
+    private boolean isPastReporting() {
+        return context.view().running().at(context.view().time()) > reportUntil;
+    }
+
     private void report(Spans.Span part) {
-        if (context.view().time() > reportUntil) {
+        if (isPastReporting()) {
             reported = Spans.NONE;
         }
         for (QueryInfo query : context.view().catalog().queries()) {
@@ -64,7 +70,7 @@ final class GapFiller implements SpanCopy.Owner {
             long to = Math.min(part.to(), query.endsAt());
             if (from < to && query.shard().equals(context.shard())) {
                 reported = reported.plus(from, to);
-                reportUntil = Math.max(reportUntil, to + query.retentionMs());
+                reportUntil = Math.max(reportUntil, context.view().running().at(to) + query.retentionMs());
             }
         }
     }

@@ -4,6 +4,7 @@ import dev.millrace.cluster.results.Manifest.Segment;
 import dev.millrace.cluster.results.SegmentFile.DamagedException;
 import dev.millrace.cluster.runtime.Disk;
 import dev.millrace.cluster.storage.SealedFile;
+import dev.millrace.cluster.view.RunningTime;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.ResultBlock;
@@ -102,9 +103,10 @@ final class ResultArchive {
     }
 
     /** Deletes the segments that are wholly past retention and before the cut. */
-    void expire(long now, long cutTime) {
+    void expire(long now, long cutTime, RunningTime running) {
         for (Segment segment : List.copyOf(segments)) {
-            if (segment.expiresAt() < now && segment.to() < cutTime) {
+            long nowLessSkips = segment.from() + running.between(segment.from(), now);
+            if (segment.expiresAt() < nowLessSkips && segment.to() < cutTime) {
                 try (SegmentFile file = open(segment.id())) {
                     for (Chunk chunk :
                             file.read(Chunk.Index.class, segment.chunks()).chunks()) {

@@ -6,6 +6,7 @@ import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.RunningTime;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.BlockBuilder;
 import dev.millrace.engine.QueryStop;
@@ -219,11 +220,12 @@ public final class ResultStore {
         List<QueryStop> knownStops = List.copyOf(stops.values());
         long now = view.time();
         long cutTime = view.cut().time();
+        RunningTime running = view.running();
         useDisk(
                 () -> {
                     archive.store(span, blocks, retentionsMs);
                     archive.noteDeleted(deleted);
-                    archive.expire(now, cutTime);
+                    archive.expire(now, cutTime, running);
                     archive.scrubALittle();
                     archive.forgetQueries(forgotten);
                     List<QueryStop> unseen =

@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
@@ -98,8 +99,8 @@ public final class Sequencer implements Root {
     }
 
     /** Of use on the leader only. */
-    public @Nullable String clockProblem() {
-        return timekeeper.problem();
+    public Optional<String> clockProblem() {
+        return Optional.ofNullable(timekeeper.problem());
     }
 
     /** Of use on a voter only. */
@@ -135,7 +136,7 @@ public final class Sequencer implements Root {
         }
         for (NodeReport report : nodeReports) {
             reports.add(report);
-            agreedClock.observe(report.address(), report.wallMs(), 0);
+            agreedClock.observe(report.address(), report.wallMs(), report.heldStepMs());
             if (report.joining() && !isOverdue(report)) {
                 boolean reservist = report.service() != NodeReport.Service.REGULAR;
                 admissions.put(

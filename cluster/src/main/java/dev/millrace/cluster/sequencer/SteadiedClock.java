@@ -1,7 +1,6 @@
 package dev.millrace.cluster.sequencer;
 
 import dev.millrace.cluster.runtime.Clock;
-import java.util.OptionalLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,7 +36,7 @@ public final class SteadiedClock {
         believedOffsetMs = seenOffsetMs = clock.wallMs() - clock.steadyMs();
     }
 
-    Reading read() {
+    public Reading read() {
         long steadyMs = clock.steadyMs();
         long offsetMs = clock.wallMs() - steadyMs;
         if (Math.abs(offsetMs - believedOffsetMs) <= STEP_MS) {
@@ -53,16 +52,11 @@ public final class SteadiedClock {
         return new Reading(steadyMs + believedOffsetMs, offsetMs - believedOffsetMs);
     }
 
-    /**
-     * A step towards the cluster's time is believed at once: this node started with a wrong clock.
-     *
-     * @param clusterTime empty before the node has seen a tick, when there is nothing to doubt a step for
-     */
-    public Reading readAgainst(OptionalLong clusterTime) {
+    /** A step towards the cluster's time is believed at once: this node started with a wrong clock. */
+    public Reading readAgainst(long clusterTime) {
         Reading reading = read();
         long shownMs = reading.timeMs() + reading.heldStepMs();
-        long guideMs = clusterTime.orElse(shownMs);
-        if (Math.abs(shownMs - guideMs) >= Math.abs(reading.timeMs() - guideMs)) {
+        if (Math.abs(shownMs - clusterTime) >= Math.abs(reading.timeMs() - clusterTime)) {
             return reading;
         }
         believedOffsetMs = seenOffsetMs;

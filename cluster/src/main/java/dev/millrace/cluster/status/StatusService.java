@@ -174,6 +174,7 @@ public final class StatusService {
         for (Member member : view.members()) {
             healthOf(member).problems().forEach(problem -> problems.add(member.address() + ": " + problem));
         }
+        sequencer.clockProblem().ifPresent(problems::add);
         problems.addAll(culprits.problems());
         return problems;
     }

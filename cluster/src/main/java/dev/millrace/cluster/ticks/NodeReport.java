@@ -11,6 +11,7 @@ import java.util.List;
  *
  * @param joining it asks to be admitted under this start id, because it is new or finds itself declared lost
  * @param admitted it has seen this start in the view
+ * @param wallMs its clock, less the step that it does not yet believe
  * @param historySynced see {@link TickHistory#syncedThrough}
  */
 public record NodeReport(
@@ -20,6 +21,7 @@ public record NodeReport(
         boolean joining,
         boolean admitted,
         long wallMs,
+        long heldStepMs,
         long historySynced,
         Service service,
         int cores,

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.view;
 
+import dev.millrace.engine.time.Gap;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.Name;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -25,17 +26,19 @@ import org.jspecify.annotations.Nullable;
  * then among the {@link ExpiredLives} for a while. A name's lives go oldest first, so those that remain have no gap.
  */
 public final class Catalog {
-    private record Expiry(long time, QueryInfo query) {}
+    private record Expiry(long runningTime, QueryInfo query) {}
 
     private final List<StreamInfo> streams = new ArrayList<>();
     private final Map<String, StreamInfo> streamsByKey = new LinkedHashMap<>();
     private final Set<String> droppedStreamKeys = new HashSet<>();
     private final Long2ObjectLinkedOpenHashMap<QueryInfo> queries = new Long2ObjectLinkedOpenHashMap<>();
     private final Map<String, List<QueryInfo>> livesByKey = new Object2ObjectOpenHashMap<>();
-    private final PriorityQueue<Expiry> droppedByExpiry = new PriorityQueue<>(Comparator.comparingLong(Expiry::time)
-            .thenComparingLong(expiry -> expiry.query().id()));
+    private final PriorityQueue<Expiry> droppedByExpiry =
+            new PriorityQueue<>(Comparator.comparingLong(Expiry::runningTime)
+                    .thenComparingLong(expiry -> expiry.query().id()));
     private final ForgottenLives forgotten = new ForgottenLives();
     private final ExpiredLives expired = new ExpiredLives(forgotten::add);
+    private RunningTime running = RunningTime.UNBROKEN;
 
     private final Map<String, QueryInfo> understudiesByKey = new LinkedHashMap<>();
     private final Map<Integer, TableInfo> tables = new LinkedHashMap<>();
@@ -203,10 +206,22 @@ public final class Catalog {
         put(understudy.takingOverAt(handover.time(), view));
     }
 
+    RunningTime running() {
+        return running;
+    }
+
+    /** A query may end within the skip or after it, so expiries are worked out again, as they would be from a snapshot. */
+    void leaveUncounted(Gap skip) {
+        running = running.without(skip);
+        List<QueryInfo> dropped = droppedByExpiry.stream().map(Expiry::query).toList();
+        droppedByExpiry.clear();
+        dropped.forEach(query -> droppedByExpiry.add(new Expiry(expiry(query), query)));
+    }
+
     /** A registration that moved stays as long as its heir, so that a reader can learn what was deleted. */
     void forgetExpiredBy(long time) {
         tables.values().removeIf(table -> table.droppedAt() <= time);
-        while (!droppedByExpiry.isEmpty() && droppedByExpiry.element().time() <= time) {
+        while (!droppedByExpiry.isEmpty() && droppedByExpiry.element().runningTime() <= running.at(time)) {
             QueryInfo query = droppedByExpiry.remove().query();
             queries.remove(query.id());
             if (query.isUnderstudy()) {
@@ -242,7 +257,7 @@ public final class Catalog {
     private long expiry(QueryInfo dropped) {
         return lives(dropped.name()).stream()
                 .filter(life -> life.id() < dropped.id() && life.isDropped())
-                .mapToLong(life -> life.endsAt() + life.retentionMs())
-                .reduce(dropped.endsAt() + dropped.retentionMs(), Math::max);
+                .mapToLong(life -> running.at(life.endsAt()) + life.retentionMs())
+                .reduce(running.at(dropped.endsAt()) + dropped.retentionMs(), Math::max);
     }
 }

@@ -40,7 +40,6 @@ public final class ClusterView {
     private List<Integer> warming = List.of();
     private List<Integer> stragglers = List.of();
     private Change.Cut cut = new Change.Cut(0, 1);
-    private RunningTime running = RunningTime.UNBROKEN;
     private boolean overloaded;
     private long producerLimit;
     private long lossAcceptedThrough;
@@ -59,12 +58,12 @@ public final class ClusterView {
     }
 
     public RunningTime running() {
-        return running;
+        return catalog.running();
     }
 
     /** What was stored at or before this time has outlived the retention. */
     public long expiredThrough(long retentionMs) {
-        return running.before(time, retentionMs);
+        return running().before(time, retentionMs);
     }
 
     public Catalog catalog() {
@@ -211,7 +210,7 @@ public final class ClusterView {
             cut = newCut;
             catalog.forgetExpiredBy(cut.time());
         } else if (change instanceof Change.TimeUncounted uncounted) {
-            running = running.without(uncounted.skip());
+            catalog.leaveUncounted(uncounted.skip());
         } else if (change instanceof Change.TokenChanged changed) {
             tokens.put(changed.token());
         } else if (change instanceof Change.OverloadChanged changed) {
@@ -254,7 +253,7 @@ public final class ClusterView {
 
     public Snapshot snapshot() {
         List<Change> changes = new ArrayList<>();
-        running.skips().forEach(skip -> changes.add(new Change.TimeUncounted(skip)));
+        running().skips().forEach(skip -> changes.add(new Change.TimeUncounted(skip)));
         changes.add(cut);
         changes.add(new Change.OverloadChanged(overloaded));
         changes.add(new Change.ProducerLimitChanged(producerLimit));
@@ -286,7 +285,6 @@ public final class ClusterView {
         catalog = new Catalog();
         tokens = new Tokens();
         rulesChangedAt = RuleChange.NOT_YET;
-        running = RunningTime.UNBROKEN;
         heavyLanes.clear();
         trails.clear();
         members.clear();
