@@ -139,7 +139,9 @@ paths:
       responses:
         "204":
           description: Every point is saved, in its stream or as a rejected row
-          headers: {Rejected-Rows: {description: How many were rejected if any, schema: {type: integer}}}
+          headers:
+            Rejected-Rows: {description: How many were rejected if any, schema: {type: integer}}
+            Late-Rows: {description: How many of the added rows were late if any, schema: {type: integer}}
         default: {$ref: "#/components/responses/Error"}
 
   /write:
@@ -153,7 +155,9 @@ paths:
       responses:
         "204":
           description: Every point is saved, in its stream or as a rejected row
-          headers: {Rejected-Rows: {description: How many were rejected if any, schema: {type: integer}}}
+          headers:
+            Rejected-Rows: {description: How many were rejected if any, schema: {type: integer}}
+            Late-Rows: {description: How many of the added rows were late if any, schema: {type: integer}}
         default: {$ref: "#/components/responses/Error"}
 
   /ping:

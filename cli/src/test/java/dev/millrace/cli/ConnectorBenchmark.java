@@ -21,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -38,6 +39,9 @@ class ConnectorBenchmark {
     private static final long MESSAGES = 10_000_000;
     private static final int SAMPLES = 300;
 
+    /** The last digits of each stamp, which each body fills with its number, so that no point is taken for a repeat. */
+    private static final String NANOS = "@00000";
+
     @TempDir
     static Path dir;
 
@@ -51,7 +55,7 @@ class ConnectorBenchmark {
     @BeforeAll
     static void start() throws Exception {
         System.setProperty("org.slf4j.simpleLogger.log.org.apache.kafka", "error");
-        port = CommandsTest.freePorts(8);
+        port = Integer.getInteger("port", CommandsTest.freePorts(8));
         assertThat(launch("cluster", "start", "--dir=" + dir.resolve("cluster"), "--port=" + port)
                         .waitFor())
                 .isZero();
@@ -120,12 +124,15 @@ class ConnectorBenchmark {
         }
     }
 
-    /** Sends for four seconds. Each body has a first row of its own, so that none is taken for a resend. */
+    /** Sends for four seconds. */
     private void post(String format, String path, int rows, LongFunction<String> line) throws Exception {
-        byte[] rest = LongStream.range(1, rows)
+        byte[] template = LongStream.range(0, rows)
                 .mapToObj(line)
-                .collect(Collectors.joining("\n", "\n", ""))
+                .collect(Collectors.joining("\n", "", "\n"))
                 .getBytes(StandardCharsets.UTF_8);
+        int[] marks = IntStream.range(0, template.length)
+                .filter(at -> template[at] == NANOS.charAt(0))
+                .toArray();
         int inFlight = rows < 100_000 ? 64 : 8;
         Semaphore room = new Semaphore(inFlight);
         AtomicInteger taken = new AtomicInteger();
@@ -133,9 +140,11 @@ class ConnectorBenchmark {
         long startNanos = System.nanoTime();
         while (System.nanoTime() - startNanos < TimeUnit.SECONDS.toNanos(4)) {
             room.acquire();
-            byte[] first = line.apply(bodiesMade++).getBytes(StandardCharsets.UTF_8);
-            byte[] body = Arrays.copyOf(first, first.length + rest.length);
-            System.arraycopy(rest, 0, body, first.length, rest.length);
+            byte[] body = template.clone();
+            byte[] nanos = "%06d".formatted(bodiesMade++).getBytes(StandardCharsets.UTF_8);
+            for (int mark : marks) {
+                System.arraycopy(nanos, 0, body, mark, nanos.length);
+            }
             HttpRequest request = HttpRequest.newBuilder(URI.create(url() + path))
                     .header("Content-Type", "application/x-ndjson")
                     .POST(HttpRequest.BodyPublishers.ofByteArray(body))
@@ -161,7 +170,7 @@ class ConnectorBenchmark {
 
     private static String point(long row) {
         return "points,meter_id=" + row % 100_000 + ",feeder_id=" + row % 1000 + " kw=" + row % 977 / 100.0
-                + ",voltage=" + (2200 + row % 199) / 10.0 + " " + (1_800_000_000_000L + row) + "000000";
+                + ",voltage=" + (2200 + row % 199) / 10.0 + " " + (1_800_000_000_000L + row) + NANOS;
     }
 
     private static String json(long row) {

@@ -26,6 +26,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
@@ -75,6 +77,7 @@ class InfluxClientTest {
         String note = "two\nlines, \"é\" \\";
         try (InfluxDBClient influx = connect(0, token).enableGzip()) {
             assertThat(influx.ping()).isTrue();
+            int seconds = 0;
             try (WriteApi batches = influx.makeWriteApi()) {
                 for (WritePrecision precision : WritePrecision.values()) {
                     batches.writePoint(Point.measurement("meters")
@@ -83,7 +86,7 @@ class InfluxClientTest {
                             .addField("kw", 2.5)
                             .addField("ok", true)
                             .addField("note", note)
-                            .time(TIME, precision));
+                            .time(TIME.plusSeconds(seconds++), precision));
                 }
             }
         }
@@ -92,28 +95,24 @@ class InfluxClientTest {
         assertThat(rows)
                 .hasSize(4)
                 .allSatisfy(row -> assertThat(row)
-                        .containsAllEntriesOf(Map.of(
-                                "meter",
-                                17L,
-                                "site",
-                                "a b,c=d",
-                                "kw",
-                                2.5,
-                                "ok",
-                                true,
-                                "note",
-                                note,
-                                "time",
-                                TIME.toEpochMilli())));
+                        .containsAllEntriesOf(
+                                Map.of("meter", 17L, "site", "a b,c=d", "kw", 2.5, "ok", true, "note", note)));
+        assertThat(Logs.column(client, "meters", "time"))
+                .containsExactlyInAnyOrderElementsOf(IntStream.range(0, 4)
+                        .mapToObj(second -> TIME.plusSeconds(second).toEpochMilli())
+                        .toList());
     }
 
     @Test
-    void aResentBodyCountsOnceOnAnyNodeAndItsBadRowsAreKept() throws Exception {
+    void aResentPointCountsOnceOnAnyNodeAndItsBadRowsAreKept() throws Exception {
         client.sql("CREATE STREAM a (k INT); CREATE STREAM b (k INT)");
-        String body = "a k=1i 5\nb k=2i 5\n".repeat(2000) + "a k=oops 5\nc k=1 5\n";
+        String body = IntStream.range(0, 2000)
+                        .mapToObj(stamp -> "a k=1i %1$d\nb k=2i %1$d\n".formatted(stamp))
+                        .collect(Collectors.joining())
+                + "a k=oops 5\nc k=1 5\n";
         for (int node = 0; node < 3; node++) {
             write(node, token, body);
-            write(node, token, "b k=3i");
+            write(node, token, body.substring(body.indexOf("a k=1i " + node + "\n")) + "b k=3i");
             if (node == 0) {
                 cluster.stop();
                 cluster.start();
@@ -123,6 +122,27 @@ class InfluxClientTest {
         assertThat(Logs.column(client, "b", "k")).hasSize(2003).endsWith(2L, 3L, 3L, 3L);
         assertThat(Logs.column(client, "a_rejected", "content")).containsExactly("a k=oops 5");
         assertThat(Logs.column(client, "unknown_rejected", "reason")).containsExactly("there is no stream named 'c'");
+    }
+
+    @Test
+    void aRejectedPointCountsOnceItsColumnExists() throws Exception {
+        client.sql("CREATE STREAM grown (k INT)");
+        String body = "grown k=1i 5\ngrown,host=a k=2i 5";
+        write(0, token, body);
+        client.sql("ALTER STREAM grown ADD COLUMN host VARCHAR");
+        write(1, token, body);
+        write(2, token, body);
+        assertThat(Logs.column(client, "grown", "k")).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void theReplyCountsTheLateRowsThatItsBodyAdded() throws Exception {
+        client.sql("CREATE STREAM timed (k INT, ts TIMESTAMP, WATERMARK FOR ts AS accepted_at - INTERVAL '1' MINUTE)");
+        for (String body : List.of("timed k=1 400000", "timed k=1 400000\ntimed k=2 400000")) {
+            try (Response response = postInHours(body)) {
+                assertThat(response.header("Late-Rows")).isEqualTo("1");
+            }
+        }
     }
 
     @Test
@@ -140,16 +160,20 @@ class InfluxClientTest {
     @Test
     void theFirstVersionOfTheApiTakesTheTokenAsAPassword() throws Exception {
         client.sql("CREATE STREAM old (k INT, seen TIMESTAMP)");
-        Request request = new Request.Builder()
-                .url(cluster.nodes().get(1).url() + "/write?db=grid&rp=autogen&precision=h")
-                .header("Authorization", okhttp3.Credentials.basic("anyone", token))
-                .post(RequestBody.create("old k=1 2\nold".getBytes(StandardCharsets.UTF_8)))
-                .build();
-        try (Response response = trustingTheCluster().build().newCall(request).execute()) {
+        try (Response response = postInHours("old k=1 2\nold")) {
             assertThat(response.code()).isEqualTo(204);
             assertThat(response.header("Rejected-Rows")).isEqualTo("1");
         }
         assertThat(Logs.column(client, "old", "seen")).containsExactly(7_200_000L);
+    }
+
+    private static Response postInHours(String body) throws Exception {
+        Request request = new Request.Builder()
+                .url(cluster.nodes().get(1).url() + "/write?db=grid&rp=autogen&precision=h")
+                .header("Authorization", okhttp3.Credentials.basic("anyone", token))
+                .post(RequestBody.create(body.getBytes(StandardCharsets.UTF_8)))
+                .build();
+        return trustingTheCluster().build().newCall(request).execute();
     }
 
     private static String newToken(String role) {

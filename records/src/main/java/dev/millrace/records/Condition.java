@@ -1,10 +1,13 @@
 package dev.millrace.records;
 
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.Bytes;
+
 /** What makes a request count once, beyond its producer's number. The sequencer judges it, for the request's stream. */
-public sealed interface Condition permits Condition.Unseen, Condition.Move, Condition.Ask {
+public sealed interface Condition permits Condition.Unseen, Condition.Move, Condition.Ask, Condition.Points {
     /**
-     * The rows are left out if the stream has lately taken a body with this 128-bit fingerprint. It is for senders that
-     * have no numbers, so the request's sequence number is ignored.
+     * The rows are left out if the stream has lately taken a request with this 128-bit fingerprint. The sequence number
+     * is ignored. The logs of release 0.1.0 hold these, and it is what remains of {@link Points} once they are old.
      */
     record Unseen(long high, long low) implements Condition {}
 
@@ -17,4 +20,25 @@ public sealed interface Condition permits Condition.Unseen, Condition.Move, Cond
 
     /** Takes no rows. The acknowledgment gives the source's position. */
     record Ask(String source) implements Condition {}
+
+    /**
+     * Each row is left out if the stream has lately taken one with its fingerprint. It is for senders that have no numbers,
+     * so the sequence number is ignored. The acknowledgment counts the rows that were taken.
+     *
+     * @param fingerprints two longs for each row, in order
+     */
+    record Points(Bytes fingerprints) implements Condition {
+        public static final int BYTES_EACH = 2 * Long.BYTES;
+
+        /** Stands for all these points together, in any order. */
+        public Unseen summed() {
+            long high = 0;
+            long low = 0;
+            for (ByteReader in = new ByteReader(fingerprints); in.remaining() > 0; ) {
+                high += in.getLong();
+                low += in.getLong();
+            }
+            return new Unseen(high, low);
+        }
+    }
 }

@@ -49,7 +49,12 @@ public final class Limits {
     /** Sources that have a position, in all streams together. */
     public static final int SOURCES = 100_000;
 
-    /** Of line protocol: the newest bodies that a resend is known by. One counts once for each stream that it reaches. */
+    /** Of line protocol: a point is known until this many others have come, or the cluster has run for this long. */
+    public static final int REMEMBERED_POINTS = 2_000_000;
+
+    public static final long REMEMBERED_POINTS_MS = 3_600_000;
+
+    /** After that, a body's points for one stream are known only all together, for this many of the newest. */
     public static final int REMEMBERED_BODIES = 250_000;
 
     public static final int LINE_MEASUREMENTS = 1000;

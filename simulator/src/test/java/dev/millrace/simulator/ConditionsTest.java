@@ -10,6 +10,7 @@ import dev.millrace.records.ResultValues;
 import dev.millrace.records.encoding.RowsWriter;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.history.Row;
 import java.util.ArrayList;
@@ -22,15 +23,16 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Rival connectors copy one source into a stream, and senders repeat bodies, while nodes lose power. */
+/** Rival connectors copy one source into a stream, and senders repeat points, while nodes lose power. */
 class ConditionsTest {
     private static final int ROWS = 5000;
-    private static final int BODIES = 1000;
+    private static final int POINTS = 5000;
 
     private final Scene scene = new Scene(3, "SELECT id FROM s");
     private final List<Long> log = new ArrayList<>();
     private Random random;
     private int finished;
+    private int acknowledged;
     private long requests;
 
     @ParameterizedTest
@@ -44,11 +46,12 @@ class ConditionsTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
-    void aBodyCountsOnce(int seed) {
+    void aPointCountsOnceHoweverBodiesAreCut(int seed) {
         random = new Random(seed);
-        IntStream.range(0, 3).forEach(sender -> sendBody(0));
+        IntStream.range(0, 3).forEach(sender -> sendPoints(0));
         runWithPowerCutsUntil(() -> finished == 3);
-        assertThat(log).isEqualTo(LongStream.range(0, BODIES).boxed().toList());
+        assertThat(log).isEqualTo(LongStream.range(0, POINTS).boxed().toList());
+        assertThat(acknowledged).as("rows that replies said were taken").isBetween(1, POINTS);
     }
 
     private void resume() {
@@ -65,13 +68,24 @@ class ConditionsTest {
         send(from, to, new Condition.Move("source", position, "" + to), ack -> copyFrom("" + to), this::resume);
     }
 
-    private void sendBody(int body) {
-        if (body == BODIES) {
+    /** Each try is cut anew, and may begin with points that were acknowledged. */
+    private void sendPoints(int next) {
+        if (next == POINTS) {
             finished++;
             return;
         }
-        Condition unseen = new Condition.Unseen((long) body << 20, body);
-        send(body, body + 1, unseen, ack -> sendBody(body + 1), () -> sendBody(body));
+        int from = Math.max(0, next - random.nextInt(3));
+        int to = Math.min(POINTS, next + 1 + random.nextInt(9));
+        ByteWriter fingerprints = new ByteWriter();
+        for (int id = from; id < to; id++) {
+            Random ofPoint = new Random(id);
+            fingerprints.putLong(ofPoint.nextLong()).putLong(ofPoint.nextLong());
+        }
+        Consumer<Ack> goOn = ack -> {
+            acknowledged += ack.accepted();
+            sendPoints(to);
+        };
+        send(from, to, new Condition.Points(fingerprints.view()), goOn, () -> sendPoints(next));
     }
 
     private void send(int from, int to, Condition condition, Consumer<Ack> then, Runnable otherwise) {

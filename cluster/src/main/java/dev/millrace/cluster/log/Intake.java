@@ -15,6 +15,7 @@ import dev.millrace.records.Priority;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
+import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -145,7 +146,7 @@ final class Intake {
                     new Parcel(rows.bytes(), new Submission.Request(rows.rowCount(), number, digest, summary), ticket);
             return () -> {
                 ticket.stamps = stamps;
-                ticket.charge(rows.bytes().length() + (stamps == null ? 0 : stamps.bytes()));
+                ticket.charge(parcel.bytes() + (stamps == null ? 0 : stamps.bytes()));
                 packer.add(stream, parcel);
             };
         } catch (MillraceException badBody) {
@@ -187,11 +188,14 @@ final class Intake {
         }
 
         @Override
-        public void acknowledge(Ack ack, long watermark) {
+        public void acknowledge(Ack ack, long watermark, BitSet repeats) {
             unansweredBytes -= chargedBytes;
             answerMs += (environment.clock().steadyMs() - arrivedMs - answerMs) / 16;
             recordsEntered += ack.duplicate() ? 0 : ack.accepted();
-            reply.complete(stamps == null ? ack : ack.withLate(stamps.countLate(ack.acceptedAt(), watermark)));
+            reply.complete(
+                    stamps == null
+                            ? ack
+                            : ack.withLate(stamps.without(repeats).countLate(ack.acceptedAt(), watermark)));
         }
 
         @Override

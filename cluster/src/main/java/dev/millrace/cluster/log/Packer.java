@@ -18,6 +18,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -37,6 +38,8 @@ final class Packer {
     /** In tick time. It is well past the time that copying and submitting may take. */
     private static final long DEADLINE_MS = 15_000;
 
+    private static final BitSet NO_REPEATS = new BitSet(0);
+
     private static final class OpenBatch {
         final StreamInfo stream;
         final List<Parcel> parcels = new ArrayList<>();
@@ -48,14 +51,14 @@ final class Packer {
         }
 
         boolean hasRoomFor(Parcel parcel) {
-            return bytes + parcel.rows().length() <= BATCH_BYTES
+            return bytes + parcel.bytes() <= BATCH_BYTES
                     && rows + parcel.request().rowCount() <= BATCH_ROWS
                     && parcels.size() < BATCH_REQUESTS;
         }
 
         void add(Parcel parcel) {
             parcels.add(parcel);
-            bytes += parcel.rows().length();
+            bytes += parcel.bytes();
             rows += parcel.request().rowCount();
         }
 
@@ -140,7 +143,13 @@ final class Packer {
 
     private static void answer(List<Submission.Request> requests, List<Parcel.Answer> answers, Outcome outcome) {
         if (outcome instanceof Outcome.Logged logged) {
-            answerLogged(requests, answers, logged);
+            answerLogged(requests, answers, logged, NO_REPEATS);
+        } else if (outcome instanceof Outcome.Sifted sifted) {
+            BitSet repeats = new BitSet();
+            for (int pair = 0; pair < sifted.repeats().length; pair += 2) {
+                repeats.set(sifted.repeats()[pair], sifted.repeats()[pair + 1]);
+            }
+            answerLogged(requests, answers, sifted.logged(), repeats);
         } else if (outcome instanceof Outcome.Refused refused) {
             answers.forEach(answer -> answer.fail(refused.toException()));
         } else {
@@ -152,17 +161,21 @@ final class Packer {
     }
 
     private static void answerLogged(
-            List<Submission.Request> requests, List<Parcel.Answer> answers, Outcome.Logged logged) {
+            List<Submission.Request> requests, List<Parcel.Answer> answers, Outcome.Logged logged, BitSet repeats) {
         Deque<Outcome.LeftOut> exceptions = new ArrayDeque<>(logged.exceptions());
         long offset = logged.firstOffset();
+        int row = 0;
         for (int i = 0; i < requests.size(); i++) {
+            int rowCount = requests.get(i).rowCount();
             if (!exceptions.isEmpty() && exceptions.element().request() == i) {
                 answerLeftOut(answers.get(i), exceptions.remove());
             } else {
-                int rowCount = requests.get(i).rowCount();
-                answers.get(i).acknowledge(new Ack(rowCount, logged.acceptedAt(), offset, false), logged.watermark());
-                offset += rowCount;
+                BitSet own = repeats.isEmpty() ? NO_REPEATS : repeats.get(row, row + rowCount);
+                int taken = rowCount - own.cardinality();
+                answers.get(i).acknowledge(new Ack(taken, logged.acceptedAt(), offset, false), logged.watermark(), own);
+                offset += taken;
             }
+            row += rowCount;
         }
     }
 
@@ -172,7 +185,8 @@ final class Packer {
             answer.acknowledge(
                     new Ack(first.accepted(), first.acceptedAt(), first.firstOffset(), true)
                             .withPosition(first.position()),
-                    leftOut.watermark());
+                    leftOut.watermark(),
+                    NO_REPEATS);
         } else {
             answer.fail(Objects.requireNonNull(leftOut.refusal()).toException());
         }

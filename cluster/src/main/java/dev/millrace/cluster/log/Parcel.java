@@ -2,15 +2,28 @@ package dev.millrace.cluster.log;
 
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.records.Ack;
+import dev.millrace.records.Condition;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.wire.Bytes;
+import java.util.BitSet;
 
 /** One request's checked rows, with the way to answer it. */
 record Parcel(Bytes rows, Submission.Request request, Answer answer) {
+    /** What it takes on its way, in the batch and in the submission. */
+    int bytes() {
+        return rows.length()
+                + (request.number() != null && request.number().condition() instanceof Condition.Points points
+                        ? points.fingerprints().length()
+                        : 0);
+    }
+
     /** Exactly one of these is called, once. */
     interface Answer {
-        /** The watermark is the one that judged the rows. */
-        void acknowledge(Ack ack, long watermark);
+        /**
+         * @param watermark the one that judged the rows
+         * @param repeats the request's rows that were left out as points already taken
+         */
+        void acknowledge(Ack ack, long watermark, BitSet repeats);
 
         void fail(MillraceException error);
     }

@@ -9,11 +9,16 @@ import dev.millrace.records.Condition;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.ProducerNumber;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Decides which of a durable batch's requests go into the log. Repeats, and those whose condition fails, are left out. */
+/** Decides which of a durable batch's rows go into the log. Repeats, and requests whose condition fails, are left out. */
 final class BatchJudge {
+    /** The batch as the tick will name it, and what its entry node is told. */
+    record Verdict(TickBatch batch, Outcome outcome) {}
+
     private final ClusterView view;
     private final Registry registry;
     private final ProducerTable producers;
@@ -43,37 +48,53 @@ final class BatchJudge {
                 : null;
     }
 
-    /** Gives the batch as the tick will name it, and adds the requests that it leaves out to {@code exceptions}. */
-    TickBatch log(Submission.DurableBatch batch, long time, long firstOffset, List<Outcome.LeftOut> exceptions) {
+    Verdict log(Submission.DurableBatch batch, long time, long firstOffset) {
+        List<Outcome.LeftOut> exceptions = new ArrayList<>();
         IntArrayList skipped = new IntArrayList();
+        IntArrayList repeats = new IntArrayList();
         int row = 0;
         int counted = 0;
         long watermark = registry.watermarks().inForce(batch.streamId(), time - 1);
         for (int i = 0; i < batch.requests().size(); i++) {
             Submission.Request request = batch.requests().get(i);
-            Outcome.LeftOut exception = check(request, i, batch.streamId(), time, firstOffset + counted, watermark);
-            if (exception == null) {
-                counted += request.rowCount();
-                registry.watermarks().observe(batch.streamId(), request.stamps());
+            int taken = request.rowCount();
+            if (request.number() != null && request.number().condition() instanceof Condition.Points points) {
+                IntList known = conditions.sift(points, batch.streamId(), view.tickIndex());
+                for (int pair = 0; pair < known.size(); pair += 2) {
+                    IntList range = IntList.of(row + known.getInt(pair), row + known.getInt(pair + 1));
+                    taken -= range.getInt(1) - range.getInt(0);
+                    skipped.addAll(range);
+                    repeats.addAll(range);
+                }
             } else {
-                exceptions.add(exception);
-                if (request.rowCount() > 0) {
-                    skipped.add(row);
-                    skipped.add(row + request.rowCount());
+                Outcome.LeftOut exception = check(request, i, batch.streamId(), time, firstOffset + counted, watermark);
+                if (exception != null) {
+                    exceptions.add(exception);
+                    taken = 0;
+                    if (request.rowCount() > 0) {
+                        skipped.addAll(IntList.of(row, row + request.rowCount()));
+                    }
                 }
             }
+            if (taken > 0 && request.stamps() != null) {
+                registry.watermarks().observe(batch.streamId(), request.stamps().ofAtMost(taken));
+            }
+            counted += taken;
             row += request.rowCount();
         }
         int laneMask = counted == 0 ? 0 : registry.laneMask(batch.streamId());
-        return new TickBatch(
-                batch.id(),
-                batch.streamId(),
-                batch.holders(),
-                firstOffset,
-                counted,
-                skipped.toIntArray(),
-                laneMask,
-                watermark);
+        Outcome.Logged logged = new Outcome.Logged(time - 1, firstOffset, watermark, exceptions);
+        return new Verdict(
+                new TickBatch(
+                        batch.id(),
+                        batch.streamId(),
+                        batch.holders(),
+                        firstOffset,
+                        counted,
+                        skipped.toIntArray(),
+                        laneMask,
+                        watermark),
+                repeats.isEmpty() ? logged : new Outcome.Sifted(logged, repeats.toIntArray()));
     }
 
     private Outcome.@Nullable LeftOut check(

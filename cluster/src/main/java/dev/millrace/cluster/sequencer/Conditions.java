@@ -6,32 +6,58 @@ import dev.millrace.records.Ack;
 import dev.millrace.records.Condition;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
+import dev.millrace.records.wire.ByteReader;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** What the sequencer keeps to judge a {@link Condition}: the newest bodies' fingerprints, and each source's position. */
+/** What the sequencer keeps to judge a {@link Condition}: the newest fingerprints, and each source's position. */
 final class Conditions {
     record Position(int streamId, String source, String text) {}
 
     /** The halves of the fingerprints are oldest first. */
     record Saved(long[] highs, long[] lows, List<Position> positions) {}
 
-    /** From the high half to the low one, oldest first. */
+    private final RecentPoints points;
+
+    /** Of whole requests, which outlast those of their points. From the high half to the low one, oldest first. */
     private final Long2LongLinkedOpenHashMap fingerprints = new Long2LongLinkedOpenHashMap();
 
     private final Map<Integer, Map<String, String>> positionsByStream = new TreeMap<>();
     private int positionCount;
 
-    /** If the answer is {@link Lookup.New}, the request's rows must be taken, since this has noted that they were. */
+    Conditions(RecentPoints points) {
+        this.points = points;
+    }
+
+    /** Gives the rows that are repeats, as pairs of a first row and an end. The rest must be taken, since this has noted them. */
+    IntList sift(Condition.Points request, int streamId, long tickIndex) {
+        int rowCount = request.fingerprints().length() / Condition.Points.BYTES_EACH;
+        if (!noteIfUnseen(request.summed(), streamId)) {
+            return IntList.of(0, rowCount);
+        }
+        IntList repeats = new IntArrayList();
+        ByteReader in = new ByteReader(request.fingerprints());
+        for (int row = 0; row < rowCount; row++) {
+            if (!points.add(in.getLong() + streamId, in.getLong(), tickIndex)) {
+                if (repeats.isEmpty() || repeats.getInt(repeats.size() - 1) < row) {
+                    repeats.addAll(IntList.of(row, row));
+                }
+                repeats.set(repeats.size() - 1, row + 1);
+            }
+        }
+        return repeats;
+    }
+
+    /** Not for {@link Condition.Points}. If the answer is {@link Lookup.New}, the request's rows must be taken, since this has noted that they were. */
     Lookup judge(Condition condition, int streamId, long time, long nextOffset) {
         Ack noRows = new Ack(0, time - 1, nextOffset, true);
         if (condition instanceof Condition.Unseen body) {
-            return noteIfUnseen(body.high() + streamId, body.low())
-                    ? ProducerTable.NEW
-                    : new Lookup.Repeat(noRows, 0, null);
+            return noteIfUnseen(body, streamId) ? ProducerTable.NEW : new Lookup.Repeat(noRows, 0, null);
         } else if (condition instanceof Condition.Ask ask) {
             return new Lookup.Repeat(noRows.withPosition(positionOf(streamId, ask.source())), 0, null);
         }
@@ -61,9 +87,10 @@ final class Conditions {
         saved.positions().forEach(position -> put(position.streamId(), position.source(), position.text()));
     }
 
-    private boolean noteIfUnseen(long high, long low) {
-        boolean seen = fingerprints.containsKey(high) && fingerprints.get(high) == low;
-        fingerprints.putAndMoveToLast(high, low);
+    private boolean noteIfUnseen(Condition.Unseen request, int streamId) {
+        long high = request.high() + streamId;
+        boolean seen = fingerprints.containsKey(high) && fingerprints.get(high) == request.low();
+        fingerprints.putAndMoveToLast(high, request.low());
         if (fingerprints.size() > Limits.REMEMBERED_BODIES) {
             fingerprints.removeFirstLong();
         }

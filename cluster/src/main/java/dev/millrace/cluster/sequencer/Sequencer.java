@@ -13,7 +13,6 @@ import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.records.wire.Bytes;
-import dev.millrace.records.wire.Codec;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -30,7 +29,6 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's sequencer. As a voter it applies proposals, and as the leader it makes one for each tick. */
 public final class Sequencer implements Root {
-    private static final Codec<SequencerState.Saved> SNAPSHOTS = Codec.of(SequencerState.Saved.class);
     private static final int MOST_UNAPPLIED_PROPOSALS = 10;
     private static final int MOST_WAITING_ENVELOPES = 20_000;
     private static final long REVIEW_GAP_MS = 200;
@@ -252,12 +250,13 @@ public final class Sequencer implements Root {
         @Override
         public Supplier<Bytes> snapshot() {
             SequencerState.Saved saved = state.snapshot();
-            return () -> SNAPSHOTS.encode(saved);
+            return () -> SequencerState.Saved.CODEC.encode(saved);
         }
 
         @Override
         public void restore(Bytes snapshot) {
-            state.restore(snapshot.length() == 0 ? new SequencerState().snapshot() : SNAPSHOTS.decode(snapshot));
+            state.restore(
+                    snapshot.length() == 0 ? new SequencerState().snapshot() : SequencerState.Saved.decode(snapshot));
         }
     }
 }

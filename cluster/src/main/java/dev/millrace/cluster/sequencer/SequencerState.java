@@ -15,6 +15,10 @@ import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.records.wire.Codec;
 import dev.millrace.sql.Inquiry;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,12 +37,26 @@ final class SequencerState {
             Conditions.Saved conditions,
             Registry.Saved registry,
             TickKeeper.Saved ticks,
-            List<AuditEntry> audit) {}
+            List<AuditEntry> audit,
+            List<RecentPoints.SavedBlock> points) {
+        static final Codec<Saved> CODEC = Codec.of(Saved.class);
+
+        /** A snapshot of release 0.1.0 ends before so many lists. */
+        private static final int LATER_LISTS = 1;
+
+        /** A zero reads as an empty list, and is left over where the snapshot has the list. */
+        static Saved decode(Bytes snapshot) {
+            ByteWriter padded = new ByteWriter(snapshot.length() + LATER_LISTS).putRaw(snapshot);
+            return CODEC.read(new ByteReader(
+                    padded.putRaw(Bytes.of(new byte[LATER_LISTS])).view()));
+        }
+    }
 
     private final ClusterView view = new ClusterView();
     private final Origins origins = new Origins();
     private final ProducerTable producers = new ProducerTable();
-    private final Conditions conditions = new Conditions();
+    private final RecentPoints points = new RecentPoints();
+    private final Conditions conditions = new Conditions(points);
     private final Registry registry = new Registry(view);
     private final TickKeeper keeper = new TickKeeper();
     private final AuditLog audit = new AuditLog();
@@ -87,12 +105,10 @@ final class SequencerState {
                     && time <= batch.deadline()
                     && judge.outdated(batch) == null) {
                 long firstOffset = nextOffsets.computeIfAbsent(batch.streamId(), view::nextOffset);
-                List<Outcome.LeftOut> exceptions = new ArrayList<>();
-                TickBatch logged = judge.log(batch, time, firstOffset, exceptions);
-                batches.add(logged);
-                nextOffsets.put(batch.streamId(), firstOffset + logged.rowCount());
-                receipts.add(
-                        receipt(envelope, new Outcome.Logged(time - 1, firstOffset, logged.watermark(), exceptions)));
+                BatchJudge.Verdict verdict = judge.log(batch, time, firstOffset);
+                batches.add(verdict.batch());
+                nextOffsets.put(batch.streamId(), firstOffset + verdict.batch().rowCount());
+                receipts.add(receipt(envelope, verdict.outcome()));
             } else {
                 others.add(envelope);
             }
@@ -114,6 +130,7 @@ final class SequencerState {
         proposal.decisions().forEach(this::carryOut);
         registry.finishMoves(this::make);
         producers.forgetIdle(time, view.running());
+        points.forgetOld(view.tickIndex());
         Tick tick = new Tick(view.tickIndex(), time, batches, changes, receipts);
         keeper.add(tick);
         return tick;
@@ -127,7 +144,8 @@ final class SequencerState {
                 conditions.snapshot(),
                 registry.snapshot(),
                 keeper.snapshot(),
-                audit.snapshot());
+                audit.snapshot(),
+                points.snapshot());
     }
 
     void restore(Saved saved) {
@@ -138,6 +156,7 @@ final class SequencerState {
         registry.restore(saved.registry());
         keeper.restore(saved.ticks());
         audit.restore(saved.audit());
+        points.restore(saved.points());
     }
 
     private void noteOutOfStep(Decision.OutOfStep outOfStep, Gap span) {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What became of a {@link Submission}. Stored by position, so new kinds go last. */
 public sealed interface Outcome
-        permits Outcome.Refused, Outcome.Logged, Outcome.Done, Outcome.Unknown, Outcome.Defined {
+        permits Outcome.Refused, Outcome.Logged, Outcome.Done, Outcome.Unknown, Outcome.Defined, Outcome.Sifted {
     record Done() implements Outcome {}
 
     /** No receipt came in time, so it may or may not be applied. Never part of a tick. */
@@ -23,6 +23,13 @@ public sealed interface Outcome
 
     /** A batch is in the log. Its requests took offsets in turn, apart from the exceptions, which are in order. */
     record Logged(long acceptedAt, long firstOffset, long watermark, List<LeftOut> exceptions) implements Outcome {}
+
+    /**
+     * A batch is in the log without some points, which were repeats.
+     *
+     * @param repeats pairs of a first row and an end, counted in the batch
+     */
+    record Sifted(Logged logged, int[] repeats) implements Outcome {}
 
     record Defined(List<StatementResult> results) implements Outcome {}
 

@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.millrace.cluster.sequencer.ProducerTable.Lookup;
 import dev.millrace.records.Condition;
 import dev.millrace.records.Limits;
+import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ConditionsTest {
-    private Conditions conditions = new Conditions();
+    private final RecentPoints points = new RecentPoints();
+    private Conditions conditions = new Conditions(points);
 
     @Test
     void aPositionMovesOnlyFromWhereItIsAndLastsAsLongAsItsStream() {
@@ -52,6 +55,30 @@ class ConditionsTest {
         assertThat(isTaken(0, body(1))).as("the oldest made way").isTrue();
     }
 
+    @Test
+    void aPointIsARepeatInItsOwnStreamHoweverRequestsAreCut() {
+        assertThat(repeats(0, 1, 2, 2, 3)).containsExactly(2, 3);
+        assertThat(repeats(0, 1, 2, 4, 3, 5)).containsExactly(0, 2, 3, 4);
+        assertThat(repeats(1, 1, 2, 2, 3)).containsExactly(2, 3);
+    }
+
+    @Test
+    void pointsThatAreTooOldAreStillKnownAllTogether() {
+        assertThat(repeats(0, 1, 2, 4)).isEmpty();
+        points.forgetOld(RecentPoints.KEPT_TICKS + 1);
+        restart();
+        assertThat(repeats(0, 4, 2, 1)).containsExactly(0, 3);
+        assertThat(repeats(0, 1, 2)).isEmpty();
+    }
+
+    private List<Integer> repeats(int stream, long... numbers) {
+        ByteWriter out = new ByteWriter();
+        for (long number : numbers) {
+            out.putLong(number << 20).putLong(number);
+        }
+        return conditions.sift(new Condition.Points(out.view()), stream, 0);
+    }
+
     private static Condition body(long number) {
         return new Condition.Unseen(number << 20, number);
     }
@@ -59,7 +86,7 @@ class ConditionsTest {
     private void restart() {
         Codec<Conditions.Saved> codec = Codec.of(Conditions.Saved.class);
         Bytes saved = codec.encode(conditions.snapshot());
-        conditions = new Conditions();
+        conditions = new Conditions(points);
         conditions.restore(codec.decode(saved));
     }
 

@@ -50,6 +50,11 @@ public record StampSummary(List<Run> runs, int tailRows, long tailMedian) {
         return new StampSummary(runs, tail.length, median);
     }
 
+    /** For a request of which only so many rows count. The rest are repeats, and must not be witnesses twice. */
+    public StampSummary ofAtMost(int rows) {
+        return rows >= tailRows ? this : new StampSummary(runs, rows, tailMedian);
+    }
+
     Run largestRun() {
         return Collections.max(runs, Run.BY_WEIGHT);
     }

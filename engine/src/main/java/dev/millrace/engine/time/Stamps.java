@@ -7,6 +7,8 @@ import dev.millrace.records.Schema;
 import dev.millrace.records.Watermark;
 import dev.millrace.records.encoding.RowsReader;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.BitSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The measured times of one request's rows, kept from its parsing until its tick says which are late. */
@@ -41,6 +43,18 @@ public final class Stamps {
             }
         }
         return new Stamps(rule, stamps);
+    }
+
+    public Stamps without(BitSet rows) {
+        if (rows.isEmpty()) {
+            return this;
+        }
+        return new Stamps(
+                rule,
+                IntStream.range(0, stamps.length)
+                        .filter(row -> !rows.get(row))
+                        .mapToLong(row -> stamps[row])
+                        .toArray());
     }
 
     public long bytes() {

@@ -1,5 +1,6 @@
 package dev.millrace.records.text;
 
+import dev.millrace.records.Condition;
 import dev.millrace.records.EncodedRows;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
@@ -7,11 +8,15 @@ import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
 import dev.millrace.records.encoding.Utf8;
+import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
+import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,32 +27,53 @@ public final class LineProtocol {
     /** Stands for the stream of a point whose measurement names none. */
     public static final Name UNKNOWN = Name.unquoted("unknown");
 
+    private static final Pattern WHOLE_NUMBER = Pattern.compile("-?[0-9]+");
+
     public record Target(Name stream, Schema schema) {}
 
     /**
      * A body, sorted by stream. No entry is empty.
      *
      * @param rejected rows of {@link RejectedRows}, by the stream that they were meant for
-     * @param stamped whether the points carry their own times, so that the same body again says nothing new
+     * @param stamped whether every row of {@code rows} is from a point with its own time, so that a resend adds nothing
      */
-    public record Sorted(Map<Name, EncodedRows> rows, Map<Name, EncodedRows> rejected, boolean stamped) {}
+    public record Sorted(Map<Name, Part> rows, Map<Name, Part> rejected, boolean stamped) {}
+
+    /** @param points null if none of them has a stamp, and so none can be a repeat */
+    public record Part(EncodedRows rows, Condition.@Nullable Points points) {}
+
+    /** The rows for one stream, and their fingerprints. */
+    private static final class Pile<W> {
+        final W writer;
+        final ByteWriter fingerprints = new ByteWriter();
+        boolean someStamped;
+
+        Pile(W writer) {
+            this.writer = writer;
+        }
+
+        Part with(EncodedRows rows) {
+            return new Part(rows, someStamped ? new Condition.Points(fingerprints.view()) : null);
+        }
+    }
 
     private record Destination(
-            byte[] spelling, Name stream, @Nullable PointWriter writer) {}
+            byte[] spelling, Name stream, @Nullable Pile<PointWriter> pile) {}
 
     private final LineScanner line;
+    private final PointFingerprints fingerprints;
     private final boolean allUtf8;
     private final Map<String, Target> targets;
-    private final Map<Name, PointWriter> writers = new LinkedHashMap<>();
-    private final Map<Name, RejectedRows> rejected = new LinkedHashMap<>();
+    private final Map<Name, Pile<PointWriter>> taken = new LinkedHashMap<>();
+    private final Map<Name, Pile<RejectedRows>> rejected = new LinkedHashMap<>();
     private @Nullable Destination last;
     private long grownBytes;
-    private boolean someStamped;
     private boolean someUnstamped;
 
-    private LineProtocol(Bytes text, Map<String, Target> targets) {
+    private LineProtocol(Bytes text, Map<String, Target> targets, Precision precision, UUID delivery) {
         this.targets = targets;
         line = new LineScanner(text);
+        fingerprints = new PointFingerprints(line, precision, delivery);
         allUtf8 = Utf8.validLength(text) == text.length();
     }
 
@@ -77,15 +103,16 @@ public final class LineProtocol {
      * @param targets by measurement, for those that name a stream
      * @param nowMs the time of a point that has none
      * @param source what the rejected rows say they came from
+     * @param delivery unique to this arrival of the body, which makes its unstamped points unlike all others
      */
-    public static Sorted sort(Bytes body, Map<String, Target> targets, Precision precision, long nowMs, String source) {
-        LineProtocol reader = new LineProtocol(TextBody.withoutMark(body), targets);
+    public static Sorted sort(
+            Bytes body, Map<String, Target> targets, Precision precision, long nowMs, String source, UUID delivery) {
+        LineProtocol reader = new LineProtocol(TextBody.withoutMark(body), targets, precision, delivery);
         while (reader.line.nextPoint()) {
             Destination destination = reader.destination();
-            String fault = reader.readPoint(destination.writer(), precision, nowMs);
+            String fault = reader.readPoint(destination.pile(), precision, nowMs);
             if (fault != null) {
-                RejectedRows rows = reader.rejected.computeIfAbsent(destination.stream(), stream -> new RejectedRows());
-                reader.grownBytes += rows.add(source, fault, reader.line.point());
+                reader.reject(destination.stream(), source, fault);
             }
             checkSize(reader.grownBytes);
         }
@@ -101,43 +128,66 @@ public final class LineProtocol {
                     : new Destination(
                             spelling,
                             target.stream(),
-                            writers.computeIfAbsent(target.stream(), name -> new PointWriter(target.schema(), line)));
+                            taken.computeIfAbsent(
+                                    target.stream(), name -> new Pile<>(new PointWriter(target.schema(), line))));
         }
         return last;
     }
 
     /** Returns why the point was not taken, or null. */
-    private @Nullable String readPoint(@Nullable PointWriter writer, Precision precision, long nowMs) {
+    private @Nullable String readPoint(@Nullable Pile<PointWriter> pile, Precision precision, long nowMs) {
         String fault = line.readRest();
         if (fault != null) {
             return fault;
         }
-        someStamped |= !line.stamp.isEmpty();
-        someUnstamped |= line.stamp.isEmpty();
         if (!allUtf8 && Utf8.validLength(line.point()) < line.point().length()) {
             return "the text is not UTF-8";
         }
-        if (writer == null) {
+        if (pile == null) {
             return "there is no stream named " + TextBody.quote(line.name(line.measurement));
         }
         try {
-            int before = writer.encodedBytes();
-            writer.add(precision, nowMs);
-            grownBytes += writer.encodedBytes() - before;
-            return null;
+            int before = pile.writer.encodedBytes();
+            pile.writer.add(precision, nowMs);
+            grownBytes += pile.writer.encodedBytes() - before;
         } catch (MillraceException badValue) {
             return badValue.getMessage();
         }
+        if (line.stamp.isEmpty()) {
+            someUnstamped = true;
+            fingerprints.addUnstamped(pile.fingerprints);
+        } else {
+            pile.someStamped = true;
+            fingerprints.addStamped(pile.fingerprints);
+        }
+        return null;
+    }
+
+    private void reject(Name stream, String source, String fault) {
+        Pile<RejectedRows> pile = rejected.computeIfAbsent(stream, name -> new Pile<>(new RejectedRows()));
+        grownBytes += pile.writer.add(source, fault, line.point());
+        if (seemsStamped(line.point())) {
+            pile.someStamped = true;
+            fingerprints.addRejected(pile.fingerprints);
+        } else {
+            fingerprints.addUnstamped(pile.fingerprints);
+        }
+    }
+
+    /** Whether its last word is a whole number. The syntax before that may be too bad to say more. */
+    private static boolean seemsStamped(Bytes point) {
+        String text = new String(point.array(), point.offset(), point.length(), StandardCharsets.ISO_8859_1).strip();
+        return WHOLE_NUMBER.matcher(text.substring(text.lastIndexOf(' ') + 1)).matches();
     }
 
     private Sorted finish() {
-        Map<Name, EncodedRows> good = new LinkedHashMap<>();
-        writers.forEach((stream, writer) -> good.put(stream, writer.finish()));
-        good.values().removeIf(rows -> rows.rowCount() == 0);
-        good.values().forEach(rows -> checkSize(rows.bytes().length()));
-        Map<Name, EncodedRows> bad = new LinkedHashMap<>();
-        rejected.forEach((stream, rows) -> bad.put(stream, rows.finish()));
-        return new Sorted(good, bad, someStamped && !someUnstamped);
+        Map<Name, Part> good = new LinkedHashMap<>();
+        taken.forEach((stream, pile) -> good.put(stream, pile.with(pile.writer.finish())));
+        good.values().removeIf(part -> part.rows().rowCount() == 0);
+        good.values().forEach(part -> checkSize(part.rows().bytes().length()));
+        Map<Name, Part> bad = new LinkedHashMap<>();
+        rejected.forEach((stream, pile) -> bad.put(stream, pile.with(pile.writer.finish())));
+        return new Sorted(good, bad, !someUnstamped);
     }
 
     /** Clients split a body on this refusal, so it must come before any part has been sent to the log. */

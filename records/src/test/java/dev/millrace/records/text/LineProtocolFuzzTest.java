@@ -56,8 +56,14 @@ class LineProtocolFuzzTest {
         LineProtocol.Sorted sorted;
         try {
             sorted = LineProtocolTest.sort(input, Precision.NANOSECONDS);
-            sorted.rows().values().forEach(rows -> RowsChecker.check(LineProtocolTest.SCHEMA, rows.bytes()));
-            sorted.rejected().values().forEach(rows -> RowsChecker.check(RejectedRows.SCHEMA, rows.bytes()));
+            sorted.rows()
+                    .values()
+                    .forEach(part -> RowsChecker.check(
+                            LineProtocolTest.SCHEMA, part.rows().bytes()));
+            sorted.rejected()
+                    .values()
+                    .forEach(part ->
+                            RowsChecker.check(RejectedRows.SCHEMA, part.rows().bytes()));
         } catch (MillraceException wholeBody) {
             throw new AssertionError(wholeBody);
         }

@@ -21,6 +21,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -40,6 +42,7 @@ class LineProtocolTest {
     private static final Name M = Name.unquoted("m");
     private static final Name TABLE = Name.unquoted("a table");
     private static final long NOW = 99;
+    private static final AtomicLong DELIVERIES = new AtomicLong();
 
     @Test
     void valuesTakeTheirColumnsTypesAndLoseTheirEscapes() {
@@ -52,7 +55,7 @@ class LineProtocolTest {
                 m,ok=no id=17,ts="2027-01-31T00:00:00Z" 1
                 """);
 
-        assertThat(show(SCHEMA, sorted.rows().get(M)))
+        assertThat(show(SCHEMA, sorted.rows().get(M).rows()))
                 .containsExactly(
                         "7|15.0|a b,c=d\\e|1|2", "-5|3.0|two\nlines, \"é\" \\|null|-1", "17|null|null|0|1801353600000");
         assertThat(sorted.rejected()).isEmpty();
@@ -63,13 +66,13 @@ class LineProtocolTest {
     @CsvSource({"ns,7", "n,7", "us,7000", "u,7000", "ms,7000000", "s,7000000000", "m,420000000000", "h,25200000000000"})
     void stampsAreInThePrecisionsUnit(String precision, long millis) {
         Sorted sorted = sort("m id=1 7000000".getBytes(UTF_8), Precision.named(precision));
-        assertThat(show(SCHEMA, sorted.rows().get(M))).containsExactly("1|null|null|null|" + millis);
+        assertThat(show(SCHEMA, sorted.rows().get(M).rows())).containsExactly("1|null|null|null|" + millis);
     }
 
     @Test
-    void aPointWithNoStampGetsThePresentAndMakesItsBodyUnfitToRecognise() {
+    void aPointWithNoStampGetsThePresentAndMakesItsBodyUnsafeToResend() {
         Sorted sorted = sort("m id=1 0\nm id=2");
-        assertThat(show(SCHEMA, sorted.rows().get(M))).endsWith("2|null|null|null|" + NOW);
+        assertThat(show(SCHEMA, sorted.rows().get(M).rows())).endsWith("2|null|null|null|" + NOW);
         assertThat(sorted.stamped()).isFalse();
     }
 
@@ -95,8 +98,8 @@ class LineProtocolTest {
     void aBadPointIsSetAsideAndItsNeighboursGoIn(String bad, String reason) {
         Sorted sorted = sort("m id=1 0\n" + bad + "\nm id=2,note=\"z\" 0\n");
 
-        assertThat(show(SCHEMA, sorted.rows().get(M))).containsExactly("1|null|null|null|0", "2|null|z|null|0");
-        assertThat(show(RejectedRows.SCHEMA, sorted.rejected().get(M)))
+        assertThat(show(SCHEMA, sorted.rows().get(M).rows())).containsExactly("1|null|null|null|0", "2|null|z|null|0");
+        assertThat(show(RejectedRows.SCHEMA, sorted.rejected().get(M).rows()))
                 .singleElement()
                 .satisfies(row -> assertThat(row).contains(reason).endsWith("|" + bad));
     }
@@ -107,11 +110,13 @@ class LineProtocolTest {
                 "a\\ table id=1\na\\ table kw=1\nnope x=1\nm note=\"é\"\n".getBytes(ISO_8859_1), Precision.SECONDS);
 
         assertThat(sorted.rows().keySet()).containsExactly(TABLE);
-        assertThat(show(RejectedRows.SCHEMA, sorted.rejected().get(TABLE)))
+        assertThat(show(RejectedRows.SCHEMA, sorted.rejected().get(TABLE).rows()))
                 .containsExactly("test|no value for the key column id|a\\ table kw=1");
-        assertThat(show(RejectedRows.SCHEMA, sorted.rejected().get(LineProtocol.UNKNOWN)))
+        assertThat(show(
+                        RejectedRows.SCHEMA,
+                        sorted.rejected().get(LineProtocol.UNKNOWN).rows()))
                 .containsExactly("test|there is no stream named 'nope'|nope x=1");
-        assertThat(show(RejectedRows.SCHEMA, sorted.rejected().get(M)))
+        assertThat(show(RejectedRows.SCHEMA, sorted.rejected().get(M).rows()))
                 .containsExactly("test|the text is not UTF-8 (the content is in base64)|bSBub3RlPSLpIg==");
     }
 
@@ -134,7 +139,8 @@ class LineProtocolTest {
                 targets.put(name, new LineProtocol.Target(TABLE, Schema.ofTable(SCHEMA.columns(), false, List.of(0))));
             }
         }
-        return LineProtocol.sort(Bytes.of(body), targets, precision, NOW, "test");
+        return LineProtocol.sort(
+                Bytes.of(body), targets, precision, NOW, "test", new UUID(0, DELIVERIES.incrementAndGet()));
     }
 
     static List<String> show(Schema schema, EncodedRows rows) {

@@ -18,6 +18,7 @@ final class InfluxEndpoints {
     private static final int MOST_SHOWN_BYTES = 1000;
     private static final AsciiString ERROR = AsciiString.cached("X-Influxdb-Error");
     private static final AsciiString REJECTED_ROWS = AsciiString.cached("Rejected-Rows");
+    private static final AsciiString LATE_ROWS = AsciiString.cached("Late-Rows");
     private static final AsciiString VERSION = AsciiString.cached("X-Influxdb-Version");
     private static final Reply.Whole NO_CONTENT =
             new Reply.Whole(204, HttpHeaderValues.APPLICATION_JSON, new byte[0], Map.of());
@@ -30,7 +31,13 @@ final class InfluxEndpoints {
                 Limits.INGEST_BODY_BYTES,
                 body -> new LineWrite(request.node(), body, precision, request.thread())
                         .run()
-                        .thenApply(rejected -> rejected == 0 ? NO_CONTENT : NO_CONTENT.with(REJECTED_ROWS, rejected)));
+                        .thenApply(InfluxEndpoints::reply));
+    }
+
+    private static Reply reply(LineWrite.Written written) {
+        Reply.Whole reply =
+                written.rejectedRows() == 0 ? NO_CONTENT : NO_CONTENT.with(REJECTED_ROWS, written.rejectedRows());
+        return written.lateRows() == 0 ? reply : reply.with(LATE_ROWS, written.lateRows());
     }
 
     /** These clients cannot read the usual error document, but they show this header. */

@@ -3,39 +3,39 @@ package dev.millrace.server.http;
 import dev.millrace.cluster.access.Session;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.records.ColumnType;
-import dev.millrace.records.Condition;
-import dev.millrace.records.EncodedRows;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.LineProtocol;
+import dev.millrace.records.text.LineProtocol.Part;
 import dev.millrace.records.text.LineProtocol.Sorted;
 import dev.millrace.records.text.LineProtocol.Target;
 import dev.millrace.records.text.Precision;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.server.runtime.Pools;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One body of line protocol on its way to the log. It becomes one request for each stream that it names, and each carries
- * the body's fingerprint, so a resend adds only the parts that are missing.
+ * its points' fingerprints, so a resend adds only the points that are missing.
  */
 final class LineWrite {
+    /** The late rows are among those that this body added. */
+    record Written(int rejectedRows, int lateRows) {}
+
     private static final String SOURCE = "line protocol";
 
     /** A clock that is this near to the log's is not worth reading a body again for. */
@@ -54,6 +54,8 @@ final class LineWrite {
     private final Executor thread;
     private final long arrivedAt = System.currentTimeMillis();
     private final Map<String, StreamInfo> streams = new ConcurrentHashMap<>();
+    private final UUID delivery = UUID.randomUUID();
+    private final AtomicInteger lateRows = new AtomicInteger();
     private Set<String> measurements = Set.of();
     private volatile boolean partlyApplied;
 
@@ -64,8 +66,8 @@ final class LineWrite {
         thread = body.length() <= BYTES_ON_CONNECTION_THREAD ? connectionThread : READERS;
     }
 
-    /** Gives the number of rejected rows, once every row is saved. */
-    CompletableFuture<Integer> run() {
+    /** Completes once every row is saved. */
+    CompletableFuture<Written> run() {
         return CompletableFuture.runAsync(() -> measurements = LineProtocol.measurementsIn(body), thread)
                 .thenCompose(found -> lookUpStreams())
                 .thenApplyAsync(found -> sort(arrivedAt), thread)
@@ -89,7 +91,7 @@ final class LineWrite {
     private Sorted sort(long nowMs) {
         Map<String, Target> targets = new HashMap<>();
         streams.forEach((name, stream) -> targets.put(name, new Target(stream.name(), stream.schema())));
-        return LineProtocol.sort(body, targets, precision, nowMs, SOURCE);
+        return LineProtocol.sort(body, targets, precision, nowMs, SOURCE, delivery);
     }
 
     /**
@@ -113,68 +115,52 @@ final class LineWrite {
                         thread);
     }
 
-    /** The rejected rows go first. Otherwise a resend could find them good after an ALTER, in a part that counts as sent. */
-    private CompletableFuture<Integer> send(Sorted sorted) {
-        Condition.Unseen fingerprint = sorted.stamped() ? fingerprint() : null;
-        return all(sorted.rejected().entrySet().stream()
-                        .map(part -> sendRejected(part.getKey(), part.getValue(), fingerprint)))
-                .thenCompose(saved -> all(sorted.rows().entrySet().stream()
-                        .map(part -> sendPart(part.getKey(), part.getValue(), fingerprint))))
+    /** The rejected rows go first, so that a body whose bad points have nowhere to go is refused whole. */
+    private CompletableFuture<Written> send(Sorted sorted) {
+        return all(sorted.rejected().entrySet().stream().map(part -> sendRejected(part.getKey(), part.getValue())))
+                .thenCompose(saved ->
+                        all(sorted.rows().entrySet().stream().map(part -> sendPart(part.getKey(), part.getValue()))))
                 .handle((saved, failure) -> {
                     if (failure != null) {
                         throw explained(refusalIn(failure), sorted.stamped());
                     }
-                    return sorted.rejected().values().stream()
-                            .mapToInt(EncodedRows::rowCount)
+                    int rejected = sorted.rejected().values().stream()
+                            .mapToInt(part -> part.rows().rowCount())
                             .sum();
+                    return new Written(rejected, lateRows.get());
                 });
     }
 
-    private CompletableFuture<Void> sendRejected(
-            Name stream, EncodedRows rows, Condition.@Nullable Unseen fingerprint) {
+    private CompletableFuture<Void> sendRejected(Name stream, Part part) {
         StreamInfo known = streams.values().stream()
                 .filter(found -> found.name().equals(stream))
                 .findAny()
                 .orElse(null);
-        // Which rows are bad may differ on a resend, and then none may be taken for one that was already kept.
-        Condition.Unseen ofRows = fingerprint == null
-                ? null
-                : new Condition.Unseen(fingerprint.high() ^ ((long) rows.bytes().checksum() << 32), ~fingerprint.low());
         return node.rejectedOf(stream, known == null ? Limits.DEFAULT_RETENTION_MS : known.retentionMs())
-                .thenCompose(companion -> sendPart(companion.name(), rows, ofRows));
+                .thenCompose(companion -> sendPart(companion.name(), part));
     }
 
-    private CompletableFuture<Void> sendPart(Name stream, EncodedRows rows, Condition.@Nullable Unseen fingerprint) {
-        ProducerNumber number = fingerprint == null ? null : new ProducerNumber(SOURCE, 0, fingerprint);
-        return node.ingest(stream.key(), RecordFormat.BINARY, rows.bytes(), number)
-                .thenAccept(ack -> partlyApplied = true);
+    private CompletableFuture<Void> sendPart(Name stream, Part part) {
+        ProducerNumber number = part.points() == null ? null : new ProducerNumber(SOURCE, 0, part.points());
+        return node.ingest(stream.key(), RecordFormat.BINARY, part.rows().bytes(), number)
+                .thenAccept(ack -> {
+                    partlyApplied = true;
+                    lateRows.addAndGet(Objects.requireNonNullElse(ack.late(), 0));
+                });
     }
 
-    /** A 4xx says that nothing was applied, which is not so if another stream took its part. */
+    /**
+     * A 4xx says that nothing was applied, which is not so if another stream took its part. A 503 is retryable only if a
+     * resend can repeat nothing.
+     */
     private MillraceException explained(MillraceException refusal, boolean stamped) {
-        if (!partlyApplied) {
+        if (!partlyApplied && (stamped || refusal.code() != ErrorCode.UNAVAILABLE)) {
             return refusal;
         }
         return new MillraceException(
                 stamped ? ErrorCode.UNAVAILABLE : ErrorCode.OUTCOME_UNKNOWN,
-                "some streams took their rows, and another said: " + refusal.getMessage(),
+                (partlyApplied ? "some streams took their rows, and another said: " : "") + refusal.getMessage(),
                 refusal.retryAfterMs());
-    }
-
-    private Condition.Unseen fingerprint() {
-        MessageDigest digest = newSha256();
-        digest.update(precision.name().getBytes(StandardCharsets.UTF_8));
-        digest.update(body.asBuffer());
-        ByteBuffer hash = ByteBuffer.wrap(digest.digest());
-        return new Condition.Unseen(hash.getLong(), hash.getLong());
-    }
-
-    private static MessageDigest newSha256() {
-        try {
-            return MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("every Java has SHA-256", e);
-        }
     }
 
     private static CompletableFuture<Void> all(Stream<CompletableFuture<Void>> steps) {

@@ -1,0 +1,134 @@
+package dev.millrace.records.text;
+
+import com.dynatrace.hash4j.hashing.HashValue128;
+import com.dynatrace.hash4j.hashing.Hasher128;
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.millrace.records.text.LineScanner.Kind;
+import dev.millrace.records.text.LineScanner.Pair;
+import dev.millrace.records.text.LineScanner.Span;
+import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
+import java.nio.ByteBuffer;
+import java.util.UUID;
+
+/**
+ * Gives each point of a body 128 bits that say which point it is. They come from its text and not from its row, which
+ * lacks ignored tags and anything finer than a millisecond, and which changes with the schema.
+ *
+ * <p>The parts' hashes are summed, so their order means nothing. Voters store the result: a change to how it is made
+ * lets every retry across that upgrade count twice.
+ */
+final class PointFingerprints {
+    private static final Hasher128 MEASUREMENT = Hashing.xxh3_128(1);
+    private static final Hasher128 TAG = Hashing.xxh3_128(2);
+    private static final Hasher128 FIELD = Hashing.xxh3_128(3);
+    private static final Hasher128 TRUE_FIELD = Hashing.xxh3_128(4);
+    private static final Hasher128 FALSE_FIELD = Hashing.xxh3_128(5);
+    private static final Hasher128 STAMP = Hashing.xxh3_128(6);
+    private static final Hasher128 REJECTED = Hashing.xxh3_128(7);
+    private static final Hasher128 POINT = Hashing.xxh3_128(8);
+
+    private final LineScanner line;
+    private final UUID delivery;
+    private final int scale;
+    private final ByteBuffer summed = ByteBuffer.allocate(3 * Long.BYTES);
+    private long high;
+    private long low;
+    private long unstampedCount;
+
+    /** @param delivery unique to this arrival of the body */
+    PointFingerprints(LineScanner line, Precision precision, UUID delivery) {
+        this.line = line;
+        this.delivery = delivery;
+        // The power of ten of a unit in nanoseconds. Minutes and hours have none, and get scales that no stamp can
+        // reach.
+        scale = switch (precision) {
+            case NANOSECONDS -> 0;
+            case MICROSECONDS -> 3;
+            case MILLISECONDS -> 6;
+            case SECONDS -> 9;
+            case MINUTES -> 1 << 29;
+            case HOURS -> 1 << 30;
+        };
+    }
+
+    /** Of the point that was last read, which has a stamp and became a row. */
+    void addStamped(ByteWriter out) {
+        sum(MEASUREMENT, line.measurement.start, line.measurement.end);
+        for (int index = 0; index < line.pairCount(); index++) {
+            sum(line.pair(index));
+        }
+        int digitsEnd = beforeZeros(line.stamp);
+        sum(STAMP, line.stamp.start, digitsEnd);
+        finish(scale + line.stamp.end - digitsEnd, out);
+    }
+
+    /** A rejected point is known by its whole text, and so is never taken for the row that it may become later. */
+    void addRejected(ByteWriter out) {
+        Bytes text = line.point();
+        sum(REJECTED, text.offset(), text.offset() + text.length());
+        finish(scale, out);
+    }
+
+    /** It matches no other point, but the cluster can still pass this delivery on twice and count it once. */
+    void addUnstamped(ByteWriter out) {
+        high = delivery.getMostSignificantBits();
+        low = delivery.getLeastSignificantBits();
+        finish(unstampedCount++, out);
+    }
+
+    private void sum(Pair pair) {
+        Span value = pair.value;
+        if (pair.kind != Kind.BARE) {
+            // A string's opening quote is in the span, so "1" is not 1.
+            sum(pair.kind == Kind.TAG ? TAG : FIELD, pair.key.start, value.end);
+        } else if (spells(value, "true")) {
+            sum(TRUE_FIELD, pair.key.start, pair.key.end);
+        } else if (spells(value, "false")) {
+            sum(FALSE_FIELD, pair.key.start, pair.key.end);
+        } else {
+            sum(FIELD, pair.key.start, significantEnd(value));
+        }
+    }
+
+    private boolean spells(Span value, String word) {
+        return Character.toLowerCase((char) line.bytes[value.start]) == word.charAt(0)
+                && (value.end - value.start == 1 || line.name(value).equalsIgnoreCase(word));
+    }
+
+    /** Where 2.50 and 2.0 end once they are written as 2.5 and 2. */
+    private int significantEnd(Span number) {
+        int end = beforeZeros(number);
+        int at = end - 1;
+        while (at >= number.start && line.bytes[at] >= '0' && line.bytes[at] <= '9') {
+            at--;
+        }
+        if (at < number.start || line.bytes[at] != '.') {
+            return number.end;
+        }
+        return at == end - 1 ? at : end;
+    }
+
+    private int beforeZeros(Span span) {
+        int end = span.end;
+        while (end > span.start && line.bytes[end - 1] == '0') {
+            end--;
+        }
+        return end;
+    }
+
+    private void sum(Hasher128 hasher, int from, int to) {
+        HashValue128 hash = hasher.hashBytesTo128Bits(line.bytes, from, to - from);
+        high += hash.getMostSignificantBits();
+        low += hash.getLeastSignificantBits();
+    }
+
+    /** Hashes the sum again, so that the sum of a request's fingerprints tells which parts went with which. */
+    private void finish(long qualifier, ByteWriter out) {
+        summed.clear().putLong(high).putLong(low).putLong(qualifier);
+        HashValue128 hash = POINT.hashBytesTo128Bits(summed.array());
+        out.putLong(hash.getMostSignificantBits()).putLong(hash.getLeastSignificantBits());
+        high = 0;
+        low = 0;
+    }
+}
