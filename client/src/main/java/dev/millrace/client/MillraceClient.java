@@ -163,7 +163,15 @@ public final class MillraceClient implements AutoCloseable {
 
     private Bytes write(Request request) {
         route.dispatcher().checkMayBlock();
-        return Transport.await(statements().send(request));
+        try {
+            return Transport.await(statements().send(request));
+        } catch (MillraceException refusal) {
+            if (!statements().foundNoRoom(refusal)) {
+                throw refusal;
+            }
+            // Without a number it needs no room, and is sent at most once.
+            return Transport.await(Transport.read(route, request, policy));
+        }
     }
 
     /** Made on first use, since drawing a random id slows the start of a command that only reads. */

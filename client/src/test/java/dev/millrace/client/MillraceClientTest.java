@@ -32,6 +32,24 @@ class MillraceClientTest {
     }
 
     @Test
+    void statementsThatFindNoRoomForTheirNumberGoWithoutOneAndAtMostOnce() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(2)) {
+            CompletableFuture<List<StatementResult>> results =
+                    CompletableFuture.supplyAsync(() -> cluster.client.sql("DROP QUERY q"));
+            Received received = cluster.next();
+            // A slow machine may have hedged the numbered request.
+            for (; received.header("Producer-Id") != null; received = cluster.next()) {
+                received.reply(
+                        413,
+                        Received.error(ErrorCode.LIMIT_EXCEEDED).replace("as told", received.header("Producer-Id")));
+            }
+            received.exchange().close();
+
+            assertThatThrownBy(results::join).hasMessageContaining("it may have been applied");
+        }
+    }
+
+    @Test
     void theLogIsReadOnFromWhereANodeLeftOff() throws Exception {
         try (FakeCluster cluster = new FakeCluster(2)) {
             List<String> records = new CopyOnWriteArrayList<>();

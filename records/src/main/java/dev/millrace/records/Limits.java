@@ -45,6 +45,10 @@ public final class Limits {
     public static final int QUERIES = 200_000;
     public static final int PRODUCERS = 200_000;
     public static final int PRODUCERS_PER_USER = 100_000;
+
+    /** Room past both limits that only statements may take, so that producers of records cannot keep a DROP out. */
+    public static final int MORE_PRODUCERS_OF_STATEMENTS = 50_000;
+
     public static final int REMEMBERED_SEQUENCES = 64;
     /** Sources that have a position, in all streams together. */
     public static final int SOURCES = 100_000;

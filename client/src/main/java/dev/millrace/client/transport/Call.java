@@ -53,10 +53,14 @@ final class Call {
         }
         if (remainingMs() <= 0) {
             giveUp("gave up after " + policy.timeoutMs() + " ms: " + lastProblem);
+        } else if (mayBeApplied && !request.isRepeatable()) {
+            giveUp("it may have been applied, and has no number to be sent again under: " + lastProblem);
         } else if (open.isEmpty()) {
             sendTo(route.next(tried));
-        } else {
+        } else if (request.isRepeatable()) {
             considerHedge();
+        } else {
+            wakeIn(remainingMs());
         }
     }
 
@@ -101,7 +105,8 @@ final class Call {
         } else if (refusal.isBackpressure()) {
             onBackpressure(refusal.error());
         } else {
-            mayBeApplied = true;
+            // A node calls a request with no number retryable only if it applied nothing.
+            mayBeApplied |= request.number() != null;
             node.onFailedToServe();
             wakeIn(Dispatcher.backoffMs(failures++));
         }
@@ -136,7 +141,7 @@ final class Call {
     }
 
     private void giveUp(String message) {
-        boolean unknown = request.number() != null && (mayBeApplied || !open.isEmpty());
+        boolean unknown = request.contentType() != null && (mayBeApplied || !open.isEmpty());
         fail(new MillraceException(unknown ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE, message));
     }
 

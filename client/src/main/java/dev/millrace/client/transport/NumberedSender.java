@@ -1,5 +1,7 @@
 package dev.millrace.client.transport;
 
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayDeque;
@@ -44,6 +46,12 @@ public final class NumberedSender {
             advance();
         });
         return reply;
+    }
+
+    /** Whether the cluster refused a request only because it has no room to remember this producer. */
+    public boolean foundNoRoom(MillraceException refusal) {
+        return refusal.code() == ErrorCode.LIMIT_EXCEEDED
+                && String.valueOf(refusal.getMessage()).contains(producerId);
     }
 
     private void advance() {

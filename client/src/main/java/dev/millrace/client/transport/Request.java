@@ -13,7 +13,7 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
-/** An HTTP request that is safe to send any number of times. It is a GET if it has no content type. */
+/** An HTTP request. It is a GET if it has no content type. */
 public record Request(
         String path,
         @Nullable String contentType,
@@ -37,6 +37,11 @@ public record Request(
 
     public static String pathPart(String name) {
         return URLEncoder.encode(name, StandardCharsets.UTF_8).replace("+", "%20");
+    }
+
+    /** Whether it is safe to send any number of times. */
+    boolean isRepeatable() {
+        return contentType == null || number != null;
     }
 
     Request numbered(ProducerNumber producerNumber) {

@@ -60,9 +60,14 @@ final class ProducerTable {
     private final Map<String, Integer> countsByUser = new HashMap<>();
 
     Lookup lookUp(ProducerNumber number, long digest, long time) {
+        return lookUp(number, digest, time, 0);
+    }
+
+    /** @param extraRoom how far past the limits a new producer is let in */
+    Lookup lookUp(ProducerNumber number, long digest, long time, int extraRoom) {
         Producer producer = producers.get(number.producerId());
         if (producer == null) {
-            return roomFor(number);
+            return roomFor(number, extraRoom);
         }
         producer.lastRequestAt = time;
         long[] entries = producer.entries;
@@ -140,15 +145,19 @@ final class ProducerTable {
     }
 
     /** A user has a limit of its own, so that it cannot leave the others no room. */
-    private Lookup roomFor(ProducerNumber number) {
+    private Lookup roomFor(ProducerNumber number, int extraRoom) {
+        int most = Limits.PRODUCERS + extraRoom;
+        int mostOfUser = Limits.PRODUCERS_PER_USER + extraRoom;
         String user = ProducerNumber.userOf(number.producerId());
-        boolean userIsFull = !user.isEmpty() && countsByUser.getOrDefault(user, 0) >= Limits.PRODUCERS_PER_USER;
-        if (!userIsFull && producers.size() < Limits.PRODUCERS) {
+        boolean userIsFull = !user.isEmpty() && countsByUser.getOrDefault(user, 0) >= mostOfUser;
+        if (!userIsFull && producers.size() < most) {
             return NEW;
         }
-        String limit =
-                userIsFull ? Limits.PRODUCERS_PER_USER + " producers for one user" : Limits.PRODUCERS + " producers";
-        return refusal(ErrorCode.LIMIT_EXCEEDED, number, "is past the limit of " + limit + " in 25 hours");
+        String limit = userIsFull ? mostOfUser + " producers for one user" : most + " producers";
+        return refusal(
+                ErrorCode.LIMIT_EXCEEDED,
+                number,
+                "is past the limit of " + limit + " in 25 hours; a request with no Producer-Id needs no room");
     }
 
     private void count(String producerId, int step) {

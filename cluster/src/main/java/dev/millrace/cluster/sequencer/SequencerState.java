@@ -14,6 +14,7 @@ import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.records.ErrorCode;
+import dev.millrace.records.Limits;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
@@ -203,7 +204,9 @@ final class SequencerState {
     private Outcome define(Submission.Definitions request) {
         ProducerNumber number = request.number();
         if (number != null) {
-            ProducerTable.Lookup lookup = producers.lookUp(number, request.digest(), view.time());
+            // What release 0.1.0 refused must be refused again when its log is replayed.
+            int extraRoom = view.rulesChangedAt() == RuleChange.NOT_YET ? 0 : Limits.MORE_PRODUCERS_OF_STATEMENTS;
+            ProducerTable.Lookup lookup = producers.lookUp(number, request.digest(), view.time(), extraRoom);
             if (lookup instanceof ProducerTable.Lookup.Repeat repeat) {
                 return repeat.definitions() != null
                         ? repeat.definitions()

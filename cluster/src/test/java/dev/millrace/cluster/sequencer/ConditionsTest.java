@@ -72,11 +72,15 @@ class ConditionsTest {
     }
 
     private List<Integer> repeats(int stream, long... numbers) {
+        return conditions.sift(pointsOf(numbers), stream, 0);
+    }
+
+    static Condition.Points pointsOf(long... numbers) {
         ByteWriter out = new ByteWriter();
         for (long number : numbers) {
             out.putLong(number << 20).putLong(number);
         }
-        return conditions.sift(new Condition.Points(out.view()), stream, 0);
+        return new Condition.Points(out.view());
     }
 
     private static Condition body(long number) {

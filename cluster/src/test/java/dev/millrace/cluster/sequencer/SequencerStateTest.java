@@ -15,6 +15,7 @@ import dev.millrace.engine.Lane;
 import dev.millrace.records.Column;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ErrorCode;
+import dev.millrace.records.Limits;
 import dev.millrace.records.Name;
 import dev.millrace.records.Priority;
 import dev.millrace.records.ProducerNumber;
@@ -145,6 +146,48 @@ class SequencerStateTest {
                 .isPositive()
                 .isEqualTo(state.view().catalog().forgottenThrough(name));
         assertThat(snapshots.encode(copy.snapshot())).isEqualTo(snapshots.encode(state.snapshot()));
+    }
+
+    @Test
+    void statementsStillHaveRoomOnceRecordsHaveFilledTheProducerTable() {
+        List<Submission.Request> requests = LongStream.rangeClosed(0, Limits.PRODUCERS)
+                .mapToObj(id -> new Submission.Request(1, new ProducerNumber("p" + id, 0), 0))
+                .toList();
+        Outcome filled =
+                submit(new Submission.DurableBatch(new BatchId(1, 0), 0, 0, new int[] {0}, requests, Long.MAX_VALUE));
+        assertThat(((Outcome.Logged) filled).exceptions())
+                .extracting(Outcome.LeftOut::request)
+                .containsExactly(Limits.PRODUCERS);
+        define(query("q", "one"));
+        Submission drop =
+                new Submission.Definitions(Caller.ANYONE, List.of(drop("q")), new ProducerNumber("sql", 0), 0);
+        assertRefused(submit(drop), ErrorCode.LIMIT_EXCEEDED);
+
+        decide(new Decision.ChangeRules());
+        Outcome dropped = submit(drop);
+        define(query("q", "two"));
+        assertThat(submit(drop))
+                .as("a repeat leaves the new query alone")
+                .isInstanceOf(Outcome.Defined.class)
+                .isEqualTo(dropped);
+    }
+
+    @Test
+    void aSnapshotKnowsThePointsThatWereTaken() {
+        submit(points(1, 2));
+        state.restore(SequencerState.Saved.decode(SequencerState.Saved.CODEC.encode(state.snapshot())));
+
+        TickBatch batch =
+                state.apply(proposal(envelope(points(3, 2, 4)))).batches().get(0);
+        assertThat(batch.skipped()).containsExactly(1, 2);
+        assertThat(state.view().nextOffset(0)).isEqualTo(4);
+    }
+
+    private Submission points(long... numbers) {
+        Submission.Request request =
+                new Submission.Request(numbers.length, new ProducerNumber("p", 0, ConditionsTest.pointsOf(numbers)), 0);
+        return new Submission.DurableBatch(
+                new BatchId(1, envelopesMade), 0, 0, new int[] {0}, List.of(request), Long.MAX_VALUE);
     }
 
     private Proposal randomProposal(Random random, int step) {
