@@ -15,6 +15,7 @@ import dev.millrace.records.wire.Bytes;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -67,9 +68,10 @@ class EpochUnitsTest {
                 Map.of("s", new LineProtocol.Target(STREAM, SCHEMA)),
                 Precision.named(precision),
                 0,
-                "test");
-        assertThat(times(sorted.rows().get(STREAM))).containsExactly(1801384200000L);
-        assertThat(new String(sorted.rejected().get(STREAM).bytes().toArray(), StandardCharsets.UTF_8))
+                "test",
+                new UUID(0, 0));
+        assertThat(times(sorted.rows().get(STREAM).rows())).containsExactly(1801384200000L);
+        assertThat(new String(sorted.rejected().get(STREAM).rows().bytes().toArray(), StandardCharsets.UTF_8))
                 .contains(reason);
     }
 
