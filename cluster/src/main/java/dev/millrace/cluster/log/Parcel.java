@@ -20,6 +20,8 @@ record Parcel(Bytes rows, Submission.Request request, Answer answer) {
     /** Exactly one of these is called, once. */
     interface Answer {
         /**
+         * The request is in the log, now or from before.
+         *
          * @param watermark the one that judged the rows
          * @param repeats the request's rows that were left out as points already taken
          */
