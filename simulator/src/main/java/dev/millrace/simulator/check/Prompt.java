@@ -21,8 +21,7 @@ final class Prompt implements Promise {
         List<Delay> delays = new ArrayList<>();
         for (Session session : history.sessions) {
             for (Session.Heard heard : session.lines) {
-                if (!session.slow
-                        && heard.line() instanceof ResultLine.Window window
+                if (heard.line() instanceof ResultLine.Window window
                         && window.end() > Math.max(history.calmFrom, session.askedAt)) {
                     delays.add(
                             new Delay(heard.at() - window.end(), window.query().shard(), window.end(), session));

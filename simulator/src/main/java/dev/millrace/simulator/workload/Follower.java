@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** A subscriber. Whenever its connection ends, and sometimes on a whim, it resumes on another node. */
 public final class Follower {
     private static final long WATCH_GAP_MS = 100;
+    private static final long DOZE_MS = 20;
 
     /** Where it begins, and how it reads. */
     public record Habits(
@@ -126,9 +127,21 @@ public final class Follower {
             }
             unread++;
             boolean dawdles = habits.slow() && history.calmFrom == Long.MAX_VALUE && dice.chance(0.2);
-            world.after(dawdles ? dice.anyScale(20, 6000) : 0, () -> {
+            readAfter(dawdles ? dice.anyScale(20, 6000) : 0, () -> {
                 unread--;
                 sent.run();
+            });
+        }
+
+        /** A slow reader wakes when all is calm, and from then on is owed results as promptly as any other. */
+        private void readAfter(long delayMs, Runnable read) {
+            long stepMs = Math.min(delayMs, DOZE_MS);
+            world.after(stepMs, () -> {
+                if (stepMs == delayMs || history.calmFrom != Long.MAX_VALUE) {
+                    read.run();
+                } else {
+                    readAfter(delayMs - stepMs, read);
+                }
             });
         }
 
