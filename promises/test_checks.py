@@ -111,6 +111,19 @@ def _lines(*numbers):
     return _set("subscription", 0, lines=[[1100, number] for number in numbers])
 
 
+def _progress_at(times):
+    return _set("subscription", 0, lines=[[time, 3] for time in times])
+
+
+def _tail_gives_up(printed):
+    return _adding("tail", sent=1000, got=2000, code=3, printed=printed, complaints="no node could be reached")
+
+
+def _replaced(handover):
+    """Query q may hand over at 2000, and then every 500 ms."""
+    return _adding("replacement", name="q", template="ranked", stream="s", starts_at=1600, done=6000, handover=handover)
+
+
 def _log_gets(*entry):
     return lambda events: events["log"][0].records.append(list(entry))
 
@@ -189,7 +202,12 @@ FORGERIES = [
     ("revoked_tokens_stay_revoked", _wrong_probe("revoked_tokens")),
     ("each_change_is_audited_once", lambda events: events["audit"][0].entries.pop()),
     ("each_change_is_audited_once", lambda events: events["audit"][0].entries[2].update(number=3)),
-    ("tail_keeps_trying", _adding("tail", code=3, printed=1, complaints="no node could be reached")),
+    ("tail_keeps_trying", _tail_gives_up(printed=0)),
+    ("tail_keeps_trying", _all(_outage(1000, 2000), _tail_gives_up(printed=1))),
+    ("progress_comes_about_every_100_ms", _progress_at(20 * beat + 5000 * (beat > 30) for beat in range(60))),
+    ("handovers_come_when_due", _replaced(handover=1000)),
+    ("handovers_come_when_due", _all(_adding("clock", sent=2004, got=2006, time=2005), _replaced(handover=2500))),
+    ("handovers_come_when_due", _all(_outage(1300, 5000), _replaced(handover=3000))),
     ("progress_comes_about_every_100_ms", _set("subscription", 0, lines=[[20 * beat, 3] for beat in range(60)])),
     ("everything_finishes", _set("run", 0, urls=["n", "silent"])),
 ]
@@ -218,6 +236,11 @@ class ChecksTest(unittest.TestCase):
             vars(events["attempt"][4]).update(status=429, sent=2999, got=3000)
             events["clock"] = [SimpleNamespace(sent=3000 + n, got=3001 + n, time=time) for n, time in enumerate(times)]
             self.assertEqual("a_cut_off_node_says_so" not in violated(events), excused)
+
+    def test_an_outage_excuses_tail_and_a_later_handover(self):
+        events = sound_history()
+        _all(_outage(1000, 5000), _tail_gives_up(printed=0), _replaced(handover=5000))(events)
+        self.assertFalse({"tail_keeps_trying", "handovers_come_when_due"} & violated(events))
 
     def test_every_check_has_a_forgery(self):
         self.assertEqual({check for check, _ in FORGERIES}, {check.__name__ for check in CHECKS})

@@ -3,6 +3,7 @@
 import math
 from itertools import pairwise
 
+from ..queries import QUERIES
 from .evidence import describe, unless
 
 
@@ -29,6 +30,23 @@ def a_new_life_follows_the_old(evidence):
     for lives in evidence.lives.values():
         for old, new in pairwise(lives):
             yield unless(old.starts_at < new.starts_at and old.ends_at <= new.starts_at, lambda: f"{new} follows {old}")
+
+
+def handovers_come_when_due(evidence):
+    """At the first tick at which both have just ended a window, and the new one's next is whole."""
+    templates = {name: lives[0].template for name, lives in evidence.lives.items()}
+    for new in evidence.events["replacement"]:
+        leaving, coming = QUERIES[templates[new.name]], QUERIES[new.template]
+        templates[new.name] = new.template
+        step, reach = math.lcm(leaving.slide, coming.slide), min(leaving.slide, coming.slide)
+        earliest = new.starts_at + coming.size - coming.slide
+        possible = []
+        for time in range(earliest + -earliest % step, new.done + 1, step):
+            if not any(start < time and time + reach <= end for start, end in evidence.ticks.stopped):
+                possible.append(time)
+            if evidence.ticks.any_in(time, time + reach):
+                break
+        yield unless(new.handover in possible, lambda: f"{new.name} took over at {new.handover}, not in {possible}")
 
 
 def no_404_after_create(evidence):
@@ -69,6 +87,7 @@ CHECKS = [
     queries_see_later_records,
     drops_come_after_earlier_records,
     a_new_life_follows_the_old,
+    handovers_come_when_due,
     no_404_after_create,
     repeats_get_the_first_result,
     names_in_use_get_409,

@@ -3,7 +3,7 @@
 import math
 from bisect import bisect_right
 from collections import defaultdict
-from itertools import groupby, pairwise
+from itertools import groupby
 
 from .. import serial
 from ..alarms import ALARMS
@@ -33,48 +33,13 @@ class Expectations:
             return serial.windows(QUERIES[first.template], self._seen_by(first), 0, self._replay_watermark, 0)
         replacements = [event for event in self._evidence.events["replacement"] if event.name == name]
         lines = {}
-        for life, after, through in self._reigns([first, *replacements]) if replacements else _spans(lives):
-            lines |= self._windows(life, after, through)
+        for life, after, through in _reigns([first, *replacements]) if replacements else _spans(lives):
+            lines |= serial.windows(QUERIES[life.template], self._seen_by(life), after, through, life.starts_at)
         return lines
-
-    def _windows(self, life, after, through):
-        return serial.windows(QUERIES[life.template], self._seen_by(life), after, through, life.starts_at)
 
     def _seen_by(self, life):
         ends_at = getattr(life, "ends_at", math.inf)
         return [row for row in self.rows[life.stream] if life.starts_at <= row["accepted_at"] < ends_at]
-
-    def _reigns(self, definitions):
-        after = 0
-        for old, new in pairwise(definitions):
-            handover = self._handover(old, new)
-            yield old, after, handover
-            after = handover
-        yield definitions[-1], after, math.inf
-
-    def _handover(self, old, new):
-        """The first time at which both have just ended a window, and the new one's next is whole.
-
-        An outage may hide such a time. Of those up to the first that a known tick saw, this takes the one that best fits
-        the windows that came.
-        """
-        leaving, coming = QUERIES[old.template], QUERIES[new.template]
-        step = math.lcm(leaving.slide, coming.slide)
-        earliest = new.starts_at + coming.size - coming.slide
-        times = [earliest + -earliest % step]
-        while times[-1] < new.done and not self._evidence.ticks.any_in(
-            times[-1], times[-1] + min(leaving.slide, coming.slide)
-        ):
-            times.append(times[-1] + step)
-        if len(times) == 1:
-            return times[0]
-        told = {(line["window_end"], *line["rows"][0]) for line in self._told[new.name]}
-
-        def misfits(time):
-            lines = self._windows(old, times[0], time) | self._windows(new, time, times[-1])
-            return len(told ^ {(end, *line["rows"][0]) for end, line in lines.items()})
-
-        return min(times, key=misfits)
 
     def _rows_of(self, stream):
         for offset, accepted_at, request, row_no, _ in self._evidence.logs.get(stream, []):
@@ -104,6 +69,12 @@ class Expectations:
 
 def _is_late(row, watermark):
     return row["seen"] is None or not watermark <= row["seen"] <= row["accepted_at"] + MAX_AHEAD_MS
+
+
+def _reigns(definitions):
+    """Gives each definition with the range of its windows' ends. `handovers_come_when_due` judges those times."""
+    handovers = [0, *(replacement.handover for replacement in definitions[1:]), math.inf]
+    return zip(definitions, handovers, handovers[1:])
 
 
 def _spans(lives):

@@ -7,11 +7,16 @@ from .evidence import describe, unless
 _QUIET_MS = 1500
 _CUT_OFF_MS = 2000 + 2000
 _PULSE_MS = 500
+_COULD_NOT_REACH = 3
+
+
+def _pulses(evidence, start, end):
+    return [p for p in evidence.events["pulse"] if p.got >= start and p.sent <= end]
 
 
 def _was_responsive(evidence, node, start, end):
     """Whether the node promptly answered every pulse in that time, so that it was neither paused nor dead."""
-    pulses = [p for p in evidence.events["pulse"] if p.node == node and p.got >= start and p.sent <= end]
+    pulses = [p for p in _pulses(evidence, start, end) if p.node == node]
     return len(pulses) >= 3 and all(p.status and p.got - p.sent < _PULSE_MS for p in pulses)
 
 
@@ -28,14 +33,12 @@ def progress_keeps_coming(evidence):
 
 
 def progress_comes_about_every_100_ms(evidence):
-    """Stalls raise the mean gap, and a busy reader takes lines in bursts, which lowers the median."""
     for subscription in _steady(evidence):
         times = [time for time, line in evidence.lines_of(subscription) if "progress" in line]
         gaps = sorted(later - earlier for earlier, later in pairwise(times))
         if len(gaps) >= 50:
-            median, mean = gaps[len(gaps) // 2], sum(gaps) // len(gaps)
-            kept = 50 <= mean and median <= 200
-            yield unless(kept, lambda: f"{describe(subscription)} had gaps of median {median} and mean {mean} ms")
+            median = gaps[len(gaps) // 2]
+            yield unless(50 <= median <= 200, lambda: f"{describe(subscription)} had a median gap of {median} ms")
 
 
 def _standstills(evidence, subscription):
@@ -70,9 +73,11 @@ def a_cut_off_node_says_so(evidence):
 
 
 def tail_keeps_trying(evidence):
-    """Once any node has answered. Until then it takes its URLs to be wrong."""
+    """It takes its URLs to be wrong if none has ever answered. The pulses must bear that out."""
     for tail in evidence.events["tail"]:
-        kept = tail.code < 0 or not tail.printed and "no node could be reached" in tail.complaints
+        silent = {p.node for p in _pulses(evidence, tail.sent, tail.got) if not p.status}
+        never_answered = not tail.printed and silent == set(evidence.run.urls)
+        kept = tail.code < 0 or tail.code == _COULD_NOT_REACH and never_answered
         yield unless(kept, lambda: f"tail exited with {tail.code}: {tail.complaints}")
 
 

@@ -1,39 +1,45 @@
 """Subscribers, readers of the log, and a pulse that tells whether a node answers at all."""
 
 import json
+from concurrent.futures import ProcessPoolExecutor
 from dataclasses import asdict
+from multiprocessing import get_context
 
 from .. import api, workload
 
 SILENCE_S = 3
 
 
-def follow(run, url, cursors, purpose, seconds, until=None):
-    """Subscribes for that long, or until progress reaches `until`. Moves `cursors` on, and says if it got there."""
-    asked = dict(cursors)
-    seen = []
-    progress = 0
+def _listen(url, cursors, seconds, until):
+    """Does nothing but note when each line comes."""
+    heard = []
     with api.subscribe(url, cursors, SILENCE_S) as lines:
         error = None if lines.status == 200 else lines.whole().error
         for text in lines if lines.status == 200 else ():
-            number, line = run.recorder.intern(text)
-            seen.append((api.now(), number))
-            progress = line.get("progress", progress)
-            _advance(cursors, line)
-            if api.now() > lines.sent + seconds * 1000 or until is not None and progress >= until:
+            heard.append((api.now(), text))
+            if api.now() > lines.sent + seconds * 1000 or until and json.loads(text).get("progress", 0) >= until:
                 break
-        run.recorder.write(
-            "subscription",
-            node=url,
-            purpose=purpose,
-            cursors=asked,
-            sent=lines.sent,
-            got=api.now(),
-            status=lines.status,
-            error=error,
-            lines=seen,
-            ending=lines.ending,
-        )
+        return heard, dict(sent=lines.sent, got=api.now(), status=lines.status, error=error, ending=lines.ending)
+
+
+def _listen_apart(*arguments):
+    """In a process of its own. Among the checker's busy threads it would take lines in bursts."""
+    with ProcessPoolExecutor(1, get_context("spawn")) as process:
+        return process.submit(_listen, *arguments).result()
+
+
+def follow(run, url, cursors, purpose, seconds, until=None, listen=_listen):
+    """Subscribes for that long, or until progress reaches `until`. Moves `cursors` on, and says if it got there."""
+    asked = dict(cursors)
+    heard, outcome = listen(url, asked, seconds, until)
+    seen = []
+    progress = 0
+    for time, text in heard:
+        number, line = run.recorder.intern(text)
+        seen.append((time, number))
+        progress = line.get("progress", progress)
+        _advance(cursors, line)
+    run.recorder.write("subscription", node=url, purpose=purpose, cursors=asked, lines=seen, **outcome)
     return until is not None and progress >= until
 
 
@@ -48,7 +54,7 @@ def _advance(cursors, line):
 def steady_subscriber(run, url):
     """Stays on one node, to see what that node says when things go wrong."""
     cursors = dict.fromkeys(run.standing[2:5])
-    return lambda random: follow(run, url, cursors, "steady", 15)
+    return lambda random: follow(run, url, cursors, "steady", 15, listen=_listen_apart)
 
 
 def hopping_subscriber(run, names):

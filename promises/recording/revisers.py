@@ -1,5 +1,7 @@
 """Clients that change what is live: the table's rows, a query's definition, and the stream's columns."""
 
+import json
+
 from .. import api, workload
 from ..queries import QUERIES, REPLACEABLE
 from .definers import Definer
@@ -7,6 +9,7 @@ from .producers import Request
 from .run import GaveUp
 
 _MOST_ADDED_COLUMNS = 100
+_LONGER_THAN_ANY_WAIT_MS = 600_000
 
 
 class TableKeeper:
@@ -54,8 +57,17 @@ class TableKeeper:
         return reply.body["accepted_at"] + 1
 
 
+def _marker_query(marker, when, slide, size):
+    window = f"HOP({marker}, accepted_at, INTERVAL '{slide} ms', INTERVAL '{size} ms')"
+    return f"CREATE QUERY {marker}_q AS SELECT COUNT(*) AS n_{when} FROM {window} GROUP BY window_end"
+
+
 class Replacer:
-    """Replaces one query again and again, each time once the last replacement has taken over."""
+    """Replaces one query again and again, each time once the last replacement has taken over.
+
+    An outage can hide the tick of a handover, and the query may have no rows around it. So each request also replaces a
+    marker with the same slides, whose old windows all hold a row. Its last old window ends at the handover.
+    """
 
     def __init__(self, run):
         self._run = run
@@ -65,19 +77,43 @@ class Replacer:
     def step(self, random):
         run = self._run
         name = run.replaced_query
+        marker = self._create_marker(random, QUERIES[self._template].slide)
         self._template = random.choice([other for other in REPLACEABLE if other != self._template])
         query = QUERIES[self._template]
-        reply = self._definer.apply(random, query.create(name, run.stream).replace("CREATE", "CREATE OR REPLACE", 1))
+        texts = [query.create(name, run.stream), _marker_query(marker, "after", query.slide, query.size)]
+        reply = self._definer.apply(random, ";".join(text.replace("CREATE", "CREATE OR REPLACE", 1) for text in texts))
         starts_at = reply.body["results"][0]["starts_at"]
         run.insist(f"{name} to take over", lambda: self._has_taken_over(random, query))
+        done = api.now() + 100
+        handover = run.insist(f"{marker}'s windows", lambda: self._last_old_end(random, marker, done))
         run.recorder.write(
             "replacement",
             name=name,
             template=self._template,
             stream=run.stream,
             starts_at=starts_at,
-            done=api.now() + 100,
+            done=done,
+            handover=handover,
         )
+        self._definer.apply(random, f"DROP QUERY {marker}_q; DROP STREAM {marker}")
+
+    def _create_marker(self, random, slide):
+        marker = self._run.unique("marker")
+        query = _marker_query(marker, "before", slide, _LONGER_THAN_ANY_WAIT_MS)
+        self._definer.apply(random, f"CREATE STREAM {marker} (k INT); {query}")
+        path, headers = api.records_path(marker), api.CSV | api.numbered(marker, 0)
+        self._run.final_reply(marker, random, lambda url: api.call(url, "POST", path, b"k\n1", headers))
+        return marker
+
+    def _last_old_end(self, random, marker, through):
+        end = None
+        with api.subscribe(random.choice(self._run.urls), {marker + "_q": 0}) as lines:
+            for line in map(json.loads, lines) if lines.status == 200 else ():
+                if "rows" in line and "n_before" in line["rows"][0]:
+                    end = line["window_end"]
+                elif line.get("progress", 0) >= through:
+                    return end
+        return None
 
     def _has_taken_over(self, random, query):
         run = self._run

@@ -80,7 +80,7 @@ def tail(run, random):
     sent, after = api.now(), cursor()
     options = ["--from-start", "--json", "--cursor", path]
     code, printed, complaints = _run_until_killed(run, random.uniform(1, 8), "tail", name, *options)
-    run.recorder.write("tail", code=code, printed=len(printed), complaints=complaints)
+    run.recorder.write("tail", sent=sent, got=api.now(), code=code, printed=len(printed), complaints=complaints)
     _write_down(run, "tail", "any", sent, {name: after}, map(json.loads, printed.split(b"\n")[:-1]), cursor())
 
 
