@@ -2,6 +2,7 @@ package dev.millrace.engine;
 
 import dev.millrace.engine.table.Table;
 import dev.millrace.engine.time.Gap;
+import dev.millrace.engine.time.Holds;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
@@ -44,6 +45,18 @@ public interface WindowShard {
      * queries are in {@link Lane#LONG_PANES}, and such alarms on records in {@link Lane#ALERTS}.
      */
     void moveWatermark(int streamId, long time, long watermark);
+
+    /**
+     * Stops the clock that the stream's watermark trails. It comes before any advance past the hold's start, and is lengthened before
+     * any advance to its end. A checkpoint keeps no holds, so before a restore those that have yet to end are given again.
+     */
+    void hold(int streamId, Holds.Hold hold);
+
+    /**
+     * The stream's windows on measured time that are still open at this time, and start before the other, are treated as if they had
+     * a gap. It comes before any advance past that time, and may come again after a restore.
+     */
+    void markOpenWindows(int streamId, long time, long startsBefore);
 
     /**
      * Gives silence alarms, after their {@link #add}, the table whose keys they expect. Before any merge or advance, they must have

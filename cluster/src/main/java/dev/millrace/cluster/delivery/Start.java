@@ -76,8 +76,11 @@ record Start(List<QueryInfo> lives, long after, boolean fromNow) {
 
     /** A watermark on the data may stand still for good, so a cursor that is level with it belongs to the later life. */
     private static boolean hasPassed(long after, QueryInfo life, QueryInfo next, ClusterView view) {
-        return life.clock() instanceof WindowClock.OfData
-                ? after >= next.givesEndsAfter()
-                : life.endsAt() < life.clock().placeOf(after, view);
+        if (life.clock() instanceof WindowClock.OfData) {
+            return after >= next.givesEndsAfter();
+        }
+        // A life that ended in a hold left to the next the windows that were waiting.
+        return life.endsAt() < life.clock().placeOf(after, view)
+                || (life.measured() != null && after > next.givesEndsAfter());
     }
 }

@@ -37,6 +37,7 @@ final class Intake {
     private final Copier copier;
     private final ParseQueue parsing;
     private final Packer packer;
+    private final HoldUps holdUps;
     private final long unansweredLimitBytes;
     private long unansweredBytes;
 
@@ -44,9 +45,17 @@ final class Intake {
     private double answerMs;
 
     private long recordsEntered;
+    private long recordsLate;
     private long requestsRefused;
 
-    Intake(Environment environment, Messenger messenger, Ticks ticks, long memoryBytes, BatchStore store) {
+    Intake(
+            Environment environment,
+            Messenger messenger,
+            Ticks ticks,
+            long memoryBytes,
+            BatchStore store,
+            HoldUps holdUps) {
+        this.holdUps = holdUps;
         this.environment = environment;
         this.ticks = ticks;
         this.store = store;
@@ -63,6 +72,10 @@ final class Intake {
 
     long recordsEntered() {
         return recordsEntered;
+    }
+
+    long recordsLate() {
+        return recordsLate;
     }
 
     long requestsRefused() {
@@ -145,6 +158,7 @@ final class Intake {
             Parcel parcel =
                     new Parcel(rows.bytes(), new Submission.Request(rows.rowCount(), number, digest, summary), ticket);
             return () -> {
+                ticket.streamId = stream.id();
                 ticket.stamps = stamps;
                 ticket.charge(parcel.bytes() + (stamps == null ? 0 : stamps.bytes()));
                 packer.add(stream, parcel);
@@ -174,6 +188,7 @@ final class Intake {
         private final CompletableFuture<Ack> reply;
         private final long arrivedMs = environment.clock().steadyMs();
         private long chargedBytes;
+        private int streamId;
         private @Nullable Stamps stamps;
 
         Ticket(CompletableFuture<Ack> reply, int bodyBytes) {
@@ -192,10 +207,16 @@ final class Intake {
             unansweredBytes -= chargedBytes;
             answerMs += (environment.clock().steadyMs() - arrivedMs - answerMs) / 16;
             recordsEntered += ack.duplicate() ? 0 : ack.accepted();
-            reply.complete(
-                    stamps == null
-                            ? ack
-                            : ack.withLate(stamps.without(repeats).countLate(ack.acceptedAt(), watermark)));
+            if (stamps == null) {
+                reply.complete(ack);
+                return;
+            }
+            int late = stamps.without(repeats).countLate(ack.acceptedAt(), watermark);
+            recordsLate += ack.duplicate() ? 0 : late;
+            if (!ack.duplicate() && stamps.neededHold(ack.acceptedAt(), watermark)) {
+                holdUps.onCatchingUp(streamId);
+            }
+            reply.complete(ack.withLate(late));
         }
 
         @Override

@@ -28,6 +28,7 @@ public final class Log {
     private final BatchCache cache;
     private final Batches batches;
     private final History history;
+    private final HoldUps holdUps;
     private final Intake intake;
     private final Auditor auditor;
     private final PageReader pages;
@@ -40,7 +41,8 @@ public final class Log {
         cache = new BatchCache(environment.clock(), environment.memory().share(MemoryUse.BATCH_CACHE));
         batches = new Batches(loop, messenger, view, store, cache);
         history = new History(environment, messenger, ticks);
-        intake = new Intake(environment, messenger, ticks, environment.memory().plannedBytes(), store);
+        holdUps = new HoldUps(environment, ticks);
+        intake = new Intake(environment, messenger, ticks, environment.memory().plannedBytes(), store, holdUps);
         auditor = new Auditor(environment, ticks, history, store, batches);
         pages = new PageReader(ticks, history, batches, environment.memory().share(MemoryUse.LOG_READS));
         ticks.addListener(new Ticks.Listener() {
@@ -118,6 +120,14 @@ public final class Log {
     }
 
     /** For overload or a full disk, since this start. */
+    public long recordsLate() {
+        return intake.recordsLate();
+    }
+
+    public HoldUps holdUps() {
+        return holdUps;
+    }
+
     public long requestsRefused() {
         return intake.requestsRefused();
     }

@@ -50,6 +50,7 @@ public final class Entrance {
 
     /** The reply fails only with a {@link MillraceException}. */
     public void ingest(Ingest request, CompletableFuture<Ack> reply) {
+        log.holdUps().watch(request.stream(), reply);
         if (ticks.silenceMs() >= Ticks.CUT_OFF_MS) {
             // Before admission, whose 429 would come from an old view, and tell the client to try here again.
             reply.completeExceptionally(new MillraceException(

@@ -14,7 +14,8 @@ sealed interface Decision
                 Decision.SplitOff,
                 Decision.CallUp,
                 Decision.ChangeRules,
-                Decision.OutOfStep {
+                Decision.OutOfStep,
+                Decision.AllHeldUp {
     record Admit(String address, String rack, long startId, boolean reservist) implements Decision {}
 
     record Presence(int memberId, boolean up) implements Decision {}
@@ -49,4 +50,7 @@ sealed interface Decision
      * @param bent the time jumps or runs slow. Otherwise it is only ahead of the clocks
      */
     record OutOfStep(long ranMs, boolean bent) implements Decision {}
+
+    /** Rows of any stream may be waiting for a tick or a node, and perhaps for longer than a hold may last. */
+    record AllHeldUp(boolean pastBound) implements Decision {}
 }

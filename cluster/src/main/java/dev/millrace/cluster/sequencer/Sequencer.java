@@ -45,6 +45,7 @@ public final class Sequencer implements Root {
     private final Supervisor supervisor;
     private final Triage triage;
     private final CallUps callUps;
+    private final Stalls stalls;
     private final AgreedClock agreedClock;
     private final Timekeeper timekeeper;
     private final Map<EnvelopeName, Envelope> waiting = new LinkedHashMap<>();
@@ -67,6 +68,7 @@ public final class Sequencer implements Root {
         staffing = new Staffing(state.view(), reports);
         supervisor = new Supervisor(state.view(), reports);
         triage = new Triage(state.view(), state.heavyQueries(), reports, shardBudget);
+        stalls = new Stalls(state.view(), reports);
         callUps = new CallUps(state.view(), reports, messenger);
         agreedClock = new AgreedClock(environment.clock(), environment.address());
         timekeeper = new Timekeeper(environment.clock());
@@ -199,6 +201,7 @@ public final class Sequencer implements Root {
         unapplied.values().forEach(names -> names.forEach(waiting::remove));
         waiting.values().removeIf(envelope -> !state.isNew(envelope));
         List<Decision> decisions = new ArrayList<>(admissions.values());
+        stalls.review(unapplied.isEmpty() ? state.view().time() : unapplied.lastKey(), time, decisions::add);
         if (state.view().rulesChangedAt() == RuleChange.NOT_YET) {
             decisions.add(new Decision.ChangeRules());
         }

@@ -62,6 +62,7 @@ final class SequencerState {
     private final TickKeeper keeper = new TickKeeper();
     private final AuditLog audit = new AuditLog();
     private final BatchJudge judge = new BatchJudge(view, registry, producers, conditions);
+    private final HoldRule holdRule = new HoldRule(view, this::make);
     private final Membership membership = new Membership(view, origins, this::make);
 
     /** The changes of the tick that is being made. */
@@ -94,6 +95,8 @@ final class SequencerState {
 
     Tick apply(Proposal proposal) {
         long time = Math.max(proposal.time(), view.time() + 1);
+        changes = new ArrayList<>();
+        holdRule.apply(proposal, time);
         List<TickBatch> batches = new ArrayList<>();
         List<Tick.Receipt> receipts = new ArrayList<>();
         List<Envelope> others = new ArrayList<>();
@@ -117,7 +120,6 @@ final class SequencerState {
         long lastTime = view.time();
         Gap gap = Gap.between(lastTime, time);
         view.apply(new Tick(view.tickIndex() + 1, time, batches, List.of(), List.of()));
-        changes = new ArrayList<>();
         if (gap != null) {
             make(new Change.TimeSkipped(gap));
         }
@@ -249,7 +251,7 @@ final class SequencerState {
             }
         } else if (decision instanceof Decision.TicksArchived archived) {
             keeper.archivedThrough(archived.index());
-        } else if (!(decision instanceof Decision.OutOfStep)) {
+        } else if (!(decision instanceof Decision.OutOfStep || decision instanceof Decision.AllHeldUp)) {
             make(((Decision.Make) decision).change());
         }
     }

@@ -22,7 +22,9 @@ record Succession(WindowGrid leaving, WindowGrid coming, QueryInfo query, QueryI
 
     boolean isDue(ClusterView view) {
         long time = query.clock().endAt(view.time(), view);
-        return coming.startOf(coming.firstEndAfter(time))
+        // Two streams may be held at different times.
+        return time == understudy.clock().endAt(view.time(), view)
+                && coming.startOf(coming.firstEndAfter(time))
                         >= understudy.registration().completeFrom()
                 && leaving.lastEndAtOrBefore(time) == coming.lastEndAtOrBefore(time);
     }
@@ -30,7 +32,7 @@ record Succession(WindowGrid leaving, WindowGrid coming, QueryInfo query, QueryI
     /** Why it would not be due in any reasonable time, if so. */
     @Nullable
     String obstacle() {
-        if (!query.clock().equals(understudy.clock())) {
+        if (!query.clock().unheld().equals(understudy.clock().unheld())) {
             return "the old and new windows are on different clocks";
         }
         long common = WindowGrid.commonGrain(leaving.slideMs(), coming.slideMs());

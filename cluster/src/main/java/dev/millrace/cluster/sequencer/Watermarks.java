@@ -39,7 +39,7 @@ final class Watermarks {
         if (rule == null) {
             return 0;
         }
-        return rule.followsData() ? clockOf(streamId).watermark() : rule.behind(acceptedAt);
+        return rule.followsData() ? clockOf(streamId).watermark() : rule.behind(clockAt(streamId, acceptedAt));
     }
 
     /** For each request that the tick takes in, in order. */
@@ -55,7 +55,7 @@ final class Watermarks {
         for (Iterator<Integer> streamIds = restless.iterator(); streamIds.hasNext(); ) {
             int streamId = streamIds.next();
             DataClock clock = clockOf(streamId);
-            if (clock.tick(time - 1)) {
+            if (clock.tick(clockAt(streamId, time - 1))) {
                 make.accept(new Change.WatermarkMoved(streamId, time, clock.watermark()));
             }
             if (!clock.awaitsClock()) {
@@ -74,7 +74,7 @@ final class Watermarks {
     Measured start(StreamInfo stream, @Nullable QueryInfo previous) {
         Watermark rule = Objects.requireNonNull(stream.schema().watermark());
         WindowClock clock = WindowClock.of(stream.id(), rule);
-        long givesAfter = clock.endAt(view.time(), view);
+        long givesAfter = clock.on(stream.id()).endAt(view.time(), view);
         if (previous != null) {
             if (!clock.mayFollow(previous.clock())) {
                 return null;
@@ -112,6 +112,10 @@ final class Watermarks {
             clocks.put(saved.streamId, new DataClock(Objects.requireNonNull(ruleOf(saved.streamId)), saved.clock));
             restless.add(saved.streamId);
         }
+    }
+
+    private long clockAt(int streamId, long time) {
+        return view.spells(streamId).holds().clockAt(time);
     }
 
     private DataClock clockOf(int streamId) {

@@ -14,6 +14,7 @@ import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.engine.Lane;
@@ -78,6 +79,11 @@ final class ShardRun {
         sealedThrough = advancedTo = start.time();
         inbox.closeThrough(start.time());
         windows.changeRulesAt(ticks.view().rulesChangedAt());
+        for (StreamInfo stream : ticks.view().catalog().streams()) {
+            ticks.view().spells(stream.id()).holds().all().stream()
+                    .filter(hold -> hold.until() >= start.time())
+                    .forEach(hold -> windows.hold(stream.id(), hold));
+        }
         for (QueryInfo query : ticks.view().catalog().queries()) {
             if (isOurs(query.registration())
                     && query.registration().startsAt() <= start.time()
@@ -229,6 +235,10 @@ final class ShardRun {
                 windows.changeRulesAt(changed.time());
             } else if (change instanceof Change.TimeSkipped skipped) {
                 windows.gap(skipped.gap());
+            } else if (change instanceof Change.WatermarkHeld held) {
+                windows.hold(held.streamId(), held.hold());
+            } else if (change instanceof Change.WindowsMarked marked) {
+                windows.markOpenWindows(marked);
             } else if (change instanceof Change.WatermarkMoved moved
                     && (shard.lane() == Lane.LONG_PANES || !shard.lane().hasWindows())) {
                 windows.moveWatermark(moved);

@@ -14,6 +14,7 @@ import dev.millrace.engine.ResultBlock;
 import dev.millrace.engine.WindowShard;
 import dev.millrace.engine.table.Table;
 import dev.millrace.engine.time.Gap;
+import dev.millrace.engine.time.Holds;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
@@ -85,6 +86,14 @@ final class Windows {
 
     void moveWatermark(Change.WatermarkMoved moved) {
         step(() -> shard.moveWatermark(moved.streamId(), moved.time(), moved.watermark()));
+    }
+
+    void hold(int streamId, Holds.Hold hold) {
+        step(() -> shard.hold(streamId, hold));
+    }
+
+    void markOpenWindows(Change.WindowsMarked marked) {
+        step(() -> shard.markOpenWindows(marked.streamId(), marked.time(), marked.startsBefore()));
     }
 
     void useTable(Table table, List<Long> alarmIds) {

@@ -70,7 +70,7 @@ public final class DelayMeter {
             long sinceMs = readingSinceMs;
             for (ResultLine line : lines) {
                 if (line instanceof ResultLine.Window window
-                        && window.query().clock() instanceof WindowClock.Behind behind
+                        && window.query().clock().unheld() instanceof WindowClock.Behind behind
                         && window.end() + behind.delayMs() >= sinceMs) {
                     count(nowMs - window.end() - behind.delayMs());
                 }

@@ -16,6 +16,9 @@ public interface Ticks {
     /** A node that has had no tick for this long counts as cut off. */
     long CUT_OFF_MS = 2_000;
 
+    /** A tick, a report or a reply that is overdue by this much counts as holding rows up. */
+    long HELD_UP_MS = 500;
+
     /** Always the same object. It is empty at first, and may be stale: see {@link #afterFreshTick}. */
     ClusterView view();
 

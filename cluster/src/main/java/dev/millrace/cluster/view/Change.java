@@ -2,6 +2,7 @@ package dev.millrace.cluster.view;
 
 import dev.millrace.cluster.access.Token;
 import dev.millrace.engine.time.Gap;
+import dev.millrace.engine.time.Holds;
 import dev.millrace.records.Schema;
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
@@ -32,7 +33,9 @@ public sealed interface Change
                 Change.StragglersChanged,
                 Change.RulesChanged,
                 Change.TimeBent,
-                Change.TimeUncounted {
+                Change.TimeUncounted,
+                Change.WatermarkHeld,
+                Change.WindowsMarked {
     record StreamCreated(StreamInfo stream) implements Change {}
 
     record QueryCreated(QueryInfo query) implements Change {}
@@ -67,7 +70,7 @@ public sealed interface Change
     /** Only in snapshots: what is left of the queries that the catalog has forgotten. */
     record LivesForgotten(List<String> nameKeys, long[] ends, long othersThrough) implements Change {}
 
-    /** This tick came over a second after the one before. It is the first of the tick's changes. */
+    /** This tick came over a second after the one before. Only holds and their marks come before it. */
     record TimeSkipped(Gap gap) implements Change {}
 
     /** Adds the token, or replaces the one with its name. */
@@ -104,4 +107,10 @@ public sealed interface Change
 
     /** No steady clock saw this stretch pass, so it is no part of the {@link RunningTime}. */
     record TimeUncounted(Gap skip) implements Change {}
+
+    /** Begins or lengthens a hold of the stream's clock. It comes before the tick's batches are judged. */
+    record WatermarkHeld(int streamId, Holds.Hold hold) implements Change {}
+
+    /** Rows were held up past the bound, so the stream's windows on measured time that are open at {@code time} and start before the other may lack some. */
+    record WindowsMarked(int streamId, long time, long startsBefore) implements Change {}
 }

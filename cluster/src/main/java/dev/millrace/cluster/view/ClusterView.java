@@ -36,6 +36,7 @@ public final class ClusterView {
     private final List<List<Integer>> replicas = new ArrayList<>(Collections.nCopies(PARTITIONS, List.of()));
     private final Map<Lane, HeavyLane> heavyLanes = new EnumMap<>(Lane.class);
     private final Map<Integer, WatermarkTrail> trails = new TreeMap<>();
+    private final Map<Integer, Spells> spells = new TreeMap<>();
     private List<String> voters = List.of();
     private List<Integer> warming = List.of();
     private List<Integer> stragglers = List.of();
@@ -81,6 +82,10 @@ public final class ClusterView {
     /** For a stream whose watermark follows its data. */
     public WatermarkTrail watermarks(int streamId) {
         return Objects.requireNonNullElseGet(trails.get(streamId), WatermarkTrail::new);
+    }
+
+    public Spells spells(int streamId) {
+        return Objects.requireNonNullElseGet(spells.get(streamId), Spells::new);
     }
 
     /** By id, from 0. A member is never removed. */
@@ -202,6 +207,10 @@ public final class ClusterView {
             catalog.handOver(handover, this);
         } else if (change instanceof Change.WatermarkMoved moved) {
             trails.computeIfAbsent(moved.streamId(), id -> new WatermarkTrail()).add(moved.time(), moved.watermark());
+        } else if (change instanceof Change.WatermarkHeld held) {
+            spells.computeIfAbsent(held.streamId(), id -> new Spells()).apply(held, cut.time());
+        } else if (change instanceof Change.WindowsMarked marked) {
+            spells.computeIfAbsent(marked.streamId(), id -> new Spells()).apply(marked);
         } else if (change instanceof Change.LivesForgotten forgotten) {
             catalog.forgotten().restore(forgotten);
         } else if (change instanceof Change.HeavyLaneChanged changed) {
@@ -278,6 +287,7 @@ public final class ClusterView {
         catalog.rememberedQueries().forEach(query -> changes.add(new Change.QueryCreated(query)));
         changes.add(catalog.forgotten().snapshot());
         trails.forEach((streamId, trail) -> changes.addAll(trail.toChanges(streamId)));
+        spells.forEach((streamId, past) -> changes.addAll(past.toChanges(streamId)));
         return new Snapshot(tickIndex, time, nextOffsets.clone(), changes);
     }
 
@@ -287,6 +297,7 @@ public final class ClusterView {
         rulesChangedAt = RuleChange.NOT_YET;
         heavyLanes.clear();
         trails.clear();
+        spells.clear();
         members.clear();
         membersByAddress.clear();
         snapshot.changes().forEach(this::apply);

@@ -123,7 +123,7 @@ public record QueryInfo(
     }
 
     public WindowClock clock() {
-        return measured == null ? WindowClock.Behind.ARRIVAL : measured.clock();
+        return measured == null ? WindowClock.Behind.ARRIVAL : measured.clock().on(registration.streamId());
     }
 
     /** This registration gives no window that ends at or before this. */
@@ -142,7 +142,7 @@ public record QueryInfo(
     }
 
     QueryInfo takingOverAt(long time, ClusterView view) {
-        Measured from = measured == null ? null : new Measured(clock(), clock().endAt(time, view));
+        Measured from = measured == null ? null : new Measured(measured.clock(), clock().endAt(time, view));
         return new QueryInfo(
                 name, registration, columnNames, sizeMs, retentionMs, startsAt, time, endsAt, ending, from);
     }

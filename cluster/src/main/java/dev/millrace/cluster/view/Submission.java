@@ -15,7 +15,8 @@ public sealed interface Submission
                 Submission.Barrier,
                 Submission.CreateToken,
                 Submission.RevokeToken,
-                Submission.AcceptLoss {
+                Submission.AcceptLoss,
+                Submission.HeldUp {
     /** Changes nothing. Its receipt is a tick that was committed after it was made. */
     record Barrier() implements Submission {}
 
@@ -54,4 +55,12 @@ public sealed interface Submission
             this(rowCount, number, digest, null);
         }
     }
+
+    /**
+     * This node has refused some of a stream's rows, or is slow to answer for them.
+     *
+     * @param streamId null if it could be any
+     * @param retryAfterMs how long their producer was told to wait
+     */
+    record HeldUp(@Nullable Integer streamId, long retryAfterMs) implements Submission {}
 }

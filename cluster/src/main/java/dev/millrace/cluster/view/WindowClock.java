@@ -6,7 +6,7 @@ import dev.millrace.records.Watermark;
  * What closes a query's windows. Results are stored and sent by their <em>place</em>, the log's time at which they closed,
  * but subscribers count in window ends. A clock turns each into the other. None is ever ahead of the log.
  */
-public sealed interface WindowClock permits WindowClock.Behind, WindowClock.OfData {
+public sealed interface WindowClock permits WindowClock.Behind, WindowClock.OfData, WindowClock.Held {
     static WindowClock of(int streamId, Watermark rule) {
         return rule.followsData() ? new OfData(streamId) : new Behind(rule.delayMs());
     }
@@ -19,7 +19,17 @@ public sealed interface WindowClock permits WindowClock.Behind, WindowClock.OfDa
 
     /** Whether a name's windows can go on by this clock after the other's. One on the data may be years behind. */
     default boolean mayFollow(WindowClock earlier) {
-        return this instanceof Behind || equals(earlier);
+        return !(this instanceof OfData) || equals(earlier);
+    }
+
+    /** This clock as it runs on a stream's measured time. */
+    default WindowClock on(int streamId) {
+        return this instanceof Behind behind ? new Held(streamId, behind) : this;
+    }
+
+    /** This clock as it would run if no rows were ever held up. */
+    default WindowClock unheld() {
+        return this instanceof Held held ? held.behind : this;
     }
 
     /** A fixed time behind the log's own. */
@@ -34,6 +44,20 @@ public sealed interface WindowClock permits WindowClock.Behind, WindowClock.OfDa
         @Override
         public long placeOf(long end, ClusterView view) {
             return Math.min(end, Long.MAX_VALUE - delayMs) + delayMs;
+        }
+    }
+
+    /** A fixed time behind a stream's clock, which stands still in its holds. It is never stored. */
+    record Held(int streamId, Behind behind) implements WindowClock {
+        @Override
+        public long endAt(long place, ClusterView view) {
+            return behind.endAt(view.spells(streamId).holds().clockAt(place), view);
+        }
+
+        /** A hold only puts places later. */
+        @Override
+        public long placeOf(long end, ClusterView view) {
+            return behind.placeOf(end, view);
         }
     }
 

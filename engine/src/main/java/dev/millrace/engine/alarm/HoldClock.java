@@ -1,5 +1,6 @@
 package dev.millrace.engine.alarm;
 
+import dev.millrace.engine.time.Holds;
 import dev.millrace.sql.plan.AlarmRule;
 import org.jspecify.annotations.Nullable;
 
@@ -10,11 +11,11 @@ sealed interface HoldClock permits HoldClock.OfLog, HoldClock.OfData {
 
     static HoldClock of(AlarmRule.@Nullable Measured measured, Outages outages, WatermarkMoves moves) {
         if (measured == null) {
-            return new OfLog(ACCEPTED_AT, 0, outages);
+            return new OfLog(ACCEPTED_AT, 0, outages, new Holds());
         }
         return measured.watermark().followsData()
                 ? new OfData(measured.column(), moves)
-                : new OfLog(measured.column(), measured.watermark().delayMs(), outages);
+                : new OfLog(measured.column(), measured.watermark().delayMs(), outages, moves.holds);
     }
 
     int column();
@@ -32,8 +33,8 @@ sealed interface HoldClock permits HoldClock.OfLog, HoldClock.OfData {
     /** The end of the first result that is known to reach past this instant. */
     long endThatPasses(long time);
 
-    /** Runs a fixed delay behind the log's clock, and stops in its gaps. */
-    record OfLog(int column, long delayMs, Outages outages) implements HoldClock {
+    /** Runs a fixed delay behind the log's clock, stops in its gaps, and waits while its stream's watermark is held. */
+    record OfLog(int column, long delayMs, Outages outages, Holds pauses) implements HoldClock {
         @Override
         public long dueAt(long since, long holdMs) {
             return outages.after(since, holdMs);
@@ -41,12 +42,12 @@ sealed interface HoldClock permits HoldClock.OfLog, HoldClock.OfData {
 
         @Override
         public long reached(long end) {
-            return end - delayMs;
+            return pauses.clockAt(end) - delayMs;
         }
 
         @Override
         public long endThatPasses(long time) {
-            return time + delayMs + 1;
+            return pauses.timeThatReaches(time + delayMs + 1);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.millrace.engine.alarm;
 
+import dev.millrace.engine.time.Holds;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -11,6 +12,14 @@ import java.util.TreeMap;
 public final class WatermarkMoves {
     private final NavigableMap<Long, Long> byTime = new TreeMap<>();
     private final NavigableMap<Long, Long> byWatermark = new TreeMap<>();
+
+    /** Where the clock stands still that the other kind of watermark trails. */
+    final Holds holds = new Holds();
+
+    public void hold(Holds.Hold hold, long closedThrough) {
+        holds.forgetBefore(closedThrough);
+        holds.add(hold);
+    }
 
     /** The tick with this time moved it there. */
     public void add(long time, long watermark) {

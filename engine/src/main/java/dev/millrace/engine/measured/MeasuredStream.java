@@ -9,6 +9,7 @@ import dev.millrace.engine.ResultBlock;
 import dev.millrace.engine.WindowNote;
 import dev.millrace.engine.sharing.PartialEntry;
 import dev.millrace.engine.time.Gap;
+import dev.millrace.engine.time.Holds;
 import dev.millrace.engine.window.Shard;
 import dev.millrace.engine.window.WindowLimits;
 import dev.millrace.records.Watermark;
@@ -45,6 +46,7 @@ final class MeasuredStream {
 
     private final int streamId;
     private final Watermark rule;
+    private final Holds holds;
     private final WindowLimits limits;
     private final Shard inner;
     private final WaitingPanes panes = new WaitingPanes();
@@ -55,6 +57,9 @@ final class MeasuredStream {
     /** Where a watermark that follows the data moves next, by when. */
     private final NavigableMap<Long, Long> moves = new TreeMap<>();
 
+    /** By when, the start before which the windows that are open then get a mark. */
+    private final NavigableMap<Long, Long> marks = new TreeMap<>();
+
     private final NavigableMap<Long, QueryStop> stops = new TreeMap<>();
     private final Map<Long, Long> foldFaults = new TreeMap<>();
 
@@ -64,9 +69,10 @@ final class MeasuredStream {
     private long mergedEpochEnd;
     private long watermark;
 
-    MeasuredStream(int streamId, Watermark rule, WindowLimits limits) {
+    MeasuredStream(int streamId, Watermark rule, Holds holds, WindowLimits limits) {
         this.streamId = streamId;
         this.rule = rule;
+        this.holds = holds;
         this.limits = limits;
         inner = new Shard(Lane.SHORT_PANES, limits);
     }
@@ -99,7 +105,7 @@ final class MeasuredStream {
             ending.add(query);
             Map.Entry<Long, Long> move = moves.floorEntry(endsAt);
             giveNothingAfter(
-                    query, !rule.followsData() ? rule.behind(endsAt) : move != null ? move.getValue() : watermark);
+                    query, !rule.followsData() ? clockWatermarkAt(endsAt) : move != null ? move.getValue() : watermark);
         }
     }
 
@@ -109,10 +115,11 @@ final class MeasuredStream {
 
     /** The lost stamps are unknown, so this marks every open window that a row which was not late could have reached. */
     void markLoss(long acceptedAt, BlockBuilder out) {
-        // A checkpoint keeps only the gaps that began before the inner shard's time, which it lacks until its first
-        // advance.
-        release(watermark, acceptedAt, out);
-        inner.markWindows(new Gap(Long.MIN_VALUE, acceptedAt + rule.maxAheadMs() + 1));
+        markNow(acceptedAt, acceptedAt + rule.maxAheadMs() + 1, out);
+    }
+
+    void markOpenWindows(long time, long startsBefore) {
+        marks.merge(time, startsBefore, Math::max);
     }
 
     boolean isEmpty() {
@@ -153,7 +160,7 @@ final class MeasuredStream {
             return moves.isEmpty() ? due : Math.min(due, moves.firstKey());
         }
         long end = Math.min(panes.firstEnd(), inner.nextWindowEnd());
-        return end == Long.MAX_VALUE ? due : Math.min(due, end + rule.delayMs());
+        return end == Long.MAX_VALUE ? due : Math.min(due, timeThatCloses(end));
     }
 
     @Nullable
@@ -206,9 +213,33 @@ final class MeasuredStream {
         }
     }
 
+    private long clockWatermarkAt(long time) {
+        return rule.behind(holds.clockAt(time));
+    }
+
+    private long timeThatCloses(long end) {
+        return holds.timeThatReaches(end + rule.delayMs());
+    }
+
+    private void markNow(long time, long startsBefore, BlockBuilder out) {
+        // A checkpoint keeps only the gaps that began before the inner shard's time, which it lacks until its first
+        // advance.
+        release(watermark, time, out);
+        inner.markWindows(new Gap(Long.MIN_VALUE, startsBefore));
+    }
+
     private void closeThrough(long time, BlockBuilder out) {
+        while (!marks.isEmpty() && marks.firstKey() < time) {
+            Map.Entry<Long, Long> mark = marks.pollFirstEntry();
+            moveTo(mark.getKey(), out);
+            markNow(mark.getKey(), mark.getValue(), out);
+        }
+        moveTo(time, out);
+    }
+
+    private void moveTo(long time, BlockBuilder out) {
         if (!rule.followsData()) {
-            release(rule.behind(time), time, out);
+            release(clockWatermarkAt(time), time, out);
         }
         while (!moves.isEmpty() && moves.firstKey() <= time) {
             Map.Entry<Long, Long> move = moves.pollFirstEntry();
@@ -231,7 +262,7 @@ final class MeasuredStream {
         for (int window = 0; window < block.windowCount(); window++) {
             MeasuredQuery query = queries.get(block.queryIds()[window]);
             WindowNote note = block.describe(window, query.sizeMs);
-            long place = rule.followsData() ? time : note.end() + rule.delayMs();
+            long place = rule.followsData() ? time : timeThatCloses(note.end());
             if (note.end() > query.lastEnd) {
                 continue;
             }
@@ -242,7 +273,7 @@ final class MeasuredStream {
             }
         }
         for (QueryStop stop : inner.stops()) {
-            long at = rule.followsData() ? time + 1 : stop.at() + rule.delayMs();
+            long at = rule.followsData() ? time + 1 : timeThatCloses(stop.at() - 1) + 1;
             Optional.ofNullable(queries.get(stop.queryId())).ifPresent(query -> stop(query, at, stop.message()));
         }
     }

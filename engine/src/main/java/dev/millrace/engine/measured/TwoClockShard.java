@@ -10,6 +10,7 @@ import dev.millrace.engine.WindowShard;
 import dev.millrace.engine.sharing.PartialEntry;
 import dev.millrace.engine.table.Table;
 import dev.millrace.engine.time.Gap;
+import dev.millrace.engine.time.Holds;
 import dev.millrace.engine.window.Shard;
 import dev.millrace.engine.window.WindowLimits;
 import dev.millrace.records.Watermark;
@@ -37,6 +38,7 @@ public final class TwoClockShard implements WindowShard {
     private final Shard onArrival;
     private final Map<Integer, MeasuredStream> streams = new TreeMap<>();
     private final Long2ObjectMap<MeasuredStream> streamsByQuery = new Long2ObjectOpenHashMap<>(0);
+    private final Map<Integer, Holds> holdsByStream = new TreeMap<>();
     private BlockBuilder placed = new BlockBuilder();
     private long measuredThrough = Long.MIN_VALUE;
 
@@ -59,7 +61,8 @@ public final class TwoClockShard implements WindowShard {
             onArrival.add(query, plan);
             return;
         }
-        MeasuredStream stream = streams.computeIfAbsent(query.streamId(), id -> new MeasuredStream(id, rule, limits));
+        MeasuredStream stream =
+                streams.computeIfAbsent(query.streamId(), id -> new MeasuredStream(id, rule, holdsOf(id), limits));
         stream.add(query, plan);
         streamsByQuery.put(query.id(), stream);
     }
@@ -95,6 +98,21 @@ public final class TwoClockShard implements WindowShard {
         MeasuredStream stream = streams.get(streamId);
         if (stream != null) {
             stream.moveWatermark(time, watermark);
+        }
+    }
+
+    @Override
+    public void hold(int streamId, Holds.Hold hold) {
+        onArrival.hold(streamId, hold);
+        holdsOf(streamId).forgetBefore(measuredThrough);
+        holdsOf(streamId).add(hold);
+    }
+
+    @Override
+    public void markOpenWindows(int streamId, long time, long startsBefore) {
+        MeasuredStream stream = streams.get(streamId);
+        if (stream != null) {
+            stream.markOpenWindows(time, startsBefore);
         }
     }
 
@@ -199,6 +217,10 @@ public final class TwoClockShard implements WindowShard {
             Optional.ofNullable(streams.get(saved.streamId())).ifPresent(stream -> stream.restore(saved));
         }
         onArrival.restore(in.getRaw(in.remaining()));
+    }
+
+    private Holds holdsOf(int streamId) {
+        return holdsByStream.computeIfAbsent(streamId, id -> new Holds());
     }
 
     private void advanceMeasured(long time) {

@@ -7,6 +7,7 @@ import dev.millrace.records.Schema;
 import dev.millrace.records.Watermark;
 import dev.millrace.records.encoding.RowsReader;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +68,16 @@ public final class Stamps {
             late += rule.isLate(stamp, acceptedAt, watermark) ? 1 : 0;
         }
         return late;
+    }
+
+    /** Whether even the newest row is on time only because a watermark on the clock was held. */
+    public boolean neededHold(long acceptedAt, long watermark) {
+        long unheld = rule.behind(acceptedAt);
+        if (rule.followsData() || watermark >= unheld) {
+            return false;
+        }
+        long newest = Arrays.stream(stamps).max().orElse(NULL);
+        return newest >= watermark && newest < unheld;
     }
 
     /**

@@ -9,6 +9,7 @@ import dev.millrace.engine.alarm.Readings;
 import dev.millrace.engine.alarm.SilenceAlarm;
 import dev.millrace.engine.alarm.WatermarkMoves;
 import dev.millrace.engine.time.Gap;
+import dev.millrace.engine.time.Holds;
 import dev.millrace.records.Limits;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
@@ -53,8 +54,7 @@ final class Alarms {
     }
 
     void add(StandingQuery query, int streamId, QueryPlan.Alarm plan) {
-        Measured stream =
-                byStream.computeIfAbsent(streamId, id -> new Measured(new WatermarkMoves(), new LinkedHashSet<>()));
+        Measured stream = measuredOf(streamId);
         StandingAlarm alarm =
                 new StandingAlarm(query, maker().make(plan, query.startsAt, stream.moves), maker().readingsFor(plan));
         query.alarm = alarm;
@@ -78,6 +78,15 @@ final class Alarms {
             rosters.remove(query.id);
             query.alarm = null;
         }
+    }
+
+    /** A timer that this puts off finds so when it runs out, and is set again. */
+    void hold(int streamId, Holds.Hold hold, long closedThrough) {
+        measuredOf(streamId).moves.hold(hold, closedThrough);
+    }
+
+    private Measured measuredOf(int streamId) {
+        return byStream.computeIfAbsent(streamId, id -> new Measured(new WatermarkMoves(), new LinkedHashSet<>()));
     }
 
     void moveWatermark(int streamId, long time, long watermark, long closedThrough) {

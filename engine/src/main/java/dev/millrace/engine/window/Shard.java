@@ -11,6 +11,7 @@ import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.engine.sharing.PartialEntry;
 import dev.millrace.engine.table.Table;
 import dev.millrace.engine.time.Gap;
+import dev.millrace.engine.time.Holds;
 import dev.millrace.engine.time.WindowGrid;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.wire.ByteReader;
@@ -112,6 +113,15 @@ public final class Shard implements WindowShard {
     public void moveWatermark(int streamId, long time, long watermark) {
         results.alarms.moveWatermark(streamId, time, watermark, closedThrough);
     }
+
+    @Override
+    public void hold(int streamId, Holds.Hold hold) {
+        results.alarms.hold(streamId, hold, closedThrough);
+    }
+
+    /** None of its windows is on measured time. */
+    @Override
+    public void markOpenWindows(int streamId, long time, long startsBefore) {}
 
     @Override
     public void useTable(Table table, List<Long> alarmIds) {

@@ -32,7 +32,7 @@ final class Desk {
     private static final long LIMIT_MS = 30_000;
 
     final World world = new World(1);
-    private final Fleet fleet = new Fleet(world, Shape.ofNodes(3), line -> {});
+    final Fleet fleet = new Fleet(world, Shape.ofNodes(3), line -> {});
     private int calls;
 
     /** @param values the first of each row's, which is an integer */

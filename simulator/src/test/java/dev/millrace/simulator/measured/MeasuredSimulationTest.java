@@ -16,6 +16,7 @@ import dev.millrace.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -49,6 +50,7 @@ final class MeasuredSimulationTest {
         dice = new Dice(world.random());
         fleet = new Fleet(world, Shape.draw(dice), line -> {});
         Operator operator = new Operator(fleet);
+        HoldLog holds = new HoldLog(fleet);
         List<Feed> feeds = List.of(new Feed(fleet, "live", false), new Feed(fleet, "replay", true));
         define(feeds.get(0).sql() + feeds.get(1).sql(), result -> {});
         await(() -> !defining);
@@ -71,8 +73,10 @@ final class MeasuredSimulationTest {
                         .flatMap(feed -> feed.sent.stream())
                         .mapToLong(sent -> sent.ack().acceptedAt())
                         .reduce(world.wallMs(), Math::max);
-        await(() -> watchers.stream().allMatch(watcher -> watcher.logTime >= end));
-        feeds.forEach(feed -> check(feed, end));
+        await(() -> holds.hasReached(end));
+        long closed = Math.max(end, holds.of(0).values().stream().reduce(0L, Math::max));
+        await(() -> watchers.stream().allMatch(watcher -> watcher.logTime >= closed) && holds.hasReached(closed));
+        feeds.forEach(feed -> check(feed, holds.of(feeds.indexOf(feed)), closed));
     }
 
     private void startClients(List<Feed> feeds) {
@@ -88,8 +92,8 @@ final class MeasuredSimulationTest {
         }
     }
 
-    private void check(Feed feed, long now) {
-        SerialRun serial = new SerialRun(feed.followsData, feed.sent);
+    private void check(Feed feed, NavigableMap<Long, Long> holds, long now) {
+        SerialRun serial = new SerialRun(feed.followsData, feed.sent, holds);
         feed.sent.forEach(sent -> assertThat(sent.ack().late()).as("%s", sent).isEqualTo(serial.lateIn(sent)));
         lives.forEach((name, queries) -> {
             if (feedsByQuery.get(name).equals(feed)) {

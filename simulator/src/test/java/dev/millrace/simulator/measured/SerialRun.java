@@ -29,11 +29,14 @@ final class SerialRun {
 
     private final boolean followsData;
     private final List<Sent> log;
+    private final NavigableMap<Long, Long> holds;
 
     /** The newest believed stamp after each tick that took rows in, by their {@code accepted_at}. */
     private final NavigableMap<Long, Long> believed = new TreeMap<>(Map.of(0L, -1L));
 
-    SerialRun(boolean followsData, List<Sent> requests) {
+    /** The holds are the end of each, by its start. */
+    SerialRun(boolean followsData, List<Sent> requests, NavigableMap<Long, Long> holds) {
+        this.holds = holds;
         this.followsData = followsData;
         log = requests.stream()
                 .sorted(Comparator.comparingLong(sent -> sent.ack.firstOffset()))
@@ -51,7 +54,15 @@ final class SerialRun {
 
     /** The stamps are all years old, so only the watermark on the clock depends on the time itself. */
     long watermarkAt(long time) {
-        return Math.max(0, (followsData ? believed.lowerEntry(time).getValue() : time) - DELAY_MS);
+        return Math.max(0, (followsData ? believed.lowerEntry(time).getValue() : clockAt(time)) - DELAY_MS);
+    }
+
+    private long clockAt(long time) {
+        return holds.entrySet().stream()
+                .filter(hold -> hold.getKey() <= time && time < hold.getValue())
+                .mapToLong(Map.Entry::getKey)
+                .findAny()
+                .orElse(time);
     }
 
     List<Result> results(Query query, long now) {

@@ -1,0 +1,120 @@
+package dev.millrace.cluster.log;
+
+import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.Loop;
+import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.cluster.view.Submission;
+import dev.millrace.records.Ack;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells the sequencer when this node holds up rows of a stream with a watermark, so that they do not become late. It goes by
+ * each request's outcome, and knows nothing of the rules that refuse one.
+ */
+public final class HoldUps {
+    private static final long CHECK_GAP_MS = 100;
+    private static final long TELLING_GAP_MS = 250;
+
+    private static final class Unanswered {
+        final @Nullable Integer streamId;
+        final long sinceMs;
+
+        Unanswered(@Nullable Integer streamId, long sinceMs) {
+            this.streamId = streamId;
+            this.sinceMs = sinceMs;
+        }
+    }
+
+    private final Loop loop;
+    private final Clock clock;
+    private final Ticks ticks;
+
+    /** Oldest first. */
+    private final Set<Unanswered> unanswered = new LinkedHashSet<>();
+
+    /** By stream, how far the sequencer has been asked to wait. Never iterated. */
+    private final Map<@Nullable Integer, Long> toldThroughMs = new HashMap<>();
+
+    private boolean checking;
+
+    HoldUps(Environment environment, Ticks ticks) {
+        loop = environment.loop();
+        clock = environment.clock();
+        this.ticks = ticks;
+    }
+
+    /** Follows a client's request to its reply, which must be completed on the loop. */
+    @SuppressWarnings("FutureReturnValueIgnored") // A failure goes to whoever holds the reply.
+    public void watch(String streamName, CompletableFuture<Ack> reply) {
+        StreamInfo stream = ticks.view().catalog().findStream(streamName);
+        if (!mayHaveWatermark(stream)) {
+            return;
+        }
+        Unanswered request = new Unanswered(stream == null ? null : stream.id(), clock.steadyMs());
+        unanswered.add(request);
+        checkLater();
+        reply.whenComplete((ack, failure) -> {
+            unanswered.remove(request);
+            if (failure instanceof MillraceException refusal && isOurDoing(refusal.code())) {
+                tell(request.streamId, refusal.retryAfterMs());
+            }
+        });
+    }
+
+    /** For a request that was refused before it could be watched. Without a name, it may have been for any stream. */
+    public void onRefusal(@Nullable String streamName, MillraceException refusal) {
+        StreamInfo stream = streamName == null ? null : ticks.view().catalog().findStream(streamName);
+        if (isOurDoing(refusal.code()) && (streamName == null || mayHaveWatermark(stream))) {
+            tell(stream == null ? null : stream.id(), refusal.retryAfterMs());
+        }
+    }
+
+    /** A request has landed that only a hold kept from being late, so its producer has more to catch up with. */
+    void onCatchingUp(int streamId) {
+        tell(streamId, 0);
+    }
+
+    /** A node that has yet to join cannot tell which stream a name means. */
+    private boolean mayHaveWatermark(@Nullable StreamInfo stream) {
+        return stream == null ? ticks.self() == null : stream.schema().watermark() != null;
+    }
+
+    private static boolean isOurDoing(ErrorCode code) {
+        return code.httpStatus() == 429 || code.httpStatus() == 503;
+    }
+
+    private void checkLater() {
+        if (!checking && !unanswered.isEmpty()) {
+            checking = true;
+            loop.schedule(CHECK_GAP_MS, this::check);
+        }
+    }
+
+    private void check() {
+        checking = false;
+        long slowSinceMs = clock.steadyMs() - Ticks.HELD_UP_MS;
+        unanswered.stream()
+                .takeWhile(request -> request.sinceMs < slowSinceMs)
+                .toList()
+                .forEach(request -> tell(request.streamId, 0));
+        checkLater();
+    }
+
+    private void tell(@Nullable Integer streamId, long retryAfterMs) {
+        long throughMs = clock.steadyMs() + retryAfterMs;
+        Long told = toldThroughMs.get(streamId);
+        if (told == null || throughMs >= told + TELLING_GAP_MS) {
+            toldThroughMs.put(streamId, throughMs);
+            ticks.submit(new Submission.HeldUp(streamId, retryAfterMs), outcome -> {});
+        }
+    }
+}

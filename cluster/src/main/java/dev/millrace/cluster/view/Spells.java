@@ -1,0 +1,43 @@
+package dev.millrace.cluster.view;
+
+import dev.millrace.engine.time.Holds;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The spells in which the cluster held up one stream's rows: where they stopped its clock, and how far they are marked. */
+public final class Spells {
+    /**
+     * Shards need each hold since the cut. Older ones only turn a slow subscriber's place into progress, which may err
+     * towards reading more.
+     */
+    private static final int KEPT_HOLDS = 256;
+
+    private final Holds holds = new Holds();
+    private long markedBefore;
+
+    /** To be read only. */
+    public Holds holds() {
+        return holds;
+    }
+
+    /** See {@link Change.WindowsMarked}. It is 0 if none ever were. */
+    public long markedBefore() {
+        return markedBefore;
+    }
+
+    void apply(Change.WatermarkHeld held, long cutTime) {
+        holds.add(held.hold());
+        holds.joinOldest(cutTime, KEPT_HOLDS);
+    }
+
+    void apply(Change.WindowsMarked marked) {
+        markedBefore = Math.max(markedBefore, marked.startsBefore());
+    }
+
+    List<Change> toChanges(int streamId) {
+        List<Change> changes = new ArrayList<>();
+        holds.all().forEach(hold -> changes.add(new Change.WatermarkHeld(streamId, hold)));
+        changes.add(new Change.WindowsMarked(streamId, 0, markedBefore));
+        return changes;
+    }
+}

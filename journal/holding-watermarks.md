@@ -1,0 +1,56 @@
+# Holding watermarks
+
+## The problem
+
+A watermark on the clock trailed the log's time whatever the cluster was doing. With a delay of 2 s, a producer that sent 10 rows a
+second with safe retries, and three nodes paused for 8 s, a sum of 100 came out as 35. It was final and unmarked, and raised a false
+alarm. The page on time said that this would happen, which did not make it right.
+
+The same follows from anything that delays rows while their watermark goes on: an election, a restart, a paused or cut-off entry
+node, slow disks and refusals. On live data a watermark on the data has it too, since another producer moves it.
+
+## Options
+
+Only the last was built. The others were dropped on paper, so they have no figures.
+
+| Option | Why not |
+|---|---|
+| Mark measured windows in a gap, as on `accepted_at` | The rows still do not count, and only a stall of the ticks leaves a gap |
+| Judge a row by when its entry node first saw it | A paused node never saw it, a retry may go to another node, and its window has closed |
+| Close a window only when every node vouches that it holds no older request | Exact, but every healthy result would wait for a round of reports, 250 to 500 ms, against a promise of 300 ms |
+| Under refusals, trail by the bound for good | A greedy producer makes every result late for ever, and some are still short |
+| **Stop the stream's clock on a sign of trouble, up to a bound, and then mark** | A slow or silent node is noticed 0.5 to 1 s after the fact |
+
+## How it is recorded
+
+A hold is `[from, until)` in a tick. `from` is the previous tick's time, so no shard can have passed it. The hold expires by itself and is
+lengthened by naming it again, so there is no release for a new leader to forget. Release 0.1.0 proposed no holds, so its log replays as it was
+with no switch of rules.
+
+`until` is a whole second because a shard tells subscribers that no window ends inside an epoch, and the longest epoch is 1 s.
+
+The first plan was to send refusals in each node's report. A submission is better: it leaves at once and not 250 ms later, is sent
+again through an election, and lets the rule be a pure function of the proposal. The entry node looks only at a request's outcome, so admission can change
+its rules freely.
+
+Checkpoints did not change. Holds are in the view, from which a restored shard gets them. A subscriber's progress needs old holds too, or
+it would run ahead of windows that closed late. The view keeps 256 for a stream and joins the oldest, which only makes progress read early.
+
+## The numbers
+
+They are judgements, not measurements.
+
+| Figure | Reason |
+|---|---|
+| 0.5 s to count as held up | Healthy ticks and replies take tens of milliseconds. Lower, and a busy machine would be in a spell for good |
+| 2.5 s for retries | The Java client leaves an ailing node alone for 1 s, and `Retry-After` rounds up to 1 s |
+| A bound of 20 s | Twice the client's timeout for one attempt, and longer than a node's restart. It is also what a dead node costs |
+
+A fixed time for retries is too short for a producer that sends its backlog one request at a time. So a request whose newest row would have
+been late counts as a sign too. The oldest row would not do: a stream with a few stragglers in each request would keep every hold to the bound.
+
+## What it costs
+
+Nobody can tell a dead node from a paused one with rows in its sockets, or know which streams those are for. So a death delays all results
+on measured time by about 23 s and marks them. Results on `accepted_at` do not wait. Marking for as long as a node is away was rejected: three nodes
+with one down would mark everything, and blind every alarm on a low sum.

@@ -1,0 +1,203 @@
+package dev.millrace.simulator.measured;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.cluster.delivery.Cursor;
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.simulator.fleet.Host;
+import dev.millrace.simulator.world.Machine;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A meter reads ten times a second, and sends each reading to one node until it is taken, whatever the cluster does. */
+final class HeldUpRowsTest {
+    private static final long WINDOW_MS = 2_000;
+    private static final long READING_GAP_MS = 100;
+    private static final String RULES = ReportedTimeFaultsTest.countPer("2 s")
+            + "CREATE ALARM low ON TUMBLE(s, ts, INTERVAL '2 s') RAISE WHEN SUM(kw) < 15;"
+            + "CREATE ALARM quiet ON s PER kw TIMED BY ts RAISE WHEN SILENT FOR 1 SECOND;";
+
+    /** The meter's node is the first. */
+    enum Trouble {
+        ALL_PAUSED,
+        ALL_RESTARTED,
+        ENTRY_PAUSED,
+        ENTRY_RESTARTED,
+        ENTRY_CUT_OFF,
+        OTHERS_PAUSED,
+        SLOW_DISKS,
+        REFUSALS
+    }
+
+    private Desk desk;
+    private long start;
+    private long nextStamp;
+    private long nextNumber;
+    private long lateRows;
+
+    @ParameterizedTest
+    @EnumSource
+    void rowsSentOnTimeCountAndRaiseNoAlarm(Trouble trouble) {
+        begin(ReportedTimeFaultsTest.ON_CLOCK + RULES, Integer.MAX_VALUE);
+        suffer(trouble, 8_000);
+        desk.world.runFor(12_000);
+
+        assertThat(lateRows).isZero();
+        assertThat(windows("q")).hasSizeGreaterThan(8).allMatch(window -> isWhole(window) && !window.gap());
+        assertThat(windows("low")).isEmpty();
+        assertThat(windows("quiet")).isEmpty();
+    }
+
+    @Test
+    void aProducerThatSendsOneRowAtATimeHasTimeToCatchUp() {
+        begin(ReportedTimeFaultsTest.ON_CLOCK + RULES, 1);
+        desk.fleet.hosts().forEach(host -> host.machine().disk().setLatencyMicros(10_000, 100));
+        suffer(Trouble.ALL_PAUSED, 8_000);
+        desk.world.runFor(20_000);
+
+        assertThat(lateRows).isZero();
+    }
+
+    @Test
+    void anotherProducerDoesNotMoveAWatermarkOnTheDataPastThem() {
+        begin(ReportedTimeFaultsTest.ON_DATA + RULES, Integer.MAX_VALUE);
+        desk.world.every(500, () -> send(2, List.of(desk.now()), nextNumber++, () -> {}));
+        suffer(Trouble.ENTRY_PAUSED, 8_000);
+        desk.world.runFor(8_000);
+
+        assertThat(lateRows).isZero();
+        assertThat(windows("q")).hasSizeGreaterThan(6);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"ALL_PAUSED", "ENTRY_PAUSED", "REFUSALS"})
+    void pastTheBoundWindowsAreWholeOrMarked(Trouble trouble) {
+        begin(ReportedTimeFaultsTest.ON_CLOCK + RULES, Integer.MAX_VALUE);
+        suffer(trouble, 40_700);
+        desk.world.runFor(20_000);
+
+        List<ResultLine.Window> windows = windows("q");
+        assertThat(windows).allMatch(window -> isWhole(window) || window.gap()).anyMatch(ResultLine.Window::gap);
+        assertThat(windows.subList(windows.size() - 2, windows.size())).noneMatch(ResultLine.Window::gap);
+    }
+
+    @Test
+    void refusalsHoldOnlyTheirOwnStreamAndOnlyUpToTheBound() {
+        String other = ReportedTimeFaultsTest.ON_CLOCK.replace(" s ", " other ")
+                + ReportedTimeFaultsTest.count("beside", "TUMBLE(other, ts, INTERVAL '2 s')");
+        begin(ReportedTimeFaultsTest.ON_CLOCK + RULES + other, Integer.MAX_VALUE);
+        List<ResultLine> held = desk.follow(new Cursor("q", 0L));
+        List<ResultLine> beside = desk.follow(new Cursor("beside", 0L));
+        fillDisks();
+
+        desk.world.runFor(15_000);
+        assertThat(desk.now() - progressIn(held)).isGreaterThan(14_000);
+        assertThat(desk.now() - progressIn(beside)).isLessThan(3_000);
+        desk.world.runFor(15_000);
+        assertThat(desk.now() - progressIn(held)).isLessThan(3_000);
+    }
+
+    private void begin(String statements, int mostRowsAtOnce) {
+        desk = new Desk(statements);
+        start = nextStamp = (desk.now() / WINDOW_MS + 1) * WINDOW_MS;
+        sendWhatIsDue(mostRowsAtOnce);
+        desk.world.runFor(start + 4_500 - desk.now());
+    }
+
+    private void suffer(Trouble trouble, long forMs) {
+        List<Host> all = desk.fleet.hosts();
+        List<Host> entry = all.subList(0, 1);
+        Runnable end = switch (trouble) {
+            case ALL_PAUSED -> each(all, Machine::pause, Machine::resume);
+            case ENTRY_PAUSED -> each(entry, Machine::pause, Machine::resume);
+            case OTHERS_PAUSED -> each(all.subList(1, 3), Machine::pause, Machine::resume);
+            case ALL_RESTARTED -> stop(all);
+            case ENTRY_RESTARTED -> stop(entry);
+            case ENTRY_CUT_OFF ->
+                each(
+                        entry,
+                        machine -> desk.world.network().isolate(machine.address()),
+                        machine -> desk.world.network().heal());
+            case SLOW_DISKS ->
+                each(
+                        all,
+                        machine -> machine.disk().setLatencyMicros(1_500_000, 100),
+                        machine -> machine.disk().setLatencyMicros(1_000, 100));
+            case REFUSALS -> fillDisks();
+        };
+        desk.world.runFor(forMs);
+        end.run();
+    }
+
+    private Runnable fillDisks() {
+        return each(
+                desk.fleet.hosts(),
+                machine -> machine.disk().setCapacityBytes(machine.disk().usedBytes() + (8 << 20)),
+                machine -> machine.disk().setCapacityBytes(1L << 40));
+    }
+
+    private static Runnable stop(List<Host> hosts) {
+        hosts.forEach(Host::hold);
+        hosts.forEach(host -> host.machine().cutPower());
+        return () -> hosts.forEach(Host::release);
+    }
+
+    private static Runnable each(List<Host> hosts, Consumer<Machine> begin, Consumer<Machine> end) {
+        hosts.forEach(host -> begin.accept(host.machine()));
+        return () -> hosts.forEach(host -> end.accept(host.machine()));
+    }
+
+    private void sendWhatIsDue(int mostRows) {
+        List<Long> due = LongStream.iterate(nextStamp, stamp -> stamp <= desk.now(), stamp -> stamp + READING_GAP_MS)
+                .limit(mostRows)
+                .boxed()
+                .toList();
+        nextStamp += due.size() * READING_GAP_MS;
+        if (due.isEmpty()) {
+            desk.world.after(nextStamp - desk.now(), () -> sendWhatIsDue(mostRows));
+        } else {
+            send(0, due, nextNumber++, () -> sendWhatIsDue(mostRows));
+        }
+    }
+
+    private void send(int host, List<Long> stamps, long number, Runnable then) {
+        String text =
+                stamps.stream().map(ts -> "{\"ts\":" + ts + ",\"kw\":1}\n").collect(Collectors.joining());
+        Bytes body = Bytes.of(text.getBytes(StandardCharsets.UTF_8));
+        desk.fleet.call(
+                "ingest",
+                desk.fleet.hosts().get(host),
+                node -> node.ingest("s", RecordFormat.NDJSON, body, new ProducerNumber("meter" + host, number)),
+                ack -> {
+                    lateRows += ack.late();
+                    then.run();
+                },
+                error -> desk.world.after(
+                        Math.max(200, error == null ? 0 : error.retryAfterMs()),
+                        () -> send(host, stamps, number, then)));
+    }
+
+    private List<ResultLine.Window> windows(String name) {
+        return Desk.only(ResultLine.Window.class, desk.follow(new Cursor(name, 0L)));
+    }
+
+    private static boolean isWhole(ResultLine.Window window) {
+        return Desk.valuesOf(window).equals(List.of(WINDOW_MS / READING_GAP_MS));
+    }
+
+    private static long progressIn(List<ResultLine> lines) {
+        return Desk.only(ResultLine.Progress.class, lines).stream()
+                .mapToLong(ResultLine.Progress::time)
+                .max()
+                .orElseThrow();
+    }
+}

@@ -1,0 +1,65 @@
+package dev.millrace.simulator.measured;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.cluster.Node;
+import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.Tick;
+import dev.millrace.simulator.fleet.Fleet;
+import dev.millrace.simulator.fleet.Host;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** Reads each stream's holds from the ticks, for the serial run, and checks that they keep their bound. */
+final class HoldLog {
+    /** The bound, and the longest that retries are given after it. */
+    private static final long LONGEST_MS = 20_000 + 8_500;
+
+    private final Map<Integer, NavigableMap<Long, Long>> byStream = new HashMap<>();
+    private long nextTickIndex = 1;
+    private long time;
+
+    HoldLog(Fleet fleet) {
+        fleet.world().every(250, () -> fleet.hosts().forEach(this::read));
+    }
+
+    boolean hasReached(long instant) {
+        return time >= instant;
+    }
+
+    /** The end of each hold, by its start. */
+    NavigableMap<Long, Long> of(int streamId) {
+        return byStream.computeIfAbsent(streamId, id -> new TreeMap<>());
+    }
+
+    private void read(Host host) {
+        if (host.node() instanceof Node node && !host.machine().isPaused()) {
+            host.machine().execute(() -> {
+                if (node.tickHistory().syncedThrough() >= nextTickIndex) {
+                    node.tickHistory().read(nextTickIndex, ticks -> ticks.forEach(this::take));
+                }
+            });
+        }
+    }
+
+    private void take(Tick tick) {
+        if (tick.index() != nextTickIndex) {
+            return;
+        }
+        for (Change change : tick.changes()) {
+            if (change instanceof Change.WatermarkHeld held) {
+                long from = held.hold().from();
+                long until = held.hold().until();
+                Long earlier = of(held.streamId()).put(from, until);
+                assertThat(earlier == null ? from == time : earlier > time)
+                        .as("%s takes back nothing that the tick at %d gave", held, time)
+                        .isTrue();
+                assertThat(time - from + until - tick.time()).as("%s", held).isLessThanOrEqualTo(LONGEST_MS);
+            }
+        }
+        nextTickIndex++;
+        time = tick.time();
+    }
+}
