@@ -107,3 +107,17 @@ tests:
         exp_alerts:
           - exp_labels: {job: millrace, instance: a, severity: warn}
             exp_annotations: {summary: The certificate of a expires within 30 days}
+
+  - interval: 15s
+    input_series:
+      - series: 'millrace_queries_stopped{job="millrace",instance="a"}'
+        values: '0x24 1x15'
+    alert_rule_test:
+      - alertname: MillraceQueryStopped
+        eval_time: 5m
+        exp_alerts: []
+      - alertname: MillraceQueryStopped
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {job: millrace, severity: page}
+            exp_annotations: {summary: A query or alarm has stopped}

@@ -49,6 +49,12 @@ groups:
         annotations:
           summary: A node is down, or none answers
 
+      - alert: MillraceQueryStopped
+        expr: max by (job) (millrace_queries_stopped) > 0
+        labels: {severity: page}
+        annotations:
+          summary: A query or alarm has stopped
+
       - alert: MillraceCertificateExpiring
         expr: millrace_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warn}

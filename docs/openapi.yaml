@@ -483,6 +483,7 @@ components:
         nodes: {$ref: "#/components/schemas/Objects"}
         shards: {$ref: "#/components/schemas/Objects"}
         heavy_queries: {$ref: "#/components/schemas/Objects"}
+        stopped_queries: {$ref: "#/components/schemas/Objects"}
         arithmetic_faults: {$ref: "#/components/schemas/Objects"}
         problems: {$ref: "#/components/schemas/Texts"}
     Token:

@@ -59,6 +59,9 @@ def corrupt(cluster, victim, random):
 
 
 def drain(cluster, victim, random):
+    if len(cluster.nodes) <= 3:
+        _require_refused_drain(cluster, victim)
+        return
     cluster.operate("drain", victim)
     cluster.await_status(f"{victim.address} to drain", lambda status: _state(status, victim) == "drained")
     victim.kill()
@@ -73,6 +76,16 @@ def declare_lost(cluster, victim, random):
     cluster.operate("declare-lost", victim)
     cluster.await_status("copies to be made again", lambda status: status["ready"] and _state(status, victim) == "lost")
     _take_back(cluster, victim)
+
+
+def _require_refused_drain(cluster, victim):
+    try:
+        cluster.operate("drain", victim)
+    except ClusterError as error:
+        if "would end fault tolerance" in str(error):
+            return
+        raise
+    raise ClusterError(f"{victim.address} was drained, which leaves fewer than three nodes")
 
 
 def _pause(nodes, seconds):

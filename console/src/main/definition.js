@@ -3,13 +3,19 @@
 import { ask } from "./api.js";
 import { likeLiteral, quoteName } from "./sql-text.js";
 
-/** Gives `{columns, text, explanation, kind, slideMs}`. */
+/** Gives `{columns, text, explanation, kind, slideMs, resultsAfter, stopReason}`. */
 export async function define(name, signal) {
   const definition = await lookUp(name, signal);
   const listed = await ask(`SHOW QUERIES LIKE ${likeLiteral(name)}`, signal);
   signal.throwIfAborted();
   const query = listed.find((each) => each.name === name) ?? listed[0];
-  return { ...definition, kind: query?.kind, slideMs: query?.slide_ms };
+  return {
+    ...definition,
+    kind: query?.kind,
+    slideMs: query?.slide_ms,
+    resultsAfter: query?.results_after ?? null,
+    stopReason: query?.stop_reason,
+  };
 }
 
 /** Listings do not say whether a name was quoted. So it is sought as it is and then ignoring case, as in a URL. */

@@ -1,4 +1,4 @@
-// The recent windows of one query. It begins a little in the past, so that a chart has something to show at once.
+// The recent windows of one definition. It begins a little in the past, so that a chart has something to show at once.
 
 import { STALE_AFTER_MS } from "./cluster.js";
 import { Feed } from "./feed.js";
@@ -29,9 +29,12 @@ export class LiveResults {
   #pastRows = 0;
   #sinceOpened = stopwatch();
 
-  constructor(cluster, name, slideMs) {
+  /** A query with no window has no slide. The results through `resultsAfter` are an earlier definition's. */
+  constructor(cluster, name, slideMs, resultsAfter) {
     this.#name = name;
-    this.useSlide(slideMs);
+    this.resultsAfter = resultsAfter;
+    this.slideMs = slideMs ?? 0;
+    this.spanMs = Math.max(LEAST_SPAN_MS, SLIDES_IN_SPAN * this.slideMs);
     this.#lookBackMs = this.spanMs;
     this.#feed = new Feed(cluster, this);
   }
@@ -45,12 +48,6 @@ export class LiveResults {
     return this.through === null || this.#after < this.#began;
   }
 
-  /** A query with no window has no slide. */
-  useSlide(slideMs) {
-    this.slideMs = slideMs ?? 0;
-    this.spanMs = Math.max(LEAST_SPAN_MS, SLIDES_IN_SPAN * this.slideMs);
-  }
-
   close() {
     this.#feed.close();
   }
@@ -60,16 +57,12 @@ export class LiveResults {
   }
 
   take(line) {
-    if (line.rows) {
+    if (line.rows && line.window_end > this.resultsAfter) {
       this.#keep(line);
     } else if (line.progress !== undefined) {
       this.#advance(line.progress);
-    } else if (line.error) {
-      this.#end(`The query has stopped: ${line.error.message}`);
     } else if (line.ends_at > this.#began) {
       this.#end("The query has been dropped.");
-    } else if (line.ends_at !== undefined) {
-      this.#clear(); // Those were the windows of an earlier query of this name.
     }
   }
 
@@ -79,7 +72,7 @@ export class LiveResults {
       return false;
     }
     this.#lookBackMs = this.isCatchingUp ? Math.floor(this.#lookBackMs / 3) : 0;
-    this.#after = this.#lookBackMs > 0 ? Math.max(0, this.#began - this.#lookBackMs) : null;
+    this.#after = this.#lookBackMs > 0 ? Math.max(this.resultsAfter, this.#began - this.#lookBackMs) : null;
     this.#clear();
     return true;
   }
@@ -89,7 +82,7 @@ export class LiveResults {
     this.through = Math.max(this.through ?? progress, progress);
     if (this.#began === null) {
       this.#began = progress;
-      this.#after = Math.max(0, progress - this.#lookBackMs);
+      this.#after = Math.max(this.resultsAfter, progress - this.#lookBackMs);
       this.#feed.reconnect();
     } else {
       this.#after = Math.max(this.#after ?? progress, progress);

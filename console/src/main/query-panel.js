@@ -5,11 +5,12 @@ import { define } from "./definition.js";
 import { byId, empty, html, render, table } from "./dom.js";
 import { instant } from "./format.js";
 import { LiveResults } from "./live-results.js";
-import { resultChart, resultTable, shapeOf } from "./result-views.js";
+import { resultChart, resultTable } from "./result-views.js";
 import { sleep } from "./time.js";
 import { isNumeric } from "./values.js";
 
 const RETRY_MS = 2000;
+const WAITING = "This definition is waiting to replace another, and has no results yet.";
 
 export class QueryPanel {
   #cluster;
@@ -20,7 +21,10 @@ export class QueryPanel {
   /** A copy of the results, while the user holds them still to read. */
   #held = null;
   #failure = null;
-  #shape = null;
+  /** Why the definition gives no results, if so. */
+  #idleness = null;
+  /** The overview's `query_version` when the definition was last asked for. */
+  #version = null;
 
   constructor(cluster) {
     this.#cluster = cluster;
@@ -37,21 +41,22 @@ export class QueryPanel {
       return;
     }
     this.#request.abort();
-    this.#request = new AbortController();
     this.#live?.close();
-    [this.#name, this.#live, this.#held, this.#failure, this.#shape] = [name, null, null, null, null];
+    [this.#name, this.#live, this.#held, this.#failure, this.#idleness] = [name, null, null, null, null];
     byId("query").hidden = name === null;
     byId("no-query").hidden = name !== null;
     render(byId("query-name"), name);
     render(byId("definition"));
     render(byId("explanation"));
     if (name !== null) {
-      this.#load(this.#request.signal);
+      this.#load();
     }
   }
 
   draw() {
-    this.#reloadIfReplaced();
+    if (this.#name !== null && this.#request.signal.aborted && this.#version !== this.#newestVersion()) {
+      this.#load();
+    }
     const results = this.#held ?? this.#live;
     const [look, state] = this.#state();
     byId("result-state").className = look;
@@ -61,20 +66,19 @@ export class QueryPanel {
     render(byId("results"), results && this.#view(results));
   }
 
-  /** Rows with other columns show that the query has been replaced. */
-  #reloadIfReplaced() {
-    const newest = this.#live?.windows.at(-1);
-    if (newest && shapeOf(newest) !== this.#shape) {
-      this.#shape = shapeOf(newest);
-      this.#load(this.#request.signal);
-    }
+  #newestVersion() {
+    return this.#cluster.overview?.query_version;
   }
 
-  async #load(signal) {
+  /** The request counts as aborted once it is over. */
+  async #load() {
+    const request = (this.#request = new AbortController());
+    const { signal } = request;
+    this.#version = this.#newestVersion();
     while (!signal.aborted) {
       try {
         this.#show(await define(this.#name, signal));
-        return;
+        request.abort();
       } catch (error) {
         this.#failure = signal.aborted ? this.#failure : explain(error);
         await sleep(RETRY_MS);
@@ -82,15 +86,18 @@ export class QueryPanel {
     }
   }
 
-  #show({ columns, text, explanation, kind, slideMs }) {
+  #show({ columns, text, explanation, kind, slideMs, resultsAfter, stopReason }) {
     if (!this.#live || JSON.stringify(columns) !== JSON.stringify(this.#columns)) {
       offerColumns(columns, kind === "window");
     }
     this.#columns = columns;
-    this.#shape ??= JSON.stringify(columns.map(({ name }) => name));
     this.#failure = null;
-    this.#live ??= new LiveResults(this.#cluster, this.#name, slideMs);
-    this.#live.useSlide(slideMs);
+    this.#idleness = stopReason ? `The query has stopped: ${stopReason}` : resultsAfter === null ? WAITING : null;
+    if (this.#live?.resultsAfter !== resultsAfter) {
+      this.#live?.close();
+      this.#live = resultsAfter === null ? null : new LiveResults(this.#cluster, this.#name, slideMs, resultsAfter);
+      this.#held = null;
+    }
     render(byId("definition"), text);
     const rows = explanation.map(({ item, value, detail }) => [item, value, detail]);
     render(byId("explanation"), table([{ title: "Item" }, { title: "Value" }, { title: "Detail" }], rows));
@@ -98,7 +105,7 @@ export class QueryPanel {
   }
 
   #state() {
-    const stop = this.#failure ?? this.#live?.ending;
+    const stop = this.#live?.ending ?? this.#failure ?? this.#idleness;
     if (stop) {
       return ["notice", stop];
     }

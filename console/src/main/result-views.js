@@ -14,10 +14,7 @@ const marksOf = (window) => Object.keys(MEANINGS).filter((mark) => window[mark])
 
 const tag = (mark) => html("span", { class: "tag", title: MEANINGS[mark] }, mark);
 
-/** The names of a window's columns, as one text. They change when its query is replaced. */
-export const shapeOf = (window) => JSON.stringify(Object.keys(window.rows[0]));
-
-/** The newest window comes first. The table ends where the columns were others. */
+/** The newest window comes first. */
 export function resultTable({ windows }, described) {
   const newest = windows.at(-1);
   const columns = Object.keys(newest.rows[0]).map(
@@ -25,7 +22,7 @@ export function resultTable({ windows }, described) {
   );
   const rows = [];
   for (const window of windows.toReversed()) {
-    if (rows.length >= MOST_ROWS_IN_WINDOW || shapeOf(window) !== shapeOf(newest)) {
+    if (rows.length >= MOST_ROWS_IN_WINDOW) {
       break;
     }
     const cut =

@@ -54,9 +54,11 @@ export class Search {
   }
 }
 
-function entry({ name, stream, kind, slide_ms: slideMs, size_ms: sizeMs, heavy, replacing }, isChosen) {
+function entry(query, isChosen) {
+  const { name, stream, kind, slide_ms: slideMs, size_ms: sizeMs, heavy, replacing, stop_reason: stopReason } = query;
   const window = slideMs && `${duration(sizeMs)}${slideMs === sizeMs ? "" : ` every ${duration(slideMs)}`}`;
-  const facts = [kind, window, heavy && "heavy", replacing && "being replaced", stream].filter(Boolean);
+  const states = [stopReason && "STOPPED", heavy && "heavy", replacing && "being replaced"];
+  const facts = [kind, window, ...states, stream].filter(Boolean);
   const link = queryLink(name, html("small", {}, facts.join(" · ")));
   link.ariaCurrent = isChosen ? "true" : null;
   return link;

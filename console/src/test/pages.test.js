@@ -96,6 +96,10 @@ describe("the pages", { concurrency: true }, () => {
     keepSending(context, "s", { kw: 1 });
     await sees(page, "#definition", "AS power");
     await sees(page, "#results th", "power");
+    await cluster.sql("CREATE OR REPLACE QUERY Exact AS SELECT kw + 41 AS power FROM s WHERE kw = 1");
+    await sees(page, "#definition", "kw + 41");
+    await sees(page, "#results td", /^42/);
+    assert.equal(await page.locator("#results td", { hasText: /^1(\.0)?$/ }).count(), 0);
     await cluster.sql("DROP QUERY Exact");
     await sees(page, "#result-state", "has been dropped");
   });

@@ -86,7 +86,7 @@ public interface WindowShard {
     @Nullable
     RaisedNow raised(long queryId);
 
-    /** The live queries that outgrew a limit. */
+    /** The queries that outgrew a limit. One that has ended is among them until the next checkpoint. */
     List<QueryStop> stops();
 
     /** For each live query that met any: how often division by zero, overflow or a non-finite result gave NULL. */

@@ -22,6 +22,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** CREATE OR REPLACE QUERY, ALTER STREAM and DROP STREAM, while records flow. */
 class LiveChangesTest {
+    /** A column of SHOW QUERIES. */
+    private static final int REPLACING = 8;
+
     private final List<CompletableFuture<Ack>> replies = new ArrayList<>();
 
     @ParameterizedTest
@@ -57,13 +60,9 @@ class LiveChangesTest {
         assertThat(replace(scene, count(120_000, "b"))).isEqualTo(first);
         replace(scene, count(180_000, "c"));
         assertThat(scene.rows(1, "DESCRIBE q")).map(row -> row.get(0)).containsExactly("c");
-        assertThat(scene.rows(1, "SHOW QUERIES"))
-                .map(row -> row.get(row.size() - 1))
-                .containsExactly(true);
+        assertThat(scene.rows(1, "SHOW QUERIES")).map(row -> row.get(REPLACING)).containsExactly(true);
         replace(scene, count(60_000, "a"));
-        assertThat(scene.rows(1, "SHOW QUERIES"))
-                .map(row -> row.get(row.size() - 1))
-                .containsExactly(false);
+        assertThat(scene.rows(1, "SHOW QUERIES")).map(row -> row.get(REPLACING)).containsExactly(false);
         assertThatThrownBy(() -> replace(scene, count(86_399_999, "d"))).hasMessageContaining("would not end together");
     }
 

@@ -23,7 +23,7 @@ public record AskRaised(ShardId shard, long[] queryIds, long notBefore) {
     public record TooLarge() implements Reply {}
 
     /** Reads the answer from a shard that has just advanced to this time. */
-    public Reply answerFrom(WindowShard windows, long asOf) {
+    public Reply answerFrom(WindowShard windows, long asOf, List<QueryStop> stops) {
         List<OfAlarm> alarms = new ArrayList<>();
         long bytes = 0;
         for (long queryId : queryIds) {
@@ -36,6 +36,6 @@ public record AskRaised(ShardId shard, long[] queryIds, long notBefore) {
                 alarms.add(new OfAlarm(queryId, raised));
             }
         }
-        return new Answer(asOf, alarms, windows.stops());
+        return new Answer(asOf, alarms, stops);
     }
 }

@@ -4,6 +4,7 @@ import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.engine.QueryStop;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
@@ -22,30 +23,54 @@ import org.jspecify.annotations.Nullable;
  * @param streams the live ones, by id
  * @param queries the newest definition under each live name, oldest first. One that is still an understudy is waiting to
  *     replace another.
+ * @param stops by the key of each name whose query has stopped, or else whose replacement has
+ * @param beforeMoves the first registration of each of the queries that has moved, by its present id
  */
-record Inventory(NavigableMap<Integer, StreamInfo> streams, long[] nextOffsets, List<QueryInfo> queries) {
+record Inventory(
+        NavigableMap<Integer, StreamInfo> streams,
+        long[] nextOffsets,
+        List<QueryInfo> queries,
+        Map<String, QueryStop> stops,
+        Map<Long, QueryInfo> beforeMoves) {
     static Inventory of(ClusterView view) {
         Catalog catalog = view.catalog();
         NavigableMap<Integer, StreamInfo> streams = new TreeMap<>();
         catalog.liveStreams().forEach(stream -> streams.put(stream.id(), stream));
         long[] nextOffsets = new long[catalog.streams().size()];
         Arrays.setAll(nextOffsets, view::nextOffset);
-        List<QueryInfo> queries = catalog.queries().stream()
-                .filter(catalog::isNewestDefinition)
-                .map(query -> Map.entry(firstIdOf(query, catalog), query))
-                .sorted(Map.Entry.comparingByKey())
-                .map(Map.Entry::getValue)
-                .toList();
-        return new Inventory(streams, nextOffsets, queries);
+        Map<Long, QueryInfo> beforeMoves = new TreeMap<>();
+        NavigableMap<Long, QueryInfo> byFirstId = new TreeMap<>();
+        catalog.queries().stream().filter(catalog::isNewestDefinition).forEach(query -> {
+            QueryInfo first = firstOf(query, catalog);
+            byFirstId.put(first.id(), query);
+            if (first.id() != query.id()) {
+                beforeMoves.put(query.id(), first);
+            }
+        });
+        Map<String, QueryStop> stops = new TreeMap<>();
+        catalog.standingStops()
+                .forEach(stopped -> stops.putIfAbsent(
+                        Objects.requireNonNull(catalog.query(stopped.queryId()))
+                                .name()
+                                .key(),
+                        stopped.stop()));
+        return new Inventory(streams, nextOffsets, List.copyOf(byFirstId.values()), stops, beforeMoves);
     }
 
     /** A query gets a new id when it moves, which must not change its place in a listing. */
-    private static long firstIdOf(QueryInfo query, Catalog catalog) {
+    private static QueryInfo firstOf(QueryInfo query, Catalog catalog) {
         return catalog.lives(query.name()).stream()
                 .filter(life -> life.startsAt() == query.startsAt())
-                .mapToLong(QueryInfo::id)
-                .min()
-                .orElse(query.id());
+                .findFirst()
+                .orElse(query);
+    }
+
+    /** The cursor after which the name's results are this definition's. Null while it waits to replace another. */
+    @Nullable
+    Long resultsAfter(QueryInfo query) {
+        return query.isUnderstudy()
+                ? null
+                : beforeMoves.getOrDefault(query.id(), query).givesEndsAfter();
     }
 
     StreamInfo streamOf(QueryInfo query) {

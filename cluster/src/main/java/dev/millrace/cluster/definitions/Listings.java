@@ -8,6 +8,7 @@ import static dev.millrace.records.ColumnType.VARCHAR;
 import dev.millrace.cluster.view.Listing;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.expression.Like;
 import dev.millrace.engine.expression.TextOrder;
 import dev.millrace.records.Column;
@@ -110,9 +111,12 @@ final class Listings {
                 .columns(VARCHAR, "name", "stream", "kind")
                 .columns(BIGINT, "slide_ms", "size_ms", "retention_ms")
                 .columns(TIMESTAMP, "starts_at")
-                .columns(BOOLEAN, "heavy", "replacing");
+                .columns(BOOLEAN, "heavy", "replacing")
+                .columns(TIMESTAMP, "results_after", "stopped_at")
+                .columns(VARCHAR, "stop_reason");
         for (QueryInfo query : queries) {
             QueryPlan.Windowed windowed = query.registration().plan() instanceof QueryPlan.Windowed plan ? plan : null;
+            QueryStop stop = inventory.stops().get(query.name().key());
             listing.add(
                     query.name().written(),
                     inventory.streamOf(query).name().written(),
@@ -122,7 +126,10 @@ final class Listings {
                     query.retentionMs(),
                     query.startsAt(),
                     query.registration().lane().isHeavy(),
-                    query.isUnderstudy());
+                    query.isUnderstudy(),
+                    inventory.resultsAfter(query),
+                    stop == null ? null : stop.at(),
+                    stop == null ? null : stop.message());
         }
         return listing.build();
     }

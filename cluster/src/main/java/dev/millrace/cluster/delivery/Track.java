@@ -106,7 +106,7 @@ final class Track {
     }
 
     void onStop(QueryStop newStop) {
-        if (stop == null) {
+        if (stop == null || newStop.at() < stop.at()) {
             stop = newStop;
             subscription.watchForEnd(this);
         }

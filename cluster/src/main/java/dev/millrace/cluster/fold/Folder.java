@@ -17,7 +17,9 @@ import dev.millrace.records.wire.Bytes;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -79,14 +81,19 @@ final class Folder {
         queue = remit.newQueue().get();
         List<QueryInfo> queries =
                 view.catalog().queries().stream().filter(remit::includes).toList();
+        Map<Long, Long> ends = new LinkedHashMap<>();
+        for (QueryInfo query : queries) {
+            long until = view.catalog().worksUntil(query);
+            if (until != QueryInfo.NOT_DROPPED) {
+                ends.put(query.id(), until);
+            }
+        }
         long rulesChangedAt = view.rulesChangedAt();
         queue.run(
                 () -> {
                     graph.changeRulesAt(rulesChangedAt);
                     queries.forEach(query -> graph.add(query.registration()));
-                    queries.stream()
-                            .filter(QueryInfo::isDropped)
-                            .forEach(query -> graph.end(query.id(), query.endsAt()));
+                    ends.forEach(graph::end);
                 },
                 () -> {});
     }
@@ -116,6 +123,8 @@ final class Folder {
                     graph.end(dropped.queryId(), dropped.endsAt());
                 } else if (change instanceof Change.RulesChanged changed) {
                     graph.changeRulesAt(changed.time());
+                } else if (change instanceof Change.QueryStopped stopped) {
+                    graph.end(stopped.queryId(), stopped.time());
                 } else if (change instanceof Change.Cut cut) {
                     graph.forgetEndedBy(cut.time());
                 }

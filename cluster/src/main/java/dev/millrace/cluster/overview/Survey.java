@@ -71,6 +71,7 @@ final class Survey {
                 cluster.queries(),
                 alarmStarts.length,
                 Arrays.stream(alarmStarts).max().orElse(0),
+                view.catalog().queryVersion(),
                 behindMs(),
                 rates.takeDelays(),
                 nodes,

@@ -114,7 +114,7 @@ public final class ResultStore {
     }
 
     public void addStops(List<QueryStop> newStops) {
-        newStops.forEach(stop -> stops.putIfAbsent(stop.queryId(), stop));
+        newStops.forEach(stop -> stops.merge(stop.queryId(), stop, QueryStop::orEarlier));
     }
 
     public List<QueryStop> stopsOf(LongPredicate queries) {

@@ -1,6 +1,7 @@
 package dev.millrace.cluster.sequencer;
 
 import dev.millrace.cluster.view.Change;
+import dev.millrace.engine.QueryStop;
 
 /** What the leader concludes from reports, which the other voters never see. Stored by position. */
 sealed interface Decision
@@ -15,7 +16,8 @@ sealed interface Decision
                 Decision.CallUp,
                 Decision.ChangeRules,
                 Decision.OutOfStep,
-                Decision.AllHeldUp {
+                Decision.AllHeldUp,
+                Decision.StopQuery {
     record Admit(String address, String rack, long startId, boolean reservist) implements Decision {}
 
     record Presence(int memberId, boolean up) implements Decision {}
@@ -53,4 +55,7 @@ sealed interface Decision
 
     /** Rows of any stream may be waiting for a tick or a node, and perhaps for longer than a hold may last. */
     record AllHeldUp(boolean pastBound) implements Decision {}
+
+    /** Stops a query where its shard did, or just after this tick if that is earlier. */
+    record StopQuery(QueryStop stop) implements Decision {}
 }

@@ -4,6 +4,7 @@ import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Outcome;
+import dev.millrace.cluster.view.Redundancy;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.records.ErrorCode;
 import java.util.List;
@@ -41,6 +42,14 @@ final class Membership {
                 standing,
                 true,
                 admit.reservist()));
+    }
+
+    Outcome drain(Submission.Drain drain) {
+        Member member = view.member(drain.address());
+        String obstacle = member == null ? null : Redundancy.obstacleToDraining(member, view);
+        return obstacle != null
+                ? new Outcome.Refused(ErrorCode.BAD_REQUEST, obstacle)
+                : setStanding(new Submission.SetStanding(drain.caller(), drain.address(), Member.Standing.DRAINING));
     }
 
     Outcome setStanding(Submission.SetStanding set) {

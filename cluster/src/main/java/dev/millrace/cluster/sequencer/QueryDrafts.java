@@ -66,6 +66,11 @@ final class QueryDrafts {
     QueryInfo create(Definition.OfQuery create) {
         String what = "query " + create.name().written();
         Standing existing = find(create.name());
+        if (existing != null && existing.isLive() && create.replaces() && isStopped(existing.life())) {
+            // It has no windows to hand over, so there is nothing to wait for.
+            drop(create.name(), create.line());
+            existing = find(create.name());
+        }
         if (existing != null && existing.isLive()) {
             return create.replaces()
                     ? replace(existing, create)
@@ -118,7 +123,7 @@ final class QueryDrafts {
     /** The new definition starts as an understudy, in place of any other. See {@link Succession} for the rest. */
     private QueryInfo replace(Standing existing, Definition.OfQuery create) {
         StreamInfo stream = streamOf(create);
-        if (isSame(existing.newestDefinition(), create, stream)) {
+        if (isSame(existing.newestDefinition(), create, stream) && !isStopped(existing.newestDefinition())) {
             return existing.newestDefinition().definition();
         }
         if (existing.life().definition().registration().isAlarm()) {
@@ -140,6 +145,10 @@ final class QueryDrafts {
         touched.put(create.name().key(), new Standing(existing.life(), new Written<>(heir, create.text())));
         steps.accept(new Step(new Change.QueryCreated(heir), create.text()));
         return heir;
+    }
+
+    private boolean isStopped(Written<QueryInfo> query) {
+        return catalog.stop(query.definition().id()) != null;
     }
 
     /** The same text can mean more once the stream has another column. */

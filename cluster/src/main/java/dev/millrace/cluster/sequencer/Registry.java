@@ -12,6 +12,7 @@ import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.engine.Lane;
+import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.MillraceException;
@@ -81,7 +82,10 @@ final class Registry {
     /** Registers an understudy for the query in its next shard, unless it has one or has been dropped meanwhile. */
     void beginMove(long queryId, Function<RegisteredQuery, ShardId> destination, Consumer<Change> make) {
         QueryInfo query = view.catalog().query(queryId);
-        if (query == null || query.isDropped() || view.catalog().understudy(query.name()) != null) {
+        if (query == null
+                || query.isDropped()
+                || isStopped(queryId)
+                || view.catalog().understudy(query.name()) != null) {
             return;
         }
         ShardId to = destination.apply(query.registration());
@@ -91,13 +95,37 @@ final class Registry {
         enact(new Change.QueryCreated(query.understudy(nextQueryId, to, view.time())), queryText(query.id()), make);
     }
 
-    /** Lets each understudy take over whose {@link Succession} is due. */
+    /** Stops the query by the present tick, unless it is gone or has stopped already. */
+    void stop(QueryStop stop, Consumer<Change> make) {
+        QueryInfo query = view.catalog().query(stop.queryId());
+        if (query == null || view.catalog().hasExpired(query) || isStopped(query.id()) || stop.at() > query.endsAt()) {
+            return;
+        }
+        long time = view.time();
+        QueryStop due = stop.orEarlier(new QueryStop(query.id(), time + 1, stop.message()));
+        make.accept(new Change.QueryStopped(due, query.shard(), time));
+        if (!query.isDropped()) {
+            release(query.id());
+        }
+        // A move must not bring it back to life in another shard, with windows missing.
+        QueryInfo understudy = view.catalog().understudy(query.name());
+        if (!query.isDropped() && understudy != null && !understudy.isReplacement()) {
+            enact(new Change.QueryDropped(understudy.id(), understudy.shard(), time), "", make);
+        } else if (query.ending() == QueryInfo.Ending.MOVED) {
+            QueryInfo heir = newestLife(query.name());
+            if (heir.startsAt() == query.startsAt()) {
+                stop(new QueryStop(heir.id(), time + 1, stop.message()), make);
+            }
+        }
+    }
+
+    /** Lets each understudy take over whose {@link Succession} is due, unless it has stopped. */
     void finishMoves(Consumer<Change> make) {
         long time = view.time();
         for (QueryInfo understudy : List.copyOf(view.catalog().understudies())) {
             Succession succession = successions.computeIfAbsent(
                     understudy.id(), id -> Succession.of(newestLife(understudy.name()), understudy));
-            if (succession.isDue(view)) {
+            if (succession.isDue(view) && !isStopped(understudy.id())) {
                 QueryInfo query = newestLife(understudy.name());
                 successions.remove(understudy.id());
                 make.accept(new Change.QueryHandedOver(query.id(), understudy.id(), time));
@@ -171,9 +199,10 @@ final class Registry {
             Invariants.check(created.query().id() == nextQueryId - 1, "queries are numbered in order");
         } else if (change instanceof Change.QueryDropped dropped) {
             queryTexts.remove(dropped.queryId());
-            heavy.remove(dropped.queryId());
             successions.remove(dropped.queryId());
-            count(dropped.queryId(), -1);
+            if (!isStopped(dropped.queryId())) {
+                release(dropped.queryId());
+            }
         } else if (change instanceof Change.StreamDropped dropped) {
             streamTexts.set(dropped.streamId(), "");
         } else if (change instanceof Change.StreamCreated) {
@@ -193,9 +222,21 @@ final class Registry {
 
     private void addQuery(QueryText text) {
         queryTexts.put(text.queryId(), text);
-        count(text.queryId(), 1);
-        heavy.addIfHeavy(
-                Objects.requireNonNull(view.catalog().query(text.queryId())).registration());
+        if (!isStopped(text.queryId())) {
+            count(text.queryId(), 1);
+            heavy.addIfHeavy(
+                    Objects.requireNonNull(view.catalog().query(text.queryId())).registration());
+        }
+    }
+
+    private boolean isStopped(long queryId) {
+        return view.catalog().stop(queryId) != null;
+    }
+
+    /** No later batch is folded for the registration. */
+    private void release(long queryId) {
+        heavy.remove(queryId);
+        count(queryId, -1);
     }
 
     private void count(long queryId, int step) {

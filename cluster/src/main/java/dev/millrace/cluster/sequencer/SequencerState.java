@@ -177,6 +177,8 @@ final class SequencerState {
             return audited(definitions.caller(), () -> define(definitions));
         } else if (submission instanceof Submission.SetStanding set) {
             return audited(set.caller(), () -> membership.setStanding(set));
+        } else if (submission instanceof Submission.Drain drain) {
+            return audited(drain.caller(), () -> membership.drain(drain));
         } else if (submission instanceof Submission.CreateToken create) {
             return audited(create.caller(), () -> view.tokens().create(create.token(), view.time(), this::make));
         } else if (submission instanceof Submission.RevokeToken revoke) {
@@ -243,6 +245,8 @@ final class SequencerState {
             }
         } else if (decision instanceof Decision.MoveQuery move) {
             registry.beginMove(move.queryId(), registry.heavy()::destinationOf, this::make);
+        } else if (decision instanceof Decision.StopQuery stop) {
+            registry.stop(stop.stop(), this::make);
         } else if (decision instanceof Decision.SplitOff split) {
             registry.beginMove(split.queryId(), query -> new ShardId(query.lane(), split.partition()), this::make);
         } else if (decision instanceof Decision.ChangeRules) {

@@ -15,7 +15,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Decides which queries move to a heavy lane or back, and which heavy shards are too late to be sent live partials. */
+/** Decides which queries stop, which move to a heavy lane or back, and which heavy shards are too late to be sent live partials. */
 final class Triage {
     private static final long BEHIND_LAG_MS = 2000;
 
@@ -55,6 +55,7 @@ final class Triage {
         splits.review(decide);
         releaseTimes.keySet().retainAll(heavyQueries.ids());
         for (ShardId shard : view.shards()) {
+            reports.furthest(shard, view).ifPresent(progress -> recordStops(progress, decide));
             reports.furthest(shard, view)
                     .map(progress -> shard.lane().isHeavy() ? longSmall(progress) : overBudget(progress))
                     .ifPresent(leaving -> leaving.forEach(queryId -> decide.accept(new Decision.MoveQuery(queryId))));
@@ -65,6 +66,12 @@ final class Triage {
                 reviewPace(heavy, decide);
             }
         }
+    }
+
+    private void recordStops(NodeReport.ShardProgress progress, Consumer<Decision> decide) {
+        progress.stops().stream()
+                .filter(stop -> view.catalog().stop(stop.queryId()) == null)
+                .forEach(stop -> decide.accept(new Decision.StopQuery(stop)));
     }
 
     /** The costliest queries, without which the shard's other large ones fit its budget. */
@@ -109,7 +116,8 @@ final class Triage {
                         && query.shard().equals(progress.shard())
                         && !query.isDropped()
                         && view.catalog().understudy(query.name()) == null
-                        && !progress.stoppedQueryIds().contains(queryId)
+                        && view.catalog().stop(queryId) == null
+                        && progress.stops().stream().noneMatch(stop -> stop.queryId() == queryId)
                 ? query
                 : null;
     }

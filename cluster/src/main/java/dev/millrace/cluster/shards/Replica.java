@@ -123,7 +123,7 @@ final class Replica {
                 saver.savedThrough(),
                 faults,
                 run == null ? List.of() : run.costs(),
-                run == null ? List.of() : run.stoppedQueryIds());
+                run == null ? List.of() : run.unrecordedStops());
     }
 
     @Nullable

@@ -10,6 +10,7 @@ import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.QueryInfo;
@@ -18,6 +19,7 @@ import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.engine.Lane;
+import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.RegisteredQuery;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -87,11 +89,14 @@ final class ShardRun {
         for (QueryInfo query : ticks.view().catalog().queries()) {
             if (isOurs(query.registration())
                     && query.registration().startsAt() <= start.time()
-                    && start.time() < query.endsAt()) {
+                    && start.time() < ticks.view().catalog().worksUntil(query)) {
                 windows.add(query.registration());
                 tables.add(query.registration(), start.nextTickIndex() - 1);
             }
         }
+        ticks.view().catalog().stops().stream()
+                .filter(stop -> stop.shard().equals(shard) && stop.time() <= start.time())
+                .forEach(windows::stop);
         if (start.state().length() > 0) {
             windows.restore(start.state());
         }
@@ -114,8 +119,11 @@ final class ShardRun {
         return windows.takeTally(clock);
     }
 
-    List<Long> stoppedQueryIds() {
-        return windows.stoppedQueryIds();
+    List<QueryStop> unrecordedStops() {
+        Catalog catalog = ticks.view().catalog();
+        return windows.stops().stream()
+                .filter(stop -> catalog.stop(stop.queryId()) == null && catalog.query(stop.queryId()) != null)
+                .toList();
     }
 
     void answer(AskRaised request, Consumer<AskRaised.Reply> reply) {
@@ -123,7 +131,7 @@ final class ShardRun {
         if (asOf < request.notBefore() || !windows.hasRoom()) {
             reply.accept(new AskRaised.NotNow());
         } else {
-            windows.read(state -> request.answerFrom(state, asOf), reply);
+            windows.answer(request, asOf, reply);
         }
     }
 
@@ -233,6 +241,10 @@ final class ShardRun {
                 ended.add(dropped.queryId());
             } else if (change instanceof Change.RulesChanged changed) {
                 windows.changeRulesAt(changed.time());
+            } else if (change instanceof Change.QueryStopped stop
+                    && stop.shard().equals(shard)) {
+                windows.stop(stop);
+                ended.add(stop.queryId());
             } else if (change instanceof Change.TimeSkipped skipped) {
                 windows.gap(skipped.gap());
             } else if (change instanceof Change.WatermarkHeld held) {

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.shards;
 
+import dev.millrace.cluster.alarms.AskRaised;
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.overview.QueryTally;
 import dev.millrace.cluster.runtime.Clock;
@@ -21,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link WindowShard} behind its own queue. Steps are gathered on the loop, and handed over together. */
@@ -44,6 +44,7 @@ final class Windows {
 
     private final WorkQueue queue;
     private final WindowShard shard;
+    private final Stops stops;
     private final CostMeter meter;
     private final Output output;
     private final Runnable onRoom;
@@ -61,6 +62,7 @@ final class Windows {
         this.meter = meter;
         reportedThrough = startTime;
         shard = Engine.newShard(lane);
+        stops = new Stops(shard);
         shard.countWorkFrom(meter.leastCountedStep());
     }
 
@@ -74,6 +76,10 @@ final class Windows {
 
     void changeRulesAt(long time) {
         step(() -> shard.changeRulesAt(time));
+    }
+
+    void stop(Change.QueryStopped stopped) {
+        step(() -> stops.add(stopped));
     }
 
     void gap(Gap gap) {
@@ -128,8 +134,8 @@ final class Windows {
         return taken == null || taken.hasLapsed() ? null : taken;
     }
 
-    List<Long> stoppedQueryIds() {
-        return latest.stops().stream().map(QueryStop::queryId).toList();
+    List<QueryStop> stops() {
+        return latest.stops();
     }
 
     /** With a tick index, it also makes a checkpoint that goes on from that tick. */
@@ -148,7 +154,7 @@ final class Windows {
                     return new Advanced(
                             results,
                             shard.nextWindowEnd(),
-                            List.copyOf(shard.stops()),
+                            stops.asOf(to),
                             new TreeMap<>(shard.arithmeticFaults()),
                             shard.takeWork());
                 },
@@ -167,9 +173,9 @@ final class Windows {
     }
 
     /** Reads the shard as it stands after the steps so far. */
-    <T> void read(Function<WindowShard, T> reading, Consumer<T> then) {
+    void answer(AskRaised request, long asOf, Consumer<AskRaised.Reply> then) {
         flush();
-        queue.submit(() -> reading.apply(shard), value -> {
+        queue.submit(() -> request.answerFrom(shard, asOf, stops.asOf(asOf)), value -> {
             then.accept(value);
             onRoom.run();
         });

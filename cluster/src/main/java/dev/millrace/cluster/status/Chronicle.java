@@ -45,7 +45,7 @@ public final class Chronicle implements Ticks.Listener {
         for (String problem : health.problems()) {
             String kind = NUMBER.matcher(problem).replaceAll("#");
             if (kinds.add(kind) && !problemKinds.contains(kind)) {
-                LOG.warn("{}", problem.replaceAll("\\p{Cc}", "?"));
+                warn(problem);
             }
         }
         problemKinds = kinds;
@@ -78,10 +78,18 @@ public final class Chronicle implements Ticks.Listener {
             LOG.info("The windows have caught up, and records are taken again");
         } else if (change instanceof Change.ProducerLimitChanged changed) {
             tellProducerLimit(changed.rate());
+        } else if (change instanceof Change.QueryStopped stopped
+                && ticks.view().catalog().stop(stopped.queryId()) != null) {
+            warn(StoppedQueries.sentence(stopped, ticks.view().catalog()));
         } else if (change instanceof Change.TokenChanged changed) {
             Token token = changed.token();
             LOG.info("The token {} of {} was {}", token.name(), token.user(), token.isLive() ? "made" : "revoked");
         }
+    }
+
+    /** A problem may quote a name, which must not be able to start a line of its own. */
+    private static void warn(String problem) {
+        LOG.warn("{}", problem.replaceAll("\\p{Cc}", "?"));
     }
 
     private static void tell(Member member) {

@@ -1,6 +1,7 @@
 package dev.millrace.cluster.status;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster, as its leader sees it.
@@ -20,7 +21,36 @@ public record ClusterStatus(
         List<ShardStatus> shards,
         List<HeavyQuery> heavyQueries,
         List<QueryFaults> arithmeticFaults,
+        List<StoppedQuery> stoppedQueries,
         List<String> problems) {
+
+    /** With no stopped queries. */
+    public ClusterStatus(
+            String node,
+            String leader,
+            boolean ready,
+            long time,
+            int streams,
+            int queries,
+            List<NodeStatus> nodes,
+            List<ShardStatus> shards,
+            List<HeavyQuery> heavyQueries,
+            List<QueryFaults> arithmeticFaults,
+            List<String> problems) {
+        this(
+                node,
+                leader,
+                ready,
+                time,
+                streams,
+                queries,
+                nodes,
+                shards,
+                heavyQueries,
+                arithmeticFaults,
+                List.of(),
+                problems);
+    }
 
     /**
      * One node of the cluster.
@@ -58,6 +88,17 @@ public record ClusterStatus(
      * @param lagMs that of its heavy shard
      */
     public record HeavyQuery(String query, String shard, boolean moving, long cost, long lagMs) {}
+
+    /**
+     * A query that gave no result from {@code stoppedAt} on. It is listed until its results expire.
+     *
+     * @param endedAt when it was dropped or started again, if it has been
+     */
+    public record StoppedQuery(
+            String query,
+            long stoppedAt,
+            String reason,
+            @Nullable Long endedAt) {}
 
     public record QueryFaults(String query, long count) {}
 }

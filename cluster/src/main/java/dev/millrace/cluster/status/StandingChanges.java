@@ -32,7 +32,9 @@ public final class StandingChanges {
     }
 
     public void set(Caller caller, String address, Member.Standing standing, CompletableFuture<Void> reply) {
-        if (standing != Member.Standing.LOST) {
+        if (standing == Member.Standing.DRAINING) {
+            submit(new Submission.Drain(caller, address), reply, () -> reply.complete(null));
+        } else if (standing != Member.Standing.LOST) {
             submit(new Submission.SetStanding(caller, address, standing), reply, () -> reply.complete(null));
         } else if (isKnown(address)) {
             messenger.probe(

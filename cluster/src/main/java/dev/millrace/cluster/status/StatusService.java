@@ -7,6 +7,7 @@ import dev.millrace.cluster.ticks.TickLink;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.Redundancy;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
@@ -88,6 +89,7 @@ public final class StatusService {
                 shards,
                 culprits.heavyQueries(),
                 arithmeticFaults(),
+                StoppedQueries.list(view.catalog()),
                 problems());
     }
 
@@ -165,6 +167,7 @@ public final class StatusService {
 
     private List<String> problems() {
         List<String> problems = new ArrayList<>();
+        problems.addAll(Redundancy.problems(view));
         addIf(view.isOverloaded(), "The windows are behind, so records are being refused.", problems);
         addIf(
                 view.producerLimit() > 0,
@@ -175,6 +178,7 @@ public final class StatusService {
             healthOf(member).problems().forEach(problem -> problems.add(member.address() + ": " + problem));
         }
         sequencer.clockProblem().ifPresent(problems::add);
+        problems.addAll(StoppedQueries.problems(view.catalog()));
         problems.addAll(culprits.problems());
         return problems;
     }

@@ -24,6 +24,7 @@ public record Vitals(
         int nodesDown,
         int streams,
         int queries,
+        long stoppedQueries,
         DelayMeter.Counts resultDelays) {
 
     public static Vitals of(
@@ -40,6 +41,7 @@ public record Vitals(
                 (int) active.stream().filter(member -> !member.up()).count(),
                 view.catalog().streams().size(),
                 view.catalog().liveQueryCount(),
+                view.catalog().standingStops().count(),
                 delays.counts());
     }
 }

@@ -4,6 +4,7 @@ import dev.millrace.cluster.log.TickHistory;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.ShardId;
+import dev.millrace.engine.QueryStop;
 import java.util.List;
 
 /**
@@ -80,6 +81,7 @@ public record NodeReport(
      * @param lagMs how far its results are behind the node's newest tick
      * @param savedThrough its checkpoint and results are on disk through this time
      * @param costs the units of work a second of its costliest queries, the highest first
+     * @param stops those that it has come to, and the log has yet to record
      */
     public record ShardProgress(
             ShardId shard,
@@ -87,7 +89,7 @@ public record NodeReport(
             long savedThrough,
             List<QueryCount> arithmeticFaults,
             List<QueryCount> costs,
-            List<Long> stoppedQueryIds) {
+            List<QueryStop> stops) {
         public static final int MOST_COSTS = 32;
         private static final long CAUGHT_UP_LAG_MS = 1000;
 

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.WeakHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +44,9 @@ public final class Catalog {
     private final Map<String, QueryInfo> understudiesByKey = new LinkedHashMap<>();
     private final Map<Integer, TableInfo> tables = new LinkedHashMap<>();
     private final Map<List<String>, WeakReference<List<String>>> columnLists = new WeakHashMap<>();
+    private final Map<Long, Change.QueryStopped> stops = new TreeMap<>();
     private int liveQueryCount;
+    private long queryVersion;
 
     /** By id, from 0. Dropped ones are among them. */
     public List<StreamInfo> streams() {
@@ -103,8 +106,39 @@ public final class Catalog {
         return kept != null ? kept : expired.withId(id);
     }
 
+    public boolean hasExpired(QueryInfo query) {
+        return !queries.containsKey(query.id());
+    }
+
+    /** Changes whenever a query is created, replaced, moved, stopped or dropped. It is not the same on every node. */
+    public long queryVersion() {
+        return queryVersion;
+    }
+
     public int liveQueryCount() {
         return liveQueryCount;
+    }
+
+    /** Null unless the log has stopped this registration. A stop is kept as long as the registration. */
+    public Change.@Nullable QueryStopped stop(long queryId) {
+        return stops.get(queryId);
+    }
+
+    /** In order of id, with those of registrations that have since been dropped or replaced. */
+    public Collection<Change.QueryStopped> stops() {
+        return Collections.unmodifiableCollection(stops.values());
+    }
+
+    /** Nothing is folded or windowed for the registration past this time, because it was dropped or stopped. */
+    public long worksUntil(QueryInfo query) {
+        Change.QueryStopped stopped = stops.get(query.id());
+        return stopped == null ? query.endsAt() : Math.min(query.endsAt(), stopped.time());
+    }
+
+    /** The stops of the queries and replacements that are neither dropped nor started again. */
+    public Stream<Change.QueryStopped> standingStops() {
+        return stops.values().stream()
+                .filter(stopped -> !queries.get(stopped.queryId()).isDropped());
     }
 
     /** The registrations that are waiting to take over from a live query, in order of id. */
@@ -183,6 +217,7 @@ public final class Catalog {
     void put(QueryInfo given) {
         QueryInfo query = given.withColumnNames(shared(given.columnNames()));
         QueryInfo before = queries.put(query.id(), query);
+        queryVersion++;
         liveQueryCount += countIfLive(query) - countIfLive(before);
         String key = query.name().key();
         understudiesByKey.remove(key, before);
@@ -198,6 +233,11 @@ public final class Catalog {
         if (query.isDropped() && query.ending() != QueryInfo.Ending.MOVED) {
             droppedByExpiry.add(new Expiry(expiry(query), query));
         }
+    }
+
+    void put(Change.QueryStopped stopped) {
+        stops.put(stopped.queryId(), stopped);
+        queryVersion++;
     }
 
     void handOver(Change.QueryHandedOver handover, ClusterView view) {
@@ -224,6 +264,7 @@ public final class Catalog {
         while (!droppedByExpiry.isEmpty() && droppedByExpiry.element().runningTime() <= running.at(time)) {
             QueryInfo query = droppedByExpiry.remove().query();
             queries.remove(query.id());
+            stops.remove(query.id());
             if (query.isUnderstudy()) {
                 continue;
             }
@@ -231,6 +272,7 @@ public final class Catalog {
             for (QueryInfo life : lives(query.name())) {
                 if (life.startsAt() == query.startsAt() && life.id() <= query.id()) {
                     queries.remove(life.id());
+                    stops.remove(life.id());
                     expired.add(life);
                 } else {
                     lives.add(life);

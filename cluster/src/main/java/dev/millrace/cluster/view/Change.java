@@ -1,6 +1,7 @@
 package dev.millrace.cluster.view;
 
 import dev.millrace.cluster.access.Token;
+import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.records.Schema;
@@ -35,7 +36,8 @@ public sealed interface Change
                 Change.TimeBent,
                 Change.TimeUncounted,
                 Change.WatermarkHeld,
-                Change.WindowsMarked {
+                Change.WindowsMarked,
+                Change.QueryStopped {
     record StreamCreated(StreamInfo stream) implements Change {}
 
     record QueryCreated(QueryInfo query) implements Change {}
@@ -113,4 +115,14 @@ public sealed interface Change
 
     /** Rows were held up past the bound, so the stream's windows on measured time that are open at {@code time} and start before the other may lack some. */
     record WindowsMarked(int streamId, long time, long startsBefore) implements Change {}
+
+    /**
+     * The registration has stopped, and keeps its name. Folds and shards treat it as dropped at {@code time}, which is this
+     * tick's. The stop is at {@code time + 1}, or earlier if its shard came to it first.
+     */
+    record QueryStopped(QueryStop stop, ShardId shard, long time) implements Change {
+        public long queryId() {
+            return stop.queryId();
+        }
+    }
 }

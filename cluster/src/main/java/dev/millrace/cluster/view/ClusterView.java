@@ -203,6 +203,8 @@ public final class ClusterView {
             catalog.put(created.query());
         } else if (change instanceof Change.QueryDropped dropped) {
             catalog.put(Objects.requireNonNull(catalog.query(dropped.queryId())).endingAt(dropped.endsAt()));
+        } else if (change instanceof Change.QueryStopped stopped) {
+            catalog.put(stopped);
         } else if (change instanceof Change.QueryHandedOver handover) {
             catalog.handOver(handover, this);
         } else if (change instanceof Change.WatermarkMoved moved) {
@@ -285,6 +287,7 @@ public final class ClusterView {
         }
         catalog.tables().forEach(table -> changes.add(new Change.TableChanged(table)));
         catalog.rememberedQueries().forEach(query -> changes.add(new Change.QueryCreated(query)));
+        changes.addAll(catalog.stops());
         changes.add(catalog.forgotten().snapshot());
         trails.forEach((streamId, trail) -> changes.addAll(trail.toChanges(streamId)));
         spells.forEach((streamId, past) -> changes.addAll(past.toChanges(streamId)));

@@ -16,7 +16,8 @@ public sealed interface Submission
                 Submission.CreateToken,
                 Submission.RevokeToken,
                 Submission.AcceptLoss,
-                Submission.HeldUp {
+                Submission.HeldUp,
+                Submission.Drain {
     /** Changes nothing. Its receipt is a tick that was committed after it was made. */
     record Barrier() implements Submission {}
 
@@ -43,6 +44,9 @@ public sealed interface Submission
     record RevokeToken(Caller caller, String name) implements Submission {}
 
     record AcceptLoss(Caller caller) implements Submission {}
+
+    /** Unlike {@link SetStanding}, which older logs hold, it is refused if it would end fault tolerance. */
+    record Drain(Caller caller, String address) implements Submission {}
 
     /** The next {@code rowCount} rows of a batch. The digest tells a repeat from a reused number. */
     record Request(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.millrace.cluster.access.Caller;
 import dev.millrace.cluster.ticks.Envelope;
 import dev.millrace.cluster.view.BatchId;
+import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.Definition;
 import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.QueryInfo;
@@ -12,6 +13,7 @@ import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.engine.Lane;
+import dev.millrace.engine.QueryStop;
 import dev.millrace.records.Column;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ErrorCode;
@@ -190,6 +192,64 @@ class SequencerStateTest {
                 new BatchId(1, envelopesMade), 0, 0, new int[] {0}, List.of(request), Long.MAX_VALUE);
     }
 
+    @Test
+    void aQueryThatTheLeaderStopsIsFoldedNoMoreAndItsMoveIsCalledOff() {
+        define(query("q", "one"));
+        state.apply(new Proposal(
+                state.view().time() + 20, List.of(), List.of(new Decision.MoveQuery(0), stop(0), stop(0))));
+        long time = state.view().time();
+        decide(new Decision.MoveQuery(0));
+
+        assertThat(state.view().catalog().standingStops())
+                .extracting(Change.QueryStopped::stop)
+                .containsExactly(new QueryStop(0, time + 1, "no room"));
+        assertThat(state.view().catalog().understudies()).isEmpty();
+        assertThat(laneMaskOfNextBatch(0)).isZero();
+
+        define(drop("q"), query("q", "one"));
+        assertThat(state.view().catalog().standingStops()).isEmpty();
+        assertThat(laneMaskOfNextBatch(1)).isEqualTo(TickBatch.bitOf(Lane.ALERTS));
+    }
+
+    @Test
+    void aStopThatIsRecordedAfterAMoveStopsTheHeirToo() {
+        define(query("q", "one"));
+        long stoppedAt = state.view().time() + 1;
+        decide(new Decision.MoveQuery(0));
+        decide(new Decision.StopQuery(new QueryStop(0, stoppedAt, "too many rows")));
+
+        assertThat(state.view().catalog().standingStops())
+                .extracting(Change.QueryStopped::queryId)
+                .containsExactly(1L);
+    }
+
+    @Test
+    void aReplacementThatStopsNeverTakesOverUntilItIsGivenAgain() {
+        define(query("q", "one"));
+        Envelope replacement = envelope(definitions(query("q", "two", true)));
+        state.apply(new Proposal(state.view().time() + 20, List.of(replacement), List.of(stop(1))));
+        assertThat(state.view().catalog().lives(Name.unquoted("q")))
+                .extracting(QueryInfo::isDropped)
+                .containsExactly(false);
+
+        define(query("q", "two", true));
+        assertThat(state.view().catalog().lives(Name.unquoted("q")))
+                .extracting(QueryInfo::id)
+                .containsExactly(0L, 2L);
+        assertThat(state.view().catalog().standingStops()).isEmpty();
+    }
+
+    private static Decision stop(long queryId) {
+        return new Decision.StopQuery(new QueryStop(queryId, Long.MAX_VALUE, "no room"));
+    }
+
+    private int laneMaskOfNextBatch(long sequence) {
+        return state.apply(proposal(envelope(batch(Long.MAX_VALUE, sequence))))
+                .batches()
+                .get(0)
+                .laneMask();
+    }
+
     private Proposal randomProposal(Random random, int step) {
         String name = "q" + random.nextInt(4);
         Submission submission = random.nextBoolean()
@@ -198,7 +258,7 @@ class SequencerStateTest {
         long time = state.view().time();
         Decision decision = random.nextBoolean()
                 ? new Decision.ShardsSaved(time - 60)
-                : new Decision.MoveQuery(random.nextInt(1 + step / 5));
+                : step % 7 == 0 ? stop(step / 10) : new Decision.MoveQuery(random.nextInt(1 + step / 5));
         return new Proposal(time + 20, List.of(envelope(submission)), List.of(decision));
     }
 
@@ -235,6 +295,10 @@ class SequencerStateTest {
     }
 
     private static Definition query(String name, String text) {
+        return query(name, text, false);
+    }
+
+    private static Definition query(String name, String text, boolean replaces) {
         String sql = "CREATE QUERY q AS SELECT id FROM s WHERE id > " + name.hashCode();
         Statement.CreateQuery compiled = (Statement.CreateQuery)
                 SqlCompiler.compile(sql, stream -> SCHEMA).get(0);
@@ -251,7 +315,7 @@ class SequencerStateTest {
                 1,
                 false,
                 RETENTION_MS,
-                false);
+                replaces);
     }
 
     private static Definition drop(String name) {

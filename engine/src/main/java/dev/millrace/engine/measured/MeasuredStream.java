@@ -179,6 +179,7 @@ final class MeasuredStream {
     }
 
     Saved save() {
+        stops.keySet().removeIf(queryId -> !queries.containsKey(queryId.longValue()));
         List<Faults> faults = new ArrayList<>();
         foldFaults.forEach((queryId, count) -> faults.add(new Faults(queryId, count)));
         return new Saved(streamId, watermark, List.copyOf(stops.values()), faults, panes.save(), inner.checkpoint());
@@ -298,7 +299,6 @@ final class MeasuredStream {
 
     private void free(MeasuredQuery query) {
         queries.remove(query.id);
-        stops.remove(query.id);
         foldFaults.remove(query.id);
         query.cohort.queries.remove(query);
         if (query.cohort.queries.isEmpty()) {

@@ -39,6 +39,10 @@ public final class TwoClockShard implements WindowShard {
     private final Map<Integer, MeasuredStream> streams = new TreeMap<>();
     private final Long2ObjectMap<MeasuredStream> streamsByQuery = new Long2ObjectOpenHashMap<>(0);
     private final Map<Integer, Holds> holdsByStream = new TreeMap<>();
+
+    /** Those of the streams that have lost their last query since the last checkpoint. */
+    private final List<QueryStop> endedStops = new ArrayList<>();
+
     private BlockBuilder placed = new BlockBuilder();
     private long measuredThrough = Long.MIN_VALUE;
 
@@ -176,6 +180,7 @@ public final class TwoClockShard implements WindowShard {
     @Override
     public List<QueryStop> stops() {
         List<QueryStop> stops = new ArrayList<>(onArrival.stops());
+        stops.addAll(endedStops);
         streams.values().forEach(stream -> stops.addAll(stream.stops()));
         return stops;
     }
@@ -201,6 +206,7 @@ public final class TwoClockShard implements WindowShard {
     /** The measured streams' state behind its length, then the rest. */
     @Override
     public Bytes checkpoint() {
+        endedStops.clear();
         Saved saved =
                 new Saved(streams.values().stream().map(MeasuredStream::save).toList());
         return new ByteWriter()
@@ -227,6 +233,9 @@ public final class TwoClockShard implements WindowShard {
         if (time > measuredThrough) {
             measuredThrough = time;
             streams.values().forEach(stream -> stream.advanceTo(time, placed, streamsByQuery::remove));
+            streams.values().stream()
+                    .filter(MeasuredStream::isEmpty)
+                    .forEach(stream -> endedStops.addAll(stream.stops()));
             streams.values().removeIf(MeasuredStream::isEmpty);
         }
     }

@@ -18,6 +18,7 @@ import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.QueryPlan;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link WindowShard} for rows that come in order of time. It takes no notice of watermarks. */
@@ -41,6 +43,9 @@ public final class Shard implements WindowShard {
 
     /** The folds whose limits must be checked at the end of this epoch. */
     private final Set<FoldState> crowded = new LinkedHashSet<>();
+
+    /** Those of the queries that have been freed since the last checkpoint. */
+    private final List<QueryStop> endedStops = new ArrayList<>();
 
     /** Every window that ends at or before this has been closed. */
     private long closedThrough = Long.MIN_VALUE;
@@ -183,7 +188,9 @@ public final class Shard implements WindowShard {
 
     @Override
     public List<QueryStop> stops() {
-        return results.stops();
+        return endedStops.isEmpty()
+                ? results.stops()
+                : Stream.concat(endedStops.stream(), results.stops().stream()).toList();
     }
 
     @Override
@@ -204,6 +211,7 @@ public final class Shard implements WindowShard {
     @Override
     public Bytes checkpoint() {
         Invariants.check(!results.hasWindows(), "a checkpoint follows an advance");
+        endedStops.clear();
         Bytes states = ShardCheckpoint.writeFolds(folds.values(), lastCheckpointBytes + lastCheckpointBytes / 8);
         lastCheckpointBytes = states.length();
         return ShardCheckpoint.CODEC.encode(ShardCheckpoint.of(closedThrough, results, states));
@@ -291,6 +299,9 @@ public final class Shard implements WindowShard {
     private void free(StandingQuery query) {
         unschedule(query);
         queries.remove(query.id);
+        if (query.stopped) {
+            results.stops().stream().filter(stop -> stop.queryId() == query.id).forEach(endedStops::add);
+        }
         results.forget(query);
         results.alarms.remove(query);
         query.fold.queries.remove(query);

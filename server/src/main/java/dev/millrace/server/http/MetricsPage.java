@@ -109,6 +109,10 @@ final class MetricsPage {
         gauge("millrace_nodes_down", "Active nodes that the leader has not heard from lately.", vitals.nodesDown());
         gauge("millrace_streams", "Streams in the cluster.", vitals.streams());
         gauge("millrace_queries", "Live queries in the cluster.", vitals.queries());
+        gauge(
+                "millrace_queries_stopped",
+                "Queries that have stopped and not been started again.",
+                vitals.stoppedQueries());
     }
 
     private void addHttp(Site site) {

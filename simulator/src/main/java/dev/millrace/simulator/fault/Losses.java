@@ -106,15 +106,15 @@ final class Losses {
         }
         mended = false;
         fleet.note("drain " + victim);
-        operator.setStanding(
+        operator.drain(
                 victim,
-                Member.Standing.DRAINING,
                 () -> operator.whenStatus(
                         status -> Operator.stateOf(victim, status).equals("drained"), () -> {
                             fleet.note(victim + " is drained, and is switched off");
                             fleet.takeAway(victim);
                             awaitMending();
-                        }));
+                        }),
+                this::awaitMending);
     }
 
     /** The operator declares it lost, sooner or later than the cluster would move its work by itself. */
@@ -157,13 +157,13 @@ final class Losses {
         }
         mended = false;
         fleet.note("drain " + victim + " for a while");
-        operator.setStanding(
+        operator.drain(
                 victim,
-                Member.Standing.DRAINING,
                 () -> fleet.world()
                         .after(
                                 dice.anyScale(10, 10_000),
-                                () -> operator.setStanding(victim, Member.Standing.ACTIVE, this::awaitMending)));
+                                () -> operator.setStanding(victim, Member.Standing.ACTIVE, this::awaitMending)),
+                this::awaitMending);
     }
 
     private void replaceContents(Host victim, String how, Runnable damage) {

@@ -3,6 +3,7 @@ package dev.millrace.simulator.fleet;
 import dev.millrace.cluster.NodeApi;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.cluster.view.Member;
+import dev.millrace.records.ErrorCode;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Predicate;
@@ -57,6 +58,23 @@ public final class Operator {
                 node -> node.setStanding(host.address(), standing),
                 done -> then.run(),
                 error -> fleet.world().after(LOOK_GAP_MS, () -> setStanding(host, standing, then)));
+    }
+
+    /** As {@link #setStanding}. A drain that is refused is called off, in case an earlier try is still on its way. */
+    public void drain(Host host, Runnable then, Runnable onRefused) {
+        fleet.call(
+                "drain",
+                fleet.anyHost(),
+                node -> node.setStanding(host.address(), Member.Standing.DRAINING),
+                done -> then.run(),
+                error -> {
+                    if (error != null && error.code() == ErrorCode.BAD_REQUEST) {
+                        fleet.note(error.getMessage());
+                        setStanding(host, Member.Standing.ACTIVE, onRefused);
+                    } else {
+                        fleet.world().after(LOOK_GAP_MS, () -> drain(host, then, onRefused));
+                    }
+                });
     }
 
     /** Puts the last status in the run's story. */

@@ -115,6 +115,9 @@ final class KilledDataTest {
                 .isInstanceOfSatisfying(
                         ResultLine.Stopped.class,
                         stop -> assertThat(stop.message()).contains(facts.getProperty("stop")));
+        assertThat(site.await(site.as(Site.ADMIN).status()).problems())
+                .anyMatch(problem ->
+                        problem.contains("Query stopped stopped") && problem.contains(facts.getProperty("stop")));
     }
 
     private void assertCursorsResume() {

@@ -1,0 +1,68 @@
+package dev.millrace.cluster.view;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Judges whether the working nodes are enough to survive the loss of one. */
+public final class Redundancy {
+    private static final int MOST_NAMED = 10;
+
+    private Redundancy() {}
+
+    /** Null if the cluster can do without the member. */
+    public static @Nullable String obstacleToDraining(Member member, ClusterView view) {
+        if (!member.isActive()) {
+            return null;
+        }
+        List<Member> left = new ArrayList<>(working(view, other -> other.id() != member.id()));
+        // A reserve is called up for each regular node that is not working.
+        long regulars =
+                view.members().stream().filter(other -> !other.reservist()).count();
+        left.addAll(view.members().stream()
+                .filter(other -> other.isReserve() && other.up())
+                .limit(Math.max(0, regulars - left.size()))
+                .toList());
+        String refusal = "draining " + member.address() + " would end fault tolerance: ";
+        if (left.size() < ClusterView.COPIES) {
+            return refusal + "that needs " + ClusterView.COPIES + " working nodes, and " + left.size()
+                    + " would be left; add a node first";
+        }
+        if (racksOf(left) < ClusterView.COPIES && racksOf(working(view, other -> true)) >= ClusterView.COPIES) {
+            return refusal + "it is the last working node of one of " + ClusterView.COPIES
+                    + " racks; add a node to that rack or a new one first";
+        }
+        return null;
+    }
+
+    /** A cluster that was founded small, and has all its nodes, has none. */
+    public static List<String> problems(ClusterView view) {
+        List<String> problems = new ArrayList<>();
+        List<String> down = view.roles().active().stream()
+                .filter(member -> !member.up())
+                .map(Member::address)
+                .toList();
+        if (!down.isEmpty()) {
+            problems.add("Redundancy is reduced while these nodes are down: "
+                    + String.join(", ", down.subList(0, Math.min(down.size(), MOST_NAMED)))
+                    + (down.size() > MOST_NAMED ? " and others" : "") + ". Restart them, or declare them lost.");
+        }
+        int working = working(view, member -> true).size();
+        long known =
+                view.members().stream().filter(member -> !member.isReserve()).count();
+        if (working < Math.min(ClusterView.COPIES, known)) {
+            problems.add("There is no fault tolerance: the working nodes are " + working + " of " + known
+                    + ", and it takes " + ClusterView.COPIES + ". Bring a node back, or add one.");
+        }
+        return problems;
+    }
+
+    private static List<Member> working(ClusterView view, Predicate<Member> counts) {
+        return view.roles().active().stream().filter(Member::up).filter(counts).toList();
+    }
+
+    private static long racksOf(List<Member> members) {
+        return members.stream().map(Member::rack).distinct().count();
+    }
+}

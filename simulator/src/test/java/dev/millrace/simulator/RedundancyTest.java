@@ -1,0 +1,76 @@
+package dev.millrace.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.cluster.view.Member;
+import dev.millrace.simulator.fleet.Shape;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class RedundancyTest {
+    private static final String SELECT = "SELECT id FROM s";
+
+    @Test
+    void ofTwoDrainsAtOnceTheOneThatWouldLeaveTwoNodesIsRefused() {
+        Scene scene = new Scene(4, SELECT);
+        List<CompletableFuture<Void>> drains = List.of(drain(scene, 0, 2), drain(scene, 1, 3));
+        scene.world.runFor(2000);
+        assertThat(drains)
+                .allMatch(CompletableFuture::isDone)
+                .filteredOn(CompletableFuture::isCompletedExceptionally)
+                .hasSize(1);
+        assertThatThrownBy(() -> scene.await(drain(scene, 0, 1))).hasMessageContaining("would end fault tolerance");
+        assertThat(problems(scene)).isEmpty();
+    }
+
+    @Test
+    void aNodeThatIsDownCountsForNothingAndIsAProblem() {
+        Scene scene = new Scene(4, SELECT);
+        switchOff(scene, 3);
+        assertThat(problems(scene)).singleElement().asString().contains("Redundancy is reduced", "n3:7000");
+        assertThatThrownBy(() -> scene.await(drain(scene, 0, 1))).hasMessageContaining("2 would be left");
+        scene.await(drain(scene, 0, 3));
+        assertThat(problems(scene)).isEmpty();
+    }
+
+    @Test
+    void aClusterThatHasLostItsThirdNodeSaysSo() {
+        Scene scene = new Scene(3, SELECT);
+        switchOff(scene, 2);
+        scene.await(scene.node(0).setStanding("n2:7000", Member.Standing.LOST));
+        scene.world.runFor(3000);
+        assertThat(problems(scene)).singleElement().asString().contains("no fault tolerance", "2 of 3");
+    }
+
+    @Test
+    void theLastNodeOfOneOfThreeRacksStays() {
+        Shape usual = Shape.ofNodes(4);
+        Scene scene = new Scene(new Shape(4, 3, usual.mostCpus(), usual.memoryBytes(), usual.shardBudget(), 0), SELECT);
+        assertThatThrownBy(() -> scene.await(drain(scene, 0, 1))).hasMessageContaining("3 racks");
+        scene.await(drain(scene, 0, 3));
+    }
+
+    @Test
+    void aReserveMakesRoomForADrain() {
+        Scene scene = new Scene(Shape.ofNodes(3).withReserves(1), SELECT);
+        scene.await(drain(scene, 0, 1));
+        scene.world.runFor(5000);
+        assertThat(problems(scene)).isEmpty();
+    }
+
+    private static void switchOff(Scene scene, int node) {
+        scene.fleet.hosts().get(node).hold();
+        scene.machine(node).kill();
+        scene.world.runFor(5000);
+    }
+
+    private static CompletableFuture<Void> drain(Scene scene, int asked, int node) {
+        return scene.node(asked).setStanding(scene.machine(node).address(), Member.Standing.DRAINING);
+    }
+
+    private static List<String> problems(Scene scene) {
+        return scene.await(scene.node(0).status()).problems();
+    }
+}
