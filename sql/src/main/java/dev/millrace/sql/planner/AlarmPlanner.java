@@ -19,7 +19,6 @@ import dev.millrace.sql.syntax.SqlParser.AlarmKeyContext;
 import dev.millrace.sql.syntax.SqlParser.CallContext;
 import dev.millrace.sql.syntax.SqlParser.HoldContext;
 import dev.millrace.sql.syntax.SqlParser.ItemContext;
-import dev.millrace.sql.syntax.SqlParser.JoinContext;
 import dev.millrace.sql.syntax.SqlParser.NameContext;
 import dev.millrace.sql.syntax.SqlParser.ReferenceContext;
 import dev.millrace.sql.syntax.SqlParser.TriggerContext;
@@ -43,12 +42,9 @@ final class AlarmPlanner {
     private static final List<String> CHANGE_COLUMNS = List.of("alarm", "at", "since");
 
     private final AlarmContext alarm;
-    private final StreamColumns columns;
     private final PlanBudget budget;
-    private final Sources sources;
+    private final FromClause from;
     private final Function<NameContext, Schema> tables;
-    private final Grouping grouping;
-    private final Scope scope;
     private final boolean windowed;
     private final DistinctNames names = new DistinctNames();
     private final List<Expr> keys = new ArrayList<>();
@@ -64,16 +60,11 @@ final class AlarmPlanner {
             Function<NameContext, Schema> tables,
             PlanBudget budget) {
         this.alarm = alarm;
-        this.columns = columns;
         this.budget = budget;
         this.tables = tables;
-        sources = new Sources(alarm.alias != null ? Tokens.name(alarm.alias) : stream, columns, budget);
-        grouping = new Grouping(columns, sources);
-        scope = new Scope(sources, columns, grouping, budget);
+        from = new FromClause(alarm.alias != null ? Tokens.name(alarm.alias) : stream, columns, budget);
         windowed = alarm.source().window() != null;
-        for (JoinContext join : alarm.join()) {
-            sources.join(join, tables.apply(join.table), () -> bindCondition(join.on, Clause.ON));
-        }
+        from.join(alarm.join(), tables);
     }
 
     QueryPlan.Alarm plan() {
@@ -81,16 +72,16 @@ final class AlarmPlanner {
                 name -> names.reserve(name, "is a column of every alarm; give this one another with AS"));
         alarm.keys.forEach(this::addKey);
         CHANGE_COLUMNS.forEach(names::addReserved);
-        Expr filter = sources.narrow(
-                alarm.where == null ? Literals.TRUE : bindCondition(alarm.where, Clause.WHERE), alarm.start);
+        Expr filter = from.bindFilter(alarm.where, alarm.start);
         AlarmRule rule = alarm.silence != null ? planSilence() : planConditions();
         return new QueryPlan.Alarm(
                 windowed
-                        ? windowsOf(filter)
+                        ? from.windowed(
+                                Window.of(alarm.source().window(), from.columns), filter, Literals.TRUE, reading, null)
                         : new QueryPlan.Alert(
                                 rule.measured() != null
                                         ? RowScope.ON_TIME.wrap(filter)
-                                        : columns.scoped(filter, Timing.PLAIN),
+                                        : from.columns.scoped(filter, Timing.PLAIN),
                                 List.copyOf(reading)),
                 rule);
     }
@@ -101,35 +92,21 @@ final class AlarmPlanner {
     }
 
     List<Statement.JoinedTable> tables() {
-        List<Statement.JoinedTable> read = new ArrayList<>(sources.tables());
+        List<Statement.JoinedTable> read = new ArrayList<>(from.sources.tables());
         if (alarm.roster() != null) {
             read.add(new Statement.JoinedTable(Tokens.name(alarm.roster().table), tables.apply(alarm.roster().table)));
         }
         return read;
     }
 
-    private QueryPlan windowsOf(Expr filter) {
-        Window window = Window.of(alarm.source().window(), columns);
-        return new QueryPlan.Windowed(
-                columns.scoped(filter, window.timing()),
-                window.slideMs(),
-                window.sizeMs(),
-                window.timing(),
-                grouping.keys(),
-                grouping.aggregates(),
-                Literals.TRUE,
-                List.copyOf(reading),
-                null);
-    }
-
     private void addKey(AlarmKeyContext key) {
-        Expr expr = bind(key.value(), Clause.PER);
+        Expr expr = from.bind(key.value(), Clause.PER);
         if (keys.contains(expr)) {
             throw SqlErrors.bad(key.start, "PER has this key twice");
         }
-        addName(key.name() != null ? Tokens.name(key.name()) : impliedName(key.value()), key.start);
+        addName(key.name() != null ? Tokens.name(key.name()) : FromClause.impliedName(key.value()), key.start);
         keys.add(expr);
-        grouping.addKey(expr, key.start);
+        from.grouping.addKey(expr, key.start);
         reading.add(toSourceRow(expr, key.start));
     }
 
@@ -168,7 +145,7 @@ final class AlarmPlanner {
 
     /** Adds the measured time to the reading, if the timers follow it. */
     private AlarmRule.@Nullable Measured measured() {
-        Watermark watermark = AlarmTiming.watermarkOf(alarm, columns);
+        Watermark watermark = AlarmTiming.watermarkOf(alarm, from.columns);
         if (watermark == null) {
             return null;
         }
@@ -177,7 +154,11 @@ final class AlarmPlanner {
     }
 
     private AlarmRule.Trigger trigger(TriggerContext trigger) {
-        Expr condition = bindCondition(trigger.condition(), windowed ? Clause.HAVING : Clause.ALERT_SELECT);
+        Expr condition = Types.require(
+                from.bind(trigger.condition(), windowed ? Clause.HAVING : Clause.ALERT_SELECT),
+                ColumnType.BOOLEAN,
+                "WHEN",
+                trigger.condition().start);
         return new AlarmRule.Trigger(
                 toReading(condition, trigger.start), trigger.hold() == null ? 0 : holdMs(trigger.hold()));
     }
@@ -198,23 +179,23 @@ final class AlarmPlanner {
 
     private void addReported(ItemContext item) {
         if (item.condition() == null) {
-            sources.star(item.start).forEach(column -> reportOnce(column.name(), column.value(), item.start));
+            from.sources.star(item.start).forEach(column -> reportOnce(column.name(), column.value(), item.start));
             return;
         }
-        Expr expr = bind(item.condition(), reportClause());
-        Name name = item.name() != null ? Tokens.name(item.name()) : impliedName(item.condition());
+        Expr expr = from.bind(item.condition(), reportClause());
+        Name name = item.name() != null ? Tokens.name(item.name()) : FromClause.impliedName(item.condition());
         report(name, expr, item.start);
         if (item.name() != null) {
-            scope.addAlias(name, expr);
+            from.scope.addAlias(name, expr);
         }
     }
 
     /** With no REPORT, a change shows the columns or aggregates that the conditions read. */
     private void reportWhatIsRead(ParserRuleContext part) {
         if (part instanceof ReferenceContext || (windowed && part instanceof CallContext)) {
-            Expr expr = bind(part, reportClause());
+            Expr expr = from.bind(part, reportClause());
             if (isColumn(expr)) {
-                Name name = impliedName(part);
+                Name name = FromClause.impliedName(part);
                 if (!CHANGE_COLUMNS.contains(name.key())) {
                     reportOnce(name, expr, part.start);
                 }
@@ -246,17 +227,8 @@ final class AlarmPlanner {
         names.add(name, place);
     }
 
-    private static Name impliedName(ParserRuleContext expression) {
-        ParserRuleContext inner =
-                expression.getChildCount() == 1 ? expression.getChild(ParserRuleContext.class, 0) : null;
-        if (expression instanceof ReferenceContext reference) {
-            return Tokens.name(reference.columnName);
-        }
-        return inner != null ? impliedName(inner) : new Name(Tokens.source(expression), true);
-    }
-
     private Expr toSourceRow(Expr expr, Token place) {
-        return windowed ? grouping.toGroupRow(expr, place) : expr;
+        return windowed ? from.grouping.toGroupRow(expr, place) : expr;
     }
 
     /** Rewrites an expression over the reading, to which it adds the inputs that are not there yet. */
@@ -283,17 +255,5 @@ final class AlarmPlanner {
 
     private static boolean isColumn(Expr expr) {
         return expr instanceof Expr.Input || TableLookup.of(expr) != null;
-    }
-
-    private Expr bindCondition(ParserRuleContext condition, Clause clause) {
-        return Types.require(
-                bind(condition, clause),
-                ColumnType.BOOLEAN,
-                clause == Clause.WHERE || clause == Clause.ON ? clause.description : "WHEN",
-                condition.start);
-    }
-
-    private Expr bind(ParserRuleContext expression, Clause clause) {
-        return budget.charge(new ExpressionBinder(scope, clause).bind(expression), expression.start);
     }
 }

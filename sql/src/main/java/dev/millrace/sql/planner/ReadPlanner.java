@@ -179,7 +179,7 @@ public final class ReadPlanner {
 
         private void addOutputs(ItemContext item) {
             if (item.condition() != null) {
-                Name name = item.name() != null ? Tokens.name(item.name()) : QueryPlanner.impliedName(item.condition());
+                Name name = item.name() != null ? Tokens.name(item.name()) : FromClause.impliedName(item.condition());
                 outputs.add(new Named(name.written(), bind(item.condition(), Clause.WINDOWED_SELECT)));
             } else if (columns.isEmpty()) {
                 throw SqlErrors.bad(item.start, "* needs a FROM");

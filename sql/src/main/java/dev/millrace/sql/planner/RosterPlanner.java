@@ -39,10 +39,7 @@ final class RosterPlanner {
     }
 
     private static Expr bindWhere(RosterContext roster, Name name, Schema table, PlanBudget budget) {
-        StreamColumns columns = new StreamColumns(table);
-        Sources sources = new Sources(name, columns, budget);
-        Scope scope = new Scope(sources, columns, new Grouping(columns, sources), budget);
-        Expr where = budget.charge(new ExpressionBinder(scope, Clause.WHERE).bind(roster.where), roster.where.start);
+        Expr where = new FromClause(name, new StreamColumns(table), budget).bind(roster.where, Clause.WHERE);
         if (readsPast(where, table.columns().size())) {
             throw SqlErrors.bad(roster.where.start, "a table's rows have no accepted_at");
         }

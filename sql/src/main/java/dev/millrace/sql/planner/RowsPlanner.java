@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class RowsPlanner {
     private final Name table;
     private final Schema schema;
-    private final Scope scope;
+    private final FromClause from;
     private final PlanBudget budget;
     private final RowsWriter rows;
 
@@ -48,9 +48,7 @@ final class RowsPlanner {
         }
         this.schema = schema;
         this.budget = budget;
-        StreamColumns columns = new StreamColumns(schema);
-        Sources sources = new Sources(table, columns, budget);
-        scope = new Scope(sources, columns, new Grouping(columns, sources), budget);
+        from = new FromClause(table, new StreamColumns(schema), budget);
         rows = new RowsWriter(schema.types());
     }
 
@@ -231,7 +229,7 @@ final class RowsPlanner {
     }
 
     private Expr bind(ConditionContext expression) {
-        return budget.charge(new ExpressionBinder(scope, Clause.TABLE_CHANGE).bind(expression), expression.start);
+        return from.bind(expression, Clause.TABLE_CHANGE);
     }
 
     private MillraceException notByKey(Token place) {
