@@ -49,7 +49,7 @@ The kill test first ran broker and controller in one process, and started it aga
 showed why. It had become the transaction coordinator under its old registration, and then found no leader for the partitions of a commit that was under way. It logged that they "are likely
 deleted already and hence can be skipped", and counted the commit as complete. Both topics kept an open transaction that nothing would end, which blocks every reader of committed messages.
 
-The connector wrote nothing wrong, but retried for ever with a vague message. It now stops and names the offset. That path has no test, since the race cannot be staged. The test's controller is now a process of its
+The connector wrote nothing wrong, but retried for ever with a vague message. It now stops and names the offset. The race cannot be staged, so [a test stands in for it](kafka-order-and-losses.md#the-hanging-transaction-reviewed). The test's controller is now a process of its
 own, and the killed broker starts again once the controller has missed it.
 
 ## Line protocol

@@ -411,6 +411,22 @@ class KafkaTest {
         assertFails(run(export), "lacks the results up to the cursors");
     }
 
+    /** Another producer's open transaction stands for one whose end a broker has failed to write. */
+    @Test
+    void aTransactionThatHangsAmongTheResultsStopsTheExport() throws Exception {
+        client.sql("CREATE STREAM hung (id BIGINT); CREATE QUERY all_hung AS SELECT id FROM hung");
+        createTopics(1, "hung");
+        Path impatient = Files.writeString(dir.resolve("impatient.properties"), "transaction.timeout.ms=200");
+        assertThat(run("out", "all_hung", "--topic=hung", "--forget").code()).isZero();
+        try (KafkaProducer<String, String> producer = broker.producer(Map.of("transactional.id", "hung"))) {
+            producer.initTransactions();
+            producer.beginTransaction();
+            producer.send(new ProducerRecord<>("hung", "row")).get();
+            assertFails(
+                    run("out", "all_hung", "--topic=hung", "--settings=" + impatient), "hanging at offset 0 of hung-0");
+        }
+    }
+
     /** One stamp in fifty goes to partition 0. */
     private static void sendStamps(int from, int to, int busyPartition) {
         try (KafkaProducer<String, String> producer = broker.producer(Map.of())) {

@@ -13,6 +13,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
@@ -44,6 +45,11 @@ public final class Brokers {
     /** Whether the user has named a consumer group, in which to show how far a topic has been read. */
     boolean hasGroup() {
         return settings.containsKey(ConsumerConfig.GROUP_ID_CONFIG);
+    }
+
+    long transactionTimeoutMs() {
+        String name = ProducerConfig.TRANSACTION_TIMEOUT_CONFIG;
+        return (Integer) ConfigDef.parseType(name, settings.get(name), ConfigDef.Type.INT);
     }
 
     Admin admin() {

@@ -6,13 +6,13 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -43,6 +43,7 @@ final class CursorTopic {
     /** On every entry since there has been a {@link #RESULTS}. Cursors without it are whole although that is missing. */
     private static final String ANCHORED = "anchored";
 
+    private static final long PAUSE_MS = 100;
     private static final long READ_NANOS = TimeUnit.SECONDS.toNanos(60);
     private static final Map<String, String> COMPACTED = Map.of(
             TopicConfig.CLEANUP_POLICY_CONFIG,
@@ -92,7 +93,31 @@ final class CursorTopic {
         }
     }
 
-    /** By {@link #keyOf}. Call it only once the earlier writer has been fenced off, which ends its last transaction. */
+    /**
+     * Fencing off the earlier writer should end its last transaction, but a broker can fail to write that in some partitions.
+     * The next commit there would then decide the old rows too.
+     */
+    void awaitEarlierTransactions(long mostMs) {
+        List<TopicPartition> all =
+                Stream.concat(resultPartitions().stream(), Stream.of(partition)).toList();
+        Map<TopicPartition, Long> open = new HashMap<>(Topics.endOffsets(admin, all, IsolationLevel.READ_UNCOMMITTED));
+        for (long waitedMs = 0; ; waitedMs += PAUSE_MS) {
+            Map<TopicPartition, Long> stable = Topics.endOffsets(admin, open.keySet(), IsolationLevel.READ_COMMITTED);
+            open.entrySet().removeIf(end -> stable.getOrDefault(end.getKey(), -1L) >= end.getValue());
+            if (open.isEmpty()) {
+                return;
+            }
+            if (waitedMs >= mostMs) {
+                TopicPartition stuck = open.keySet().iterator().next();
+                throw new ConnectorFailure(
+                        "Kafka has left a transaction hanging at offset " + stable.get(stuck) + " of " + stuck
+                                + ", so what has been written is unknown. Find it in both topics with kafka-transactions.sh find-hanging, abort it, and start again");
+            }
+            Attempts.sleep(PAUSE_MS);
+        }
+    }
+
+    /** By {@link #keyOf}. Call it after {@link #awaitEarlierTransactions}. */
     Map<String, Long> read(KafkaConsumer<byte[], byte[]> consumer) {
         Map<String, Long> cursors = new HashMap<>();
         String anchor = null;
@@ -103,7 +128,6 @@ final class CursorTopic {
         consumer.seekToBeginning(List.of(partition));
         while (consumer.position(partition) < end) {
             if (System.nanoTime() - startedAtNanos > READ_NANOS) {
-                checkNothingHangs(end);
                 throw new TimeoutException(partition.topic() + " could not be read to its end");
             }
             for (ConsumerRecord<byte[], byte[]> entry : consumer.poll(Duration.ofMillis(100))) {
@@ -128,7 +152,8 @@ final class CursorTopic {
 
     /** It counts open transactions too. */
     long endOffset() {
-        return endOffset(IsolationLevel.READ_UNCOMMITTED);
+        return Objects.requireNonNull(Topics.endOffsets(admin, List.of(partition), IsolationLevel.READ_UNCOMMITTED)
+                .get(partition));
     }
 
     /** A null cursor forgets the query. */
@@ -158,10 +183,14 @@ final class CursorTopic {
     }
 
     private boolean hasResults() {
-        List<TopicPartition> partitions = Topics.describe(admin, resultsTopic).partitions().stream()
+        return Topics.endOffsets(admin, resultPartitions(), IsolationLevel.READ_UNCOMMITTED).values().stream()
+                .anyMatch(end -> end > 0);
+    }
+
+    private List<TopicPartition> resultPartitions() {
+        return Topics.describe(admin, resultsTopic).partitions().stream()
                 .map(info -> new TopicPartition(resultsTopic, info.partition()))
                 .toList();
-        return Topics.endOffsets(admin, partitions).values().stream().anyMatch(end -> end > 0);
     }
 
     private void createMissing() {
@@ -173,22 +202,6 @@ final class CursorTopic {
         if (!existing.contains(partition.topic())) {
             create(Copies.forNewTopic(brokerCount(), resultsExist ? copiesOfResults() : 1)
                     .topic(partition.topic(), Optional.of(1), COMPACTED));
-        }
-    }
-
-    private long endOffset(IsolationLevel level) {
-        return Brokers.await(admin.listOffsets(Map.of(partition, OffsetSpec.latest()), new ListOffsetsOptions(level))
-                        .partitionResult(partition))
-                .offset();
-    }
-
-    /** Fencing should have ended every transaction before this offset, but a broker can fail to write that it did. */
-    private void checkNothingHangs(long end) {
-        long stable = endOffset(IsolationLevel.READ_COMMITTED);
-        if (stable < end) {
-            throw new ConnectorFailure(
-                    "Kafka has left a transaction hanging at offset " + stable + " of " + partition
-                            + ", so what has been written is unknown. Find it in both topics with kafka-transactions.sh find-hanging, abort it, and start again");
         }
     }
 

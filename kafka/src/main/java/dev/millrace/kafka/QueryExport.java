@@ -97,6 +97,7 @@ public final class QueryExport {
                         try {
                             producer.initTransactions();
                             hasWritten = true;
+                            cursors.awaitEarlierTransactions(2 * brokers.transactionTimeoutMs());
                             work.accept(cursors, producer);
                         } finally {
                             producer.close(Duration.ofSeconds(1));

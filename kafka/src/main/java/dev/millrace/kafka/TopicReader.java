@@ -16,6 +16,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 
 /** One attempt of a {@link TopicImport}. It ends only by throwing. */
@@ -50,7 +51,10 @@ final class TopicReader {
         this.consumer = consumer;
         this.writer = writer;
         this.log = log;
-        merge = new Merge(feeds, partitions -> Topics.endOffsets(topic.admin(), partitions), System.nanoTime());
+        merge = new Merge(
+                feeds,
+                partitions -> Topics.endOffsets(topic.admin(), partitions, IsolationLevel.READ_UNCOMMITTED),
+                System.nanoTime());
     }
 
     void run(boolean showsProgress) {

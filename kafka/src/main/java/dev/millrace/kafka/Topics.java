@@ -6,8 +6,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
@@ -37,11 +39,15 @@ final class Topics {
                 .value();
     }
 
-    /** They count open transactions too. */
-    static Map<TopicPartition, Long> endOffsets(Admin admin, Collection<TopicPartition> partitions) {
+    /** Those of committed messages stop at the first open transaction. */
+    static Map<TopicPartition, Long> endOffsets(
+            Admin admin, Collection<TopicPartition> partitions, IsolationLevel level) {
         Map<TopicPartition, OffsetSpec> asked =
                 partitions.stream().collect(Collectors.toMap(partition -> partition, partition -> OffsetSpec.latest()));
-        return Brokers.await(admin.listOffsets(asked).all()).entrySet().stream()
+        return Brokers.await(
+                        admin.listOffsets(asked, new ListOffsetsOptions(level)).all())
+                .entrySet()
+                .stream()
                 .collect(Collectors.toMap(
                         Map.Entry::getKey, end -> end.getValue().offset()));
     }
