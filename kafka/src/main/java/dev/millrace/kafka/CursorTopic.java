@@ -120,6 +120,8 @@ final class CursorTopic {
     /** By {@link #keyOf}. Call it after {@link #awaitEarlierTransactions}. */
     Map<String, Long> read(KafkaConsumer<byte[], byte[]> consumer) {
         Map<String, Long> cursors = new HashMap<>();
+        // Asked first, since a rival may write its first cursors and results while this reads.
+        boolean hadResults = hasResults();
         String anchor = null;
         boolean predatesAnchors = false;
         long end = endOffset();
@@ -140,7 +142,7 @@ final class CursorTopic {
                 predatesAnchors |= entry.headers().lastHeader(ANCHORED) == null;
             }
         }
-        if (anchor == null && !predatesAnchors && hasResults()) {
+        if (anchor == null && !predatesAnchors && hadResults) {
             throw lost(resultsTopic + " has had messages, but " + partition.topic()
                     + " does not say which. If it was deleted, going on would skip or repeat results");
         }
