@@ -44,6 +44,9 @@ No rule can both close windows beside an empty partition and take whatever it se
 A plain merge has a fault of its own: one stamp from a wrong clock waits at the head of its partition, and every row behind it comes late. So stamps that the stream would not believe
 do not wait.
 
+One guess was wrong: that any fetched message shows a partition to be awake. With 60 partitions and two copies that took over from each other, each fetched the same last messages again and
+waited anew, and 1,003 of 400,000 rows were still unwritten a minute after the last was sent. Only a message that is new to a copy counts now.
+
 ## Losses
 
 | Loss | Why it was unseen | Now |

@@ -19,13 +19,17 @@ final class PartitionFeed {
     private long highestPassed = MessageStamps.NONE;
     private long heardAtNanos;
 
+    /** Fetching earlier messages again is no news. Copies that take over from each other would never find it idle. */
+    private long heardUpTo;
+
     PartitionFeed(TopicPartition partition, long nowNanos) {
         this.partition = partition;
         heardAtNanos = nowNanos;
     }
 
     /** Forgets the waiting messages. */
-    void restartAt(Mark mark) {
+    void restartAt(Mark mark, long nowNanos) {
+        hear(mark.offset(), nowNanos); // Another copy may have read on.
         release();
         end = mark;
         highestPassed = MessageStamps.NONE;
@@ -37,8 +41,10 @@ final class PartitionFeed {
         stamps = MessageStamps.of(fetched, stream, highestPassed, nowMs);
         next = 0;
         end = after;
-        for (long stamp : stamps) {
-            heardAtNanos = stamp == MessageStamps.NONE ? heardAtNanos : nowNanos;
+        for (int at = 0; at < stamps.length; at++) {
+            if (stamps[at] != MessageStamps.NONE) {
+                hear(fetched.get(at).offset() + 1, nowNanos);
+            }
         }
     }
 
@@ -78,6 +84,13 @@ final class PartitionFeed {
     /** When it last gave a message with a stamp. */
     long heardAtNanos() {
         return heardAtNanos;
+    }
+
+    private void hear(long upTo, long nowNanos) {
+        if (upTo > heardUpTo) {
+            heardUpTo = upTo;
+            heardAtNanos = nowNanos;
+        }
     }
 
     private void release() {

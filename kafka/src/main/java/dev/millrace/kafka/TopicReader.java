@@ -216,7 +216,7 @@ final class TopicReader {
     }
 
     private void seek(PartitionFeed feed) {
-        feed.restartAt(markOf(feed));
+        feed.restartAt(markOf(feed), System.nanoTime());
         consumer.seek(feed.partition, markOf(feed).toKafka());
     }
 

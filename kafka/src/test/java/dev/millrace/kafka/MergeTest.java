@@ -35,7 +35,7 @@ class MergeTest {
 
     MergeTest() {
         for (PartitionFeed feed : feeds) {
-            feed.restartAt(Mark.at(0));
+            feed.restartAt(Mark.at(0), 0);
             ends.put(feed.partition, 0L);
         }
     }
@@ -84,6 +84,25 @@ class MergeTest {
         fetch(1, 2);
         fetch(0, 9);
         assertThat(dueAfter(4)).containsExactly(2);
+    }
+
+    @Test
+    void messagesThatAreFetchedAgainDoNotRenewTheWait() {
+        fetch(0, 9);
+        fetch(1, 1);
+        assertThat(dueAfter(4)).containsExactly(1);
+        feeds.get(1).restartAt(Mark.at(0), nowNanos);
+        fetch(1, 1);
+        assertThat(dueAfter(1)).containsExactly(1, 9);
+    }
+
+    @Test
+    void aPartitionThatAnotherCopyHasReadIsNotIdle() {
+        fetch(0, 1);
+        assertThat(dueAfter(5)).containsExactly(1);
+        feeds.get(1).restartAt(Mark.at(7), nowNanos);
+        fetch(0, 9);
+        assertThat(dueAfter(4)).isEmpty();
     }
 
     @Test
