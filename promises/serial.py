@@ -56,9 +56,14 @@ def _project(query, row):
     return {alias: evaluate(row) for alias, (_, evaluate) in query.terms.items()}
 
 
+def _measured_time(row):
+    """FIRST and LAST go by this and then by offset, since every stream that is queried has a watermark on `seen`."""
+    return row["accepted_at"] if row["seen"] is None else row["seen"]
+
+
 def _grouped(query, rows):
     groups = defaultdict(list)
-    for row in rows:
+    for row in sorted(rows, key=_measured_time):
         groups[tuple(_project(query, row).values())].append(row)
     result = []
     for key in sorted(groups, key=lambda key: [(value is not None, value) for value in key]):

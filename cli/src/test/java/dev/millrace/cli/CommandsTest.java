@@ -124,14 +124,15 @@ class CommandsTest {
                 Files.writeString(dir.resolve("b.csv"), "ts,kw\n2007-03-26T01:00:00Z,4\n2007-03-25T13:00:00Z,8\n");
 
         assertThat(succeed("ingest", url, "s", first.toString())).doesNotContain("late");
-        assertThat(succeed("ingest", url, "s", second.toString())).contains("1 came too late", "s_late");
+        assertThat(succeed("ingest", url, "s", second.toString(), "--allow-late"))
+                .contains("1 came too late", "s_late");
 
         assertThat(succeed("tail", url, "daily", "--from-start", "--json", "-n1"))
                 .contains("\"window_start\":1174777200000,\"window_end\":1174860000000,\"rows\":[{\"kw\":1}]");
         try (MillraceClient client = MillraceClient.connect(List.of(URI.create("http://127.0.0.1:" + port)))) {
             List<String> late = new ArrayList<>();
-            assertThat(client.readLog("s_late", 0, late::add)).isEqualTo(4);
-            assertThat(late).singleElement().asString().contains("\"kw\":8,\"_offset\":3");
+            assertThat(client.readLog("s_late", 0, late::add)).isEqualTo(3);
+            assertThat(late).singleElement().asString().contains("\"kw\":8,\"_offset\":2");
         }
     }
 

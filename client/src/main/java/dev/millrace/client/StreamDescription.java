@@ -4,19 +4,26 @@ import dev.millrace.client.transport.Json;
 import dev.millrace.records.Column;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.Name;
+import dev.millrace.records.OnTime;
 import dev.millrace.records.Schema;
 import dev.millrace.records.Watermark;
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A stream as the cluster describes it.
  *
  * @param createdAt tells it from an earlier stream of the same name
+ * @param onTime null unless it has a watermark
  */
-public record StreamDescription(String name, Schema schema, long createdAt) {
+public record StreamDescription(
+        String name,
+        Schema schema,
+        long createdAt,
+        @Nullable OnTime onTime) {
     static StreamDescription parse(Bytes json) {
         Map<String, Object> reply = Json.parseObject(json);
         List<Column> columns = Json.objects(reply, "columns", StreamDescription::columnOf);
@@ -29,7 +36,10 @@ public record StreamDescription(String name, Schema schema, long createdAt) {
         return new StreamDescription(
                 Json.field(reply, "name", String.class),
                 new Schema(columns, "ignore".equals(reply.get("unknown_fields")), 0, key, watermark),
-                reply.get("created_at") instanceof Long time ? time : 0);
+                reply.get("created_at") instanceof Long time ? time : 0,
+                reply.get("on_time") instanceof Map<?, ?> range
+                        ? new OnTime(Json.field(range, "from", Long.class), Json.field(range, "through", Long.class))
+                        : null);
     }
 
     private static Watermark watermarkOf(Map<?, ?> rule, List<String> columns) {

@@ -27,6 +27,7 @@ import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.records.Ack;
 import dev.millrace.records.Name;
+import dev.millrace.records.OnTime;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
@@ -82,6 +83,11 @@ public final class Node implements Backend {
     @Override
     public CompletableFuture<StreamInfo> stream(String name) {
         return onLoop(reply -> parts.ticks.findStream(name, reply::complete, reply::completeExceptionally));
+    }
+
+    @Override
+    public CompletableFuture<OnTime> onTime(StreamInfo stream) {
+        return onLoop(reply -> reply.complete(stream.onTimeIn(parts.ticks.view())));
     }
 
     @Override

@@ -15,6 +15,7 @@ import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.records.Ack;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
+import dev.millrace.records.OnTime;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
@@ -30,6 +31,9 @@ public interface NodeApi {
     CompletableFuture<List<StatementResult>> sql(String statements, @Nullable ProducerNumber number);
 
     CompletableFuture<StreamInfo> stream(String name);
+
+    /** As far as this node has heard, for a stream that has a watermark. */
+    CompletableFuture<OnTime> onTime(StreamInfo stream);
 
     CompletableFuture<Ack> ingest(String stream, RecordFormat format, Bytes body, @Nullable ProducerNumber number);
 

@@ -17,7 +17,7 @@ final class NaiveAggregates {
 
     private NaiveAggregates() {}
 
-    /** The values are in offset order, and none is NULL. */
+    /** The values are in order of measured time and then of offset, and none is NULL. */
     static Object of(Aggregate aggregate, List<Object> values) {
         if (values.isEmpty()) {
             return aggregate.kind() == Aggregate.Kind.COUNT || aggregate.kind() == Aggregate.Kind.COUNT_DISTINCT

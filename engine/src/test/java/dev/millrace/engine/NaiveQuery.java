@@ -27,7 +27,7 @@ import java.util.stream.Stream;
  * expression evaluator with the engine.
  */
 final class NaiveQuery {
-    private record Match(long time, List<Object> keys, List<Object> arguments) {}
+    private record Match(long time, long stamp, List<Object> keys, List<Object> arguments) {}
 
     private static final Evaluator EVALUATOR = new Evaluator();
     private static final int[] FIRST_ROW = {0};
@@ -68,15 +68,20 @@ final class NaiveQuery {
 
     /** Records come in offset order. */
     void accept(long time, ColumnBatch row) {
+        accept(time, time, row);
+    }
+
+    /** @param stamp the record's measured time, by which FIRST and LAST go before its offset */
+    void accept(long time, long stamp, ColumnBatch row) {
         if (time < registered.startsAt() || !Objects.equals(evaluate(plan.filter(), row), true)) {
             return;
         }
         if (plan instanceof QueryPlan.Windowed windowed) {
             List<Expr> arguments =
                     windowed.aggregates().stream().map(Aggregate::argument).toList();
-            matches.add(new Match(time, evaluate(windowed.keys(), row), evaluate(arguments, row)));
+            matches.add(new Match(time, stamp, evaluate(windowed.keys(), row), evaluate(arguments, row)));
         } else {
-            matches.add(new Match(time, List.of(), evaluate(plan.outputs(), row)));
+            matches.add(new Match(time, stamp, List.of(), evaluate(plan.outputs(), row)));
         }
     }
 
@@ -143,6 +148,7 @@ final class NaiveQuery {
             for (int i = 0; i < plan.aggregates().size(); i++) {
                 int index = i;
                 List<Object> arguments = members.stream()
+                        .sorted(Comparator.comparingLong(Match::stamp))
                         .map(match -> match.arguments.get(index))
                         .filter(Objects::nonNull)
                         .toList();

@@ -46,8 +46,9 @@ final class RandomRun {
 
     private final Random random;
     private final WindowLimits limits;
-    private final List<TestStream> streams =
-            List.of(TestStream.of(0, RandomQueries.COLUMNS), TestStream.of(7, RandomQueries.COLUMNS));
+    private final List<TestStream> streams = List.of(
+            TestStream.of(0, RandomQueries.COLUMNS + ", ts TIMESTAMP, WATERMARK FOR ts AS ts"),
+            TestStream.of(7, RandomQueries.COLUMNS + ", ts TIMESTAMP"));
     private final List<Change> changes = new ArrayList<>();
     private final List<LoggedRows> log = new ArrayList<>();
     private final long[] offsets = new long[8];
@@ -96,7 +97,10 @@ final class RandomRun {
 
     private void append(RandomQueries source, int rowCount) {
         TestStream stream = pickStream();
-        List<Object[]> rows = Stream.generate(source::record).limit(rowCount).toList();
+        List<Object[]> rows = Stream.generate(source::record)
+                .map(this::stamped)
+                .limit(rowCount)
+                .toList();
         int[] skipped = random.nextInt(4) == 0 && rowCount > 4
                 ? random.ints(0, rowCount + 1).distinct().limit(4).sorted().toArray()
                 : new int[0];
@@ -111,11 +115,23 @@ final class RandomRun {
                 List<Object> values = new ArrayList<>(Arrays.asList(rows.get(row)));
                 values.add(endOfTime);
                 ColumnBatch record = NaiveQuery.rowOf(types, values);
+                long stamp =
+                        stream.schema().watermark() != null && values.get(values.size() - 2) instanceof Long measured
+                                ? measured
+                                : endOfTime;
                 queries.stream()
                         .filter(query -> query.registered.streamId() == stream.id() && query.endsAt > endOfTime)
-                        .forEach(query -> query.accept(endOfTime, record));
+                        .forEach(query -> query.accept(endOfTime, stamp, record));
             }
         }
+    }
+
+    /** Out of order, with ties and NULLs. It draws nothing, so each seed's queries and other values are its own. */
+    private Object[] stamped(Object[] values) {
+        Object[] row = Arrays.copyOf(values, values.length + 1);
+        int spread = Math.floorMod(Arrays.hashCode(values), 13);
+        row[values.length] = spread == 0 ? null : (Object) (endOfTime / 100 * 100 - spread * 100L);
+        return row;
     }
 
     private void runLane(Lane lane) {

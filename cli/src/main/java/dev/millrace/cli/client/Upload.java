@@ -12,6 +12,7 @@ import dev.millrace.records.Futures;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.wire.Bytes;
 import java.util.Objects;
+import java.util.function.Consumer;
 
 /** Sends one file's parts to a stream. One request at a time keeps their order, and leaves only the last in doubt. */
 final class Upload {
@@ -32,6 +33,7 @@ final class Upload {
     private final Producer producer;
     private final Resumption resumption;
     private final boolean restarts;
+    private final Consumer<EncodedRows> beforeSending;
     private String source = "";
     private FilePosition read = FilePosition.START;
     private FilePosition stored = FilePosition.START;
@@ -39,7 +41,15 @@ final class Upload {
     private long sentBefore;
     private long late;
 
-    Upload(MillraceClient client, String stream, Producer producer, Resumption resumption, boolean restarts) {
+    /** @param beforeSending gets each part that has not been sent before, and may refuse it */
+    Upload(
+            MillraceClient client,
+            String stream,
+            Producer producer,
+            Resumption resumption,
+            boolean restarts,
+            Consumer<EncodedRows> beforeSending) {
+        this.beforeSending = beforeSending;
         this.client = client;
         this.stream = stream;
         this.producer = producer;
@@ -49,6 +59,7 @@ final class Upload {
 
     void send(RecordFile.Part<EncodedRows> part) {
         if (resumption instanceof Resumption.None) {
+            beforeSending.accept(part.content());
             count(Futures.join(producer.send(part.content())));
         } else {
             sendUnlessTaken(part);
@@ -89,8 +100,9 @@ final class Upload {
             source = resumption instanceof Resumption.ByName named
                     ? "file-named-" + named.name()
                     : "file-" + read.text() + "-" + part.rowCount();
+            readPosition();
         }
-        if (read.parts() > stored.parts() && tryToMove(part.content())) {
+        if ((read.parts() > stored.parts() || (restarts && read.parts() == 1)) && tryToMove(part.content())) {
             return;
         }
         if (read.parts() >= stored.parts() && !read.equals(stored)) {
@@ -99,8 +111,9 @@ final class Upload {
         sentBefore += part.rowCount();
     }
 
-    /** Most files are new, so the position is asked for only when it proves not to be the one that was assumed. */
+    /** The last request of a command that was killed may have moved the position since it was read. */
     private boolean tryToMove(EncodedRows rows) {
+        beforeSending.accept(rows);
         try {
             move(rows, read);
             return true;
@@ -108,7 +121,7 @@ final class Upload {
             if (error.code() != ErrorCode.POSITION_MOVED) {
                 throw error;
             }
-            stored = FilePosition.parse(Futures.join(client.position(stream, source)));
+            readPosition();
             if (restarts && read.parts() == 1) {
                 move(rows, read);
                 return true;
@@ -117,6 +130,10 @@ final class Upload {
             }
             return false;
         }
+    }
+
+    private void readPosition() {
+        stored = FilePosition.parse(Futures.join(client.position(stream, source)));
     }
 
     private void move(EncodedRows rows, FilePosition to) {

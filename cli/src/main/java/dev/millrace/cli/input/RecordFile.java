@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param <T> what is made of each part's rows, on the thread that parsed them
  */
-public final class RecordFile<T> implements AutoCloseable {
+public final class RecordFile<T> implements Parts<T> {
     private static final int PART_BYTES = 4 << 20;
     private static final int MOST_READ_AHEAD = 6;
     private static final int BUFFER_BYTES = 1 << 16;
@@ -123,6 +123,7 @@ public final class RecordFile<T> implements AutoCloseable {
      *
      * @throws MillraceException naming the file's line, if the part has a bad record
      */
+    @Override
     public @Nullable Part<T> next() throws IOException {
         int wanted = regularFile == null || times().needsFileOrder()
                 ? 1
@@ -188,12 +189,12 @@ public final class RecordFile<T> implements AutoCloseable {
         }
     }
 
-    /** The first line of the part that was last given, or refused. */
-    public long line() {
-        return line;
+    @Override
+    public String place() {
+        return "line " + line;
     }
 
-    /** From 0 to 1, or NaN for a pipe. */
+    @Override
     public double shareRead() throws IOException {
         return regularFile == null ? Double.NaN : (double) regularFile.position() / Math.max(1, regularFile.size());
     }

@@ -37,14 +37,25 @@ final class Arrivals {
     final Script.Source source;
     final int timeColumn;
     private final Schema fileSchema;
+    private final List<ColumnType> blockTypes;
 
     /** @param chosen the column's name, if the user gave one */
     Arrivals(Script.Source source, @Nullable String chosen) {
+        this(source, chosen, true);
+    }
+
+    private Arrivals(Script.Source source, @Nullable String chosen, boolean mayBeLog) {
         this.source = source;
         Schema schema = source.schema();
         timeColumn = schema.isTable() ? NO_COLUMN : timeColumnOf(schema, chosen);
-        fileSchema = schema.plus(new Column(Name.unquoted("accepted_at"), ColumnType.TIMESTAMP))
-                .plus(new Column(Name.unquoted("_offset"), ColumnType.BIGINT));
+        Schema timed = schema.plus(new Column(Name.unquoted("accepted_at"), ColumnType.TIMESTAMP));
+        blockTypes = timed.types();
+        fileSchema = mayBeLog ? timed.plus(new Column(Name.unquoted("_offset"), ColumnType.BIGINT)) : schema;
+    }
+
+    /** For a file in which a log's own fields are as unknown as any other. */
+    static Arrivals byStampsAlone(Script.Source source) {
+        return new Arrivals(source, null, false);
     }
 
     @Nullable
@@ -60,7 +71,7 @@ final class Arrivals {
 
     /** The stream's columns, and then the arrival. */
     List<ColumnType> blockTypes() {
-        return fileSchema.types().subList(0, arrivalColumn() + 1);
+        return blockTypes;
     }
 
     int arrivalColumn() {

@@ -1,6 +1,8 @@
 package dev.millrace.cli.run;
 
 import dev.millrace.records.ColumnBatch;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.ColumnVector;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.encoding.RowsReader;
 import dev.millrace.records.encoding.RowsWriter;
@@ -30,6 +32,27 @@ final class SortedRun {
                 ? (one.isOfTable() ? -1 : 1)
                 : Long.compare(one.position, other.position);
     };
+
+    /** How many more bytes of rows are wanted. */
+    static final class Room {
+        private long bytes;
+
+        Room(long bytes) {
+            this.bytes = bytes;
+        }
+
+        boolean isLeft() {
+            return bytes > 0;
+        }
+
+        private void take(ColumnBatch rows, int row) {
+            for (int index = 0; index < rows.columnCount(); index++) {
+                ColumnVector column = rows.column(index);
+                boolean hasText = column.type == ColumnType.VARCHAR && !column.isNull(row);
+                bytes -= Long.BYTES + (hasText ? 3L * column.texts[row].length() : 0);
+            }
+        }
+    }
 
     final Arrivals arrivals;
     private final FileChannel scratch;
@@ -72,13 +95,13 @@ final class SortedRun {
     }
 
     /** Moves at least one row, and at most a block, of those that arrive by this time. Returns when the last of them does. */
-    long moveRows(long through, RowsWriter into) throws IOException {
+    long moveRows(long through, RowsWriter into, Room room) throws IOException {
         ColumnBatch rows = block != null ? block : readBlock(new ColumnBatch(arrivals.blockTypes(), BLOCK_ROWS));
         long[] times = rows.column(arrivals.arrivalColumn()).longs;
         int from = row;
         do {
-            row++;
-        } while (row < rows.rowCount() && times[row] <= through);
+            room.take(rows, row++);
+        } while (row < rows.rowCount() && times[row] <= through && room.isLeft());
         into.write(rows, from, row - from);
         long last = times[row - 1];
         block = row < rows.rowCount() ? rows : position < end ? readBlock(rows) : null;

@@ -19,8 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** All the files' rows in order of arrival, by a merge sort through a scratch file. A file that is in order is one run. */
 final class Timeline implements AutoCloseable {
-    private static final int MOST_TICK_ROWS = 16_384;
-
     /** Rows of one stream that arrive from {@code first} through {@code last}, and are accepted together at the last. */
     record Tick(Script.Source source, long first, long last, EncodedRows rows) {}
 
@@ -79,9 +77,9 @@ final class Timeline implements AutoCloseable {
         return spans;
     }
 
-    /** The next rows of one stream that share a multiple of the grain, or null at the end. */
+    /** The next rows of one stream that share a multiple of the grain, up to about so many bytes, or null at the end. */
     @Nullable
-    Tick next(long grainMs) throws IOException {
+    Tick next(long grainMs, int mostBytes) throws IOException {
         if (runs.isEmpty()) {
             return null;
         }
@@ -91,13 +89,14 @@ final class Timeline implements AutoCloseable {
         long first = runs.element().nextTime();
         long through = source.schema().isTable() ? first : first - Math.floorMod(first, grainMs) + grainMs - 1;
         long last = first;
-        while (rows.rowCount() < MOST_TICK_ROWS && isNext(source, through)) {
+        SortedRun.Room room = new SortedRun.Room(mostBytes);
+        while (room.isLeft() && isNext(source, through)) {
             SortedRun run = runs.remove();
             // A tie with the next run goes back through the queue, unless this one has just won it.
             long rival = runs.isEmpty()
                     ? Long.MAX_VALUE
                     : Math.max(run.nextTime(), runs.element().nextTime() - 1);
-            last = run.moveRows(Math.min(through, rival), rows);
+            last = run.moveRows(Math.min(through, rival), rows, room);
             if (!run.isSpent()) {
                 runs.add(run);
             }

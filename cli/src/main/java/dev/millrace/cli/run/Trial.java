@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 /** One run of some queries over files that have been read. */
 final class Trial {
     private static final int TICKS_BETWEEN_CHECKS = 64;
+    private static final int TICK_BYTES = 1 << 20;
 
     private final Script script;
     private final List<ResultShape> shapes;
@@ -79,7 +80,9 @@ final class Trial {
         List<String> stops = new ArrayList<>();
         long rows = 0;
         long ticks = 0;
-        for (Timeline.Tick tick = timeline.next(grainMs); tick != null; tick = timeline.next(grainMs)) {
+        for (Timeline.Tick tick = timeline.next(grainMs, TICK_BYTES);
+                tick != null;
+                tick = timeline.next(grainMs, TICK_BYTES)) {
             replay.take(tick, timeless ? ticks : Math.max(startsAt, tick.last()));
             rows += tick.rows().rowCount();
             if (++ticks % TICKS_BETWEEN_CHECKS == 0) {

@@ -19,6 +19,7 @@ import dev.millrace.records.Ack;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
+import dev.millrace.records.OnTime;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
@@ -54,6 +55,11 @@ final class CheckedSession implements Session {
     @Override
     public CompletableFuture<StreamInfo> stream(String name) {
         return checked(() -> node.stream(name), Role.READ, Role.INGEST, Role.DEFINE);
+    }
+
+    @Override
+    public CompletableFuture<OnTime> onTime(StreamInfo stream) {
+        return checked(() -> node.onTime(stream), Role.READ, Role.INGEST, Role.DEFINE);
     }
 
     @Override

@@ -4,13 +4,18 @@ import dev.millrace.records.ColumnVector;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.sql.plan.Aggregate;
+import java.util.Objects;
 
 /**
- * The value of the record with the least or the greatest offset. The first word is a <em>rank</em> that is highest for the
- * wanted record, and 0 for none. A number is in the second, as an ordered long, and text is attached to the first.
+ * The value of the first or the last record, by stamp and then by offset. The words are one more than the offset, or 0 for no
+ * record, then the stamp, then a number as an ordered long. Text is attached to the first word.
  */
 final class EdgeValue implements AggregateState {
-    private static final int NUMBER = 1;
+    private static final int STAMP = 1;
+    private static final int NUMBER = 2;
+
+    /** Set in a written place if a stamp follows it. Release 0.1.0 wrote none. */
+    private static final long STAMPED = 1L << 62;
 
     private final boolean last;
     private final boolean text;
@@ -22,7 +27,7 @@ final class EdgeValue implements AggregateState {
 
     @Override
     public int wordCount() {
-        return text ? 1 : 2;
+        return text ? 2 : 3;
     }
 
     @Override
@@ -30,12 +35,15 @@ final class EdgeValue implements AggregateState {
         ColumnVector values = arguments.values();
         for (int i = 0; i < count; i++) {
             int row = rows[i];
-            long recordOffset = arguments.recordOffsets().applyAsLong(row);
-            long rank = last ? recordOffset + 1 : Long.MAX_VALUE - recordOffset;
+            int at = cells[i] + offset;
+            long place = arguments.recordOffsets().applyAsLong(row) + 1;
+            if (!offer(into, at, place, arguments.recordStamps().applyAsLong(row))) {
+                continue;
+            }
             if (text) {
-                offerText(into, cells[i] + offset, rank, values.texts[row]);
+                into.attach(at, values.texts[row]);
             } else {
-                offerNumber(into, cells[i] + offset, rank, OrderedLongs.of(values, row));
+                into.words[at + NUMBER] = OrderedLongs.of(values, row);
             }
         }
     }
@@ -44,24 +52,32 @@ final class EdgeValue implements AggregateState {
     public void merge(Cells from, int[] fromCells, int[] cells, int count, Cells into, int offset) {
         for (int i = 0; i < count; i++) {
             int fromAt = fromCells[i] + offset;
-            if (!text) {
-                offerNumber(into, cells[i] + offset, from.words[fromAt], from.words[fromAt + NUMBER]);
-            } else if (from.attachment(fromAt) instanceof String value) {
-                offerText(into, cells[i] + offset, from.words[fromAt], value);
+            int at = cells[i] + offset;
+            if (from.words[fromAt] == 0 || !offer(into, at, from.words[fromAt], from.words[fromAt + STAMP])) {
+                continue;
+            }
+            if (text) {
+                into.attach(at, Objects.requireNonNull(from.attachment(fromAt)));
+            } else {
+                into.words[at + NUMBER] = from.words[fromAt + NUMBER];
             }
         }
     }
 
-    /** Written as one more than the record's offset and then the value, or as 0. */
+    /** Written as the first word, any stamp, and then the value, or as 0. */
     @Override
     public void write(Cells from, int[] cells, int first, int end, int offset, ByteWriter out) {
         for (int i = first; i < end; i++) {
             int at = cells[i] + offset;
-            long rank = from.words[at];
-            out.putUnsigned(rank == 0 ? 0 : mirrored(rank));
+            long place = from.words[at];
+            if (place == 0 || from.words[at + STAMP] == Arguments.NO_STAMP) {
+                out.putUnsigned(place);
+            } else {
+                out.putUnsigned(place | STAMPED).putSigned(from.words[at + STAMP]);
+            }
             if (from.attachment(at) instanceof String value) {
                 out.putText(value);
-            } else if (rank != 0) {
+            } else if (place != 0) {
                 out.putLong(from.words[at + NUMBER]);
             }
         }
@@ -71,10 +87,18 @@ final class EdgeValue implements AggregateState {
     public void mergeWritten(ByteReader in, int[] cells, int first, int end, Cells into, int offset) {
         for (int i = first; i < end; i++) {
             long written = in.getUnsigned();
-            if (written != 0 && text) {
-                offerText(into, cells[i] + offset, mirrored(written), in.getText());
-            } else if (written != 0) {
-                offerNumber(into, cells[i] + offset, mirrored(written), in.getLong());
+            if (written == 0) {
+                continue;
+            }
+            int at = cells[i] + offset;
+            long stamp = (written & STAMPED) == 0 ? Arguments.NO_STAMP : in.getSigned();
+            boolean wins = offer(into, at, written & ~STAMPED, stamp);
+            String value = text ? in.getText() : null;
+            long number = text ? 0 : in.getLong();
+            if (wins && value != null) {
+                into.attach(at, value);
+            } else if (wins) {
+                into.words[at + NUMBER] = number;
             }
         }
     }
@@ -94,22 +118,16 @@ final class EdgeValue implements AggregateState {
         return 0;
     }
 
-    /** From a rank to one more than its offset, and back. */
-    private long mirrored(long number) {
-        return last ? number : Long.MAX_VALUE - number + 1;
-    }
-
-    private static void offerNumber(Cells cells, int at, long rank, long ordered) {
-        if (rank > cells.words[at]) {
-            cells.words[at] = rank;
-            cells.words[at + NUMBER] = ordered;
+    /** Returns whether the record has taken the cell. Its value is then the caller's to store. */
+    private boolean offer(Cells cells, int at, long place, long stamp) {
+        long[] words = cells.words;
+        int order =
+                stamp != words[at + STAMP] ? Long.compare(stamp, words[at + STAMP]) : Long.compare(place, words[at]);
+        boolean wins = words[at] == 0 || (last ? order > 0 : order < 0);
+        if (wins) {
+            words[at] = place;
+            words[at + STAMP] = stamp;
         }
-    }
-
-    private static void offerText(Cells cells, int at, long rank, String value) {
-        if (rank > cells.words[at]) {
-            cells.words[at] = rank;
-            cells.attach(at, value);
-        }
+        return wins;
     }
 }

@@ -34,6 +34,10 @@ public enum StateKind {
         };
     }
 
+    public boolean dependsOnOrder() {
+        return this == NUMBER_FIRST || this == NUMBER_LAST || this == TEXT_FIRST || this == TEXT_LAST;
+    }
+
     AggregateState newState() {
         return switch (this) {
             case COUNT -> new Count();

@@ -40,7 +40,7 @@ final class GroupTable extends FoldTable {
         }
         for (int state = 0; state < shape.states().size(); state++) {
             ColumnVector values = evaluate(shape.states().get(state).argument(), block, rows, entries, count, work);
-            Arguments arguments = new Arguments(values, block::offsetOf);
+            Arguments arguments = new Arguments(values, block::stampOf, block::offsetOf);
             if (values.mayHaveNulls) {
                 Pairs known = work.known;
                 known.selectKnown(values, rows, rowCells, count);

@@ -23,6 +23,8 @@ final class LaneGraph {
     /** For each column of the record row, how many expressions read it. */
     private final int[] columnUses = new int[Limits.COLUMNS + 1];
 
+    private int statesThatNeedOrder;
+
     LaneGraph(Lane lane) {
         this.lane = lane;
         // An alert writes each of its rows anyway, so a ladder would save it nothing.
@@ -35,7 +37,7 @@ final class LaneGraph {
             template = new Template(templates.next(), lane, shape);
             templates.add(template);
             templatesByShape.put(shape, template);
-            shape.expressions().forEach(expr -> countUses(expr, 1));
+            countUses(shape, 1);
         }
         countUses(filter, 1);
         int slot = template.folds.next();
@@ -54,12 +56,16 @@ final class LaneGraph {
         if (template.folds.isEmpty()) {
             templates.remove(template.id);
             templatesByShape.remove(template.shape);
-            template.shape.expressions().forEach(expr -> countUses(expr, -1));
+            countUses(template.shape, -1);
         }
     }
 
     boolean isEmpty() {
         return templates.isEmpty();
+    }
+
+    boolean needsOrder() {
+        return statesThatNeedOrder > 0;
     }
 
     void markColumnsRead(boolean[] wanted) {
@@ -90,6 +96,11 @@ final class LaneGraph {
                 into.tableOf(templates.get(template)).addFaults(slot, block.acceptedAt, faults);
             }
         });
+    }
+
+    private void countUses(FoldShape shape, int change) {
+        shape.expressions().forEach(expr -> countUses(expr, change));
+        shape.states().forEach(state -> statesThatNeedOrder += state.kind().dependsOnOrder() ? change : 0);
     }
 
     private void countUses(Expr expr, int change) {

@@ -58,7 +58,7 @@ public final class MergedPlans implements MegaGraph {
         FoldIdentity identity = new FoldIdentity(query, plan.filter(), shape);
         SharedFold fold = folds.get(identity);
         if (fold == null) {
-            fold = streams.computeIfAbsent(keyOf(query), key -> new StreamGraph(query.schemaVersion()))
+            fold = streams.computeIfAbsent(keyOf(query), key -> new StreamGraph(query.schemaVersion(), rules))
                     .add(identity, plan.filter(), shape);
             folds.put(identity, fold);
         }

@@ -1,8 +1,11 @@
 package dev.millrace.engine.fold;
 
 import dev.millrace.engine.LoggedRows;
+import dev.millrace.engine.aggregate.Arguments;
+import dev.millrace.engine.time.RuleChange;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
+import dev.millrace.records.ColumnVector;
 import dev.millrace.records.Schema;
 import dev.millrace.records.Watermark;
 import dev.millrace.records.encoding.RowsReader;
@@ -25,6 +28,7 @@ final class RowBlock {
     long acceptedAt;
 
     private final RowsReader reader;
+    private final RuleChange rules;
     private final @Nullable Watermark rule;
 
     /** For each position, how many rows before it count. */
@@ -35,7 +39,8 @@ final class RowBlock {
     private int[] everyRow = IntArrays.EMPTY_ARRAY;
     private boolean selectsAll;
 
-    RowBlock(Schema schema) {
+    RowBlock(Schema schema, RuleChange rules) {
+        this.rules = rules;
         List<ColumnType> types = new ArrayList<>(schema.types());
         reader = new RowsReader(types);
         rule = schema.watermark();
@@ -45,6 +50,15 @@ final class RowBlock {
 
     long offsetOf(int row) {
         return firstOffset + ranks[row];
+    }
+
+    /** The row's measured time, or else when it was accepted. Release 0.1.0 ordered its records by offset alone. */
+    long stampOf(int row) {
+        if (rule == null || !rules.appliesToRecord(acceptedAt)) {
+            return Arguments.NO_STAMP;
+        }
+        ColumnVector stamps = batch.column(rule.column());
+        return stamps.isNull(row) ? acceptedAt : stamps.longs[row];
     }
 
     /** Becomes each block in turn, with the wanted columns of the record row, and runs the action on it. */
@@ -70,9 +84,9 @@ final class RowBlock {
         }
     }
 
-    void markColumnsRead(RowScope scope, boolean[] wanted) {
-        if (scope != RowScope.ALL) {
-            wanted[Objects.requireNonNull(rule).column()] = true;
+    void markColumnsRead(RowScope scope, boolean needsOrder, boolean[] wanted) {
+        if (rule != null && (needsOrder || scope != RowScope.ALL)) {
+            wanted[rule.column()] = true;
         }
     }
 

@@ -6,6 +6,7 @@ import dev.millrace.engine.sharing.FoldIdentity;
 import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.engine.table.Joins;
 import dev.millrace.engine.table.Tables;
+import dev.millrace.engine.time.RuleChange;
 import dev.millrace.records.Schema;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.QueryPlan;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** The folds of one version of a stream's schema, in all lanes. */
 final class StreamGraph {
     private final int schemaVersion;
+    private final RuleChange rules;
     private final Map<Lane, Map<RowScope, LaneGraph>> lanes = new EnumMap<>(Lane.class);
 
     private final Joins joins = new Joins();
@@ -27,7 +29,8 @@ final class StreamGraph {
     /** Made for the first batch, since most nodes never see most streams. */
     private @Nullable RowBlock block;
 
-    StreamGraph(int schemaVersion) {
+    StreamGraph(int schemaVersion, RuleChange rules) {
+        this.rules = rules;
         this.schemaVersion = schemaVersion;
     }
 
@@ -60,7 +63,7 @@ final class StreamGraph {
             lanes.getOrDefault(fold.lane(), Map.of()).forEach((scope, graph) -> {
                 RowBlock rows = blockFor(batch.schema());
                 graph.markColumnsRead(wanted);
-                rows.markColumnsRead(scope, wanted);
+                rows.markColumnsRead(scope, graph.needsOrder(), wanted);
                 steps.add(() -> rows.within(scope, () -> graph.fold(rows, fold, work)));
             });
         }
@@ -76,7 +79,7 @@ final class StreamGraph {
 
     private RowBlock blockFor(Schema schema) {
         if (block == null) {
-            block = new RowBlock(schema.asOf(schemaVersion));
+            block = new RowBlock(schema.asOf(schemaVersion), rules);
         }
         return block;
     }

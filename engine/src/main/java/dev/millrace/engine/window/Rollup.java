@@ -102,7 +102,8 @@ final class Rollup {
                     .map(ValueCounts::new)
                     .toList();
             results = shape.summaries.stream()
-                    .map(summary -> new Arguments(new ColumnVector(summary.type, 1), row -> 0))
+                    .map(summary ->
+                            new Arguments(new ColumnVector(summary.type, 1), row -> Arguments.NO_STAMP, row -> 0))
                     .toList();
         }
 

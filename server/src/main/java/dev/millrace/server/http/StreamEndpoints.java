@@ -4,12 +4,14 @@ import dev.millrace.cluster.access.Session;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.records.Ack;
 import dev.millrace.records.Limits;
+import dev.millrace.records.OnTime;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.Watermark;
 import dev.millrace.records.text.RecordFormat;
 import io.netty.util.AsciiString;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +31,8 @@ final class StreamEndpoints {
             String priority,
             long createdAt,
             @Nullable List<String> key,
-            @Nullable WatermarkReply watermark) {}
+            @Nullable WatermarkReply watermark,
+            @Nullable OnTime onTime) {}
 
     private StreamEndpoints() {}
 
@@ -61,8 +64,13 @@ final class StreamEndpoints {
     }
 
     static Call describe(Request request) {
-        return Call.withoutBody(
-                () -> request.reply(request.node().stream(request.name()), StreamEndpoints::description));
+        Session node = request.node();
+        return Call.withoutBody(() -> request.reply(
+                node.stream(request.name())
+                        .thenCompose(stream -> stream.schema().watermark() == null
+                                ? CompletableFuture.completedFuture(description(stream))
+                                : node.onTime(stream).thenApply(onTime -> description(stream, onTime))),
+                reply -> reply));
     }
 
     /** Refusals carry the backlog too, since they are when a client most needs to choose another node. */
@@ -74,6 +82,10 @@ final class StreamEndpoints {
     }
 
     static StreamReply description(StreamInfo stream) {
+        return description(stream, null);
+    }
+
+    private static StreamReply description(StreamInfo stream, @Nullable OnTime onTime) {
         List<ColumnReply> columns = stream.schema().columns().stream()
                 .map(column -> new ColumnReply(
                         column.name().written(),
@@ -100,6 +112,7 @@ final class StreamEndpoints {
                                 rule.followsData(),
                                 rule.delayMs(),
                                 rule.maxAheadMs(),
-                                rule.maxJumpMs()));
+                                rule.maxJumpMs()),
+                onTime);
     }
 }

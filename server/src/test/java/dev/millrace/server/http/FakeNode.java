@@ -27,6 +27,7 @@ import dev.millrace.records.ColumnType;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
+import dev.millrace.records.OnTime;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.Schema;
 import dev.millrace.records.text.RecordFormat;
@@ -93,6 +94,11 @@ final class FakeNode implements Session, Gate {
         return name.equals("s")
                 ? completedFuture(new StreamInfo(1, Name.unquoted("S"), schema, 0, 1000))
                 : failedFuture(new MillraceException(ErrorCode.UNKNOWN_STREAM, "no stream " + name));
+    }
+
+    @Override
+    public CompletableFuture<OnTime> onTime(StreamInfo stream) {
+        return completedFuture(new OnTime(0, 0));
     }
 
     @Override
