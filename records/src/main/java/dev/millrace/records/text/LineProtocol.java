@@ -39,7 +39,7 @@ public final class LineProtocol {
      */
     public record Sorted(Map<Name, Part> rows, Map<Name, Part> rejected, boolean stamped) {}
 
-    /** @param points null if none of them has a stamp, and so none can be a repeat */
+    /** One stream's rows. {@code points} is null if none of them has a stamp, and so none can be a repeat. */
     public record Part(EncodedRows rows, Condition.@Nullable Points points) {}
 
     /** The rows for one stream, and their fingerprints. */

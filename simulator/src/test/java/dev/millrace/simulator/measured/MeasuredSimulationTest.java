@@ -136,7 +136,7 @@ final class MeasuredSimulationTest {
         String stream = feedsByQuery.get(name).name;
         String select = slideMs == 0
                 ? "SELECT v FROM %s_late WHERE k >= %d".formatted(stream, leastKey)
-                : ("SELECT k, COUNT(*), SUM(v) FROM HOP(%s, ts, INTERVAL '%d ms', INTERVAL '%d ms', INTERVAL '%d ms')"
+                : ("SELECT k, COUNT(*), SUM(v), FIRST(v), LAST(v) FROM HOP(%s, ts, INTERVAL '%d ms', INTERVAL '%d ms', INTERVAL '%d ms')"
                                 + " WHERE k >= %d GROUP BY window_end, k")
                         .formatted(stream, slideMs, sizeMs, offsetMs, leastKey);
         define(

@@ -22,7 +22,7 @@ final class SerialRun {
 
     record Sent(List<Reading> rows, Ack ack) {}
 
-    /** Each group gives its key, COUNT(*) and SUM(v). Without a slide it is an alert on the late rows, and gives v. */
+    /** Each group gives its key, COUNT(*), and the SUM, FIRST and LAST of v. Without a slide it is an alert on the late rows, and gives v. */
     record Query(long leastKey, long slideMs, long sizeMs, long offsetMs, long startsAt, long endsAt) {}
 
     record Result(long start, long end, boolean partial, List<Long> values) {}
@@ -102,11 +102,19 @@ final class SerialRun {
         return LongStream.iterate(first, end -> end - query.sizeMs <= row.ts, end -> end + query.slideMs);
     }
 
+    /** The rows are in order of offset, which the sort keeps among equal stamps. */
     private static List<Long> groupsOf(List<Reading> rows) {
         List<Long> values = new ArrayList<>();
         rows.stream()
-                .collect(Collectors.groupingBy(Reading::key, TreeMap::new, Collectors.summarizingLong(Reading::value)))
-                .forEach((key, group) -> values.addAll(List.of(key, group.getCount(), group.getSum())));
+                .sorted(Comparator.comparing(Reading::ts))
+                .collect(Collectors.groupingBy(
+                        Reading::key, TreeMap::new, Collectors.mapping(Reading::value, Collectors.toList())))
+                .forEach((key, group) -> values.addAll(List.of(
+                        key,
+                        (long) group.size(),
+                        group.stream().reduce(0L, Long::sum),
+                        group.get(0),
+                        group.get(group.size() - 1))));
         return values;
     }
 
