@@ -188,6 +188,10 @@ FORGERIES = [
     ("raised_keys_match_the_changes", _set("raised", 0, body={"lines": [{"as_of": 1300, "raised": []}]})),
     ("raised_keys_match_the_changes", _set("raised", 0, body={"lines": [{"as_of": 1020, "raised": []}]})),
     ("late_rows_are_counted", _set_ack(0, late=1)),
+    (
+        "holds_keep_their_bound",
+        _adding("holds", body={"lines": [{"holds": [{"from": -40_000, "until": 0}]}]}),
+    ),
     ("only_gaps_mark_windows", _set_line(0, gap=True)),
     ("only_gaps_mark_windows", _set_line(4, gap=True, window_end=1270)),
     ("every_gap_marks_its_windows", _all(_outage(1300, 5000), _set_line(1, window_end=3000))),

@@ -8,6 +8,7 @@ from functools import cache
 from ..queries import QUERIES
 from ..workload import DELAY_MS
 from .expectations import Expectations
+from .holds import Holds
 from .ticks import Ticks
 
 CLOCK_SLACK_MS = 100
@@ -36,6 +37,7 @@ class Evidence:
         for request in self.requests.values():
             request.acks = sorted((a for a in request.attempts if a.status == 200), key=lambda ack: ack.got)
         self.acked = [request for request in self.requests.values() if request.acks]
+        self.holds = Holds(events)
         self.lives = self._lives()
         self.whole_logs = [read for read in events["log"] if read.limit is None and read.ending == "complete"]
         # Entries are [offset, accepted_at, request, row_no, digest]. Other reads are compared with the first whole one.
@@ -60,8 +62,14 @@ class Evidence:
         for drop in self.events["drop"]:
             life = next(life for life in lives[drop.name] if life.ends_at == math.inf)
             life.ends_at = drop.ends_at
-            life.last_end = drop.ends_at - life.lag
+            life.last_end = self.own_time(life, drop.ends_at)
         return lives
+
+    def is_measured(self, name):
+        return any(life.lag for life in self.lives[name])
+
+    def own_time(self, life, time):
+        return self.holds.clock(time) - life.lag if life.lag else time
 
     def lines_of(self, subscription):
         return [(time, self.lines[number]) for time, number in subscription.lines]

@@ -3,7 +3,7 @@
 import math
 from bisect import bisect_right
 from collections import defaultdict
-from itertools import groupby
+from itertools import groupby, pairwise
 
 from .. import serial
 from ..alarms import ALARMS
@@ -18,7 +18,8 @@ class Expectations:
         for line in evidence.lines:
             if "window_end" in line:
                 self._told[line["query"]].append(line)
-        self._marked = {(line["window_start"], line["window_end"]) for line in evidence.lines if "gap" in line}
+        marked = (line for line in evidence.lines if "gap" in line and not evidence.is_measured(line["query"]))
+        self._marked = {(line["window_start"], line["window_end"]) for line in marked}
         self._replay_watermark = 0
         self.rows = {evidence.run.stream: self._live_rows(), evidence.run.replay_stream: self._replayed_rows()}
 
@@ -33,7 +34,7 @@ class Expectations:
             return serial.windows(QUERIES[first.template], self._seen_by(first), 0, self._replay_watermark, 0)
         replacements = [event for event in self._evidence.events["replacement"] if event.name == name]
         lines = {}
-        for life, after, through in _reigns([first, *replacements]) if replacements else _spans(lives):
+        for life, after, through in _reigns([first, *replacements]) if replacements else _spans(self._evidence, lives):
             lines |= serial.windows(QUERIES[life.template], self._seen_by(life), after, through, life.starts_at)
         return lines
 
@@ -51,7 +52,7 @@ class Expectations:
         versions = [{}, *(dict(table.rows) for table in tables)]
         rows = list(self._rows_of(self._evidence.run.stream))
         for row in rows:
-            row["late"] = _is_late(row, row["accepted_at"] - DELAY_MS)
+            row["late"] = _is_late(row, self._evidence.holds.clock(row["accepted_at"]) - DELAY_MS)
             feeders = versions[bisect_right(times, row["accepted_at"])]
             if row["small"] in feeders:
                 row["feeder"] = feeders[row["small"]]
@@ -77,13 +78,12 @@ def _reigns(definitions):
     return zip(definitions, handovers, handovers[1:])
 
 
-def _spans(lives):
+def _spans(evidence, lives):
     """Gives each life with the range of its windows' ends. They all end after the last life's clock at its start."""
-    after, lag = 0, math.inf
-    for life in lives:
-        after = max(after, life.starts_at - lag)
+    after = 0
+    for last, life in pairwise([None, *lives]):
+        after = max(after, evidence.own_time(last, life.starts_at) if last else 0)
         yield life, after, life.last_end
-        lag = life.lag
 
 
 class _Witness:

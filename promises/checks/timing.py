@@ -3,7 +3,9 @@
 from collections import Counter
 
 from ..queries import QUERIES
+from ..workload import DELAY_MS
 from .evidence import unless
+from .holds import BOUND_MS, RETRIES_MS
 from .ticks import overlapping
 
 
@@ -14,6 +16,14 @@ def late_rows_are_counted(evidence):
         if request.stream in evidence.logs:
             ack = request.acks[0]
             yield unless(ack.body.get("late") == late[request.name], lambda: f"{ack} had {late[request.name]} late")
+
+
+def holds_keep_their_bound(evidence):
+    """Only a stall of the ticks may take one further."""
+    for start, until in evidence.holds.spans:
+        stalled = max((end - begin for begin, end in overlapping(evidence.ticks.quiet, start, until)), default=0)
+        kept = until - start - stalled <= BOUND_MS + RETRIES_MS + 1000
+        yield unless(kept, lambda: f"the watermark was held from {start} until {until}")
 
 
 def _windows(evidence):
@@ -42,6 +52,8 @@ def only_gaps_mark_windows(evidence):
     for line, is_markable in _windows(evidence):
         if "gap" in line:
             kept = is_markable and _quiet_stretches(evidence, line)
+            if evidence.is_measured(line["query"]):
+                kept = kept or evidence.holds.passed_bound_before(line["window_end"] + DELAY_MS)
             yield unless(kept, lambda: f"{line['query']} at {line['window_end']} is marked, with no gap in it")
 
 
@@ -63,4 +75,10 @@ def every_copy_has_the_same_mark(evidence):
         yield unless(first == ("gap" in line), lambda: f"{line['query']} at {line['window_end']} came both ways")
 
 
-CHECKS = [late_rows_are_counted, only_gaps_mark_windows, every_gap_marks_its_windows, every_copy_has_the_same_mark]
+CHECKS = [
+    late_rows_are_counted,
+    holds_keep_their_bound,
+    only_gaps_mark_windows,
+    every_gap_marks_its_windows,
+    every_copy_has_the_same_mark,
+]

@@ -88,6 +88,8 @@ def _read_back(run, url, end):
     )
     for stream in (run.stream, run.replay_stream):
         run.insist(f"all of {stream} from {url}", lambda: readers.read_log(run, url, stream, 0))
+    holds = f"/v1/streams/{run.stream}/holds"
+    run.insist(f"the holds from {url}", lambda: readers.read_all(run, "holds", url, holds))
     rejected = api.records_path(run.stream + "_rejected")
     run.insist(f"the rejected rows from {url}", lambda: readers.read_all(run, "rejected", url, rejected))
     if api.is_secure(url):
