@@ -47,7 +47,8 @@ They are judgements, not measurements.
 | A bound of 20 s | Twice the client's timeout for one attempt, and longer than a node's restart. It is also what a dead node costs |
 
 A fixed time for retries is too short for a producer that sends its backlog one request at a time. So a request whose newest row would have
-been late counts as a sign too. The oldest row would not do: a stream with a few stragglers in each request would keep every hold to the bound.
+been over 2 s late counts as a sign too. The first form had no such margin, so one device that is always a little late would have kept
+every hold going to the bound. One that is always much later still does.
 
 ## What it costs
 

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * each request's outcome, and knows nothing of the rules that refuse one.
  */
 public final class HoldUps {
+    /** A producer that is less far behind catches up in the time that retries get, or else is merely a straggler. */
+    static final long BACKLOG_MS = 2_000;
+
     private static final long CHECK_GAP_MS = 100;
     private static final long TELLING_GAP_MS = 250;
 

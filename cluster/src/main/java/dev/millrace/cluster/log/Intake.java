@@ -213,7 +213,7 @@ final class Intake {
             }
             int late = stamps.without(repeats).countLate(ack.acceptedAt(), watermark);
             recordsLate += ack.duplicate() ? 0 : late;
-            if (!ack.duplicate() && stamps.neededHold(ack.acceptedAt(), watermark)) {
+            if (!ack.duplicate() && stamps.neededHold(ack.acceptedAt(), watermark, HoldUps.BACKLOG_MS)) {
                 holdUps.onCatchingUp(streamId);
             }
             reply.complete(ack.withLate(late));

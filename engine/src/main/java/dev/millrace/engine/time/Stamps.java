@@ -70,9 +70,9 @@ public final class Stamps {
         return late;
     }
 
-    /** Whether even the newest row is on time only because a watermark on the clock was held. */
-    public boolean neededHold(long acceptedAt, long watermark) {
-        long unheld = rule.behind(acceptedAt);
+    /** Whether only a hold of a watermark on the clock kept even the newest row from being over this much too late. */
+    public boolean neededHold(long acceptedAt, long watermark, long byMs) {
+        long unheld = rule.behind(acceptedAt - byMs);
         if (rule.followsData() || watermark >= unheld) {
             return false;
         }

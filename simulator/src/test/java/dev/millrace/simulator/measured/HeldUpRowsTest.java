@@ -68,6 +68,16 @@ final class HeldUpRowsTest {
     }
 
     @Test
+    void stragglersDoNotKeepAHoldGoing() {
+        begin(ReportedTimeFaultsTest.ON_CLOCK + RULES, Integer.MAX_VALUE);
+        desk.world.every(500, () -> send(2, List.of(desk.now() - 3_000), nextNumber++, () -> {}));
+        suffer(Trouble.ALL_PAUSED, 1_000);
+        desk.world.runFor(7_000);
+
+        assertThat(desk.now() - progressIn(desk.follow(new Cursor("q", 0L)))).isLessThan(3_500);
+    }
+
+    @Test
     void anotherProducerDoesNotMoveAWatermarkOnTheDataPastThem() {
         begin(ReportedTimeFaultsTest.ON_DATA + RULES, Integer.MAX_VALUE);
         desk.world.every(500, () -> send(2, List.of(desk.now()), nextNumber++, () -> {}));
