@@ -49,9 +49,17 @@ sealed interface Decision
      * The tick's time is out of step with the clocks. A new leader may not know the tick before, so the voters work out the span.
      *
      * @param ranMs the steady time since the tick before
-     * @param bent the time jumps or runs slow. Otherwise it is only ahead of the clocks
      */
-    record OutOfStep(long ranMs, boolean bent) implements Decision {}
+    record OutOfStep(long ranMs, Kind kind) implements Decision {
+        enum Kind {
+            /** A leader's first tick is later than it can account for, as after a shutdown. */
+            RESUMED,
+            /** The time jumps or runs slow. */
+            BENT,
+            /** It keeps pace, but is ahead of what the clocks show. */
+            AHEAD
+        }
+    }
 
     /** Rows of any stream may be waiting for a tick or a node, and perhaps for longer than a hold may last. */
     record AllHeldUp(boolean pastBound) implements Decision {}

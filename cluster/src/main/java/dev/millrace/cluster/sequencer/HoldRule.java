@@ -37,6 +37,8 @@ final class HoldRule {
         for (Decision decision : proposal.decisions()) {
             if (decision instanceof Decision.AllHeldUp all) {
                 view.catalog().streams().forEach(stream -> cover(stream, time, 0, all.pastBound()));
+            } else if (decision instanceof Decision.OutOfStep off && off.kind() != Decision.OutOfStep.Kind.RESUMED) {
+                view.catalog().streams().forEach(stream -> markForClock(stream, time));
             }
         }
         for (Envelope envelope : proposal.envelopes()) {
@@ -69,6 +71,17 @@ final class HoldRule {
                 && until > spells.markedBefore()
                 && !isReplay(stream.id(), rule, from)) {
             make.accept(new Change.WindowsMarked(stream.id(), before, until));
+        }
+    }
+
+    /** No hold can help while the log's time is not the senders'. */
+    private void markForClock(StreamInfo stream, long time) {
+        Watermark rule = stream.schema().watermark();
+        if (rule != null
+                && view.catalog().isLive(stream)
+                && time > view.spells(stream.id()).markedBefore()
+                && !isReplay(stream.id(), rule, view.time())) {
+            make.accept(new Change.WindowsMarked(stream.id(), view.time(), Lane.WHOLE_SECONDS.epochEnd(time)));
         }
     }
 

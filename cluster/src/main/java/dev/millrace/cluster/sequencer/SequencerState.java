@@ -163,7 +163,7 @@ final class SequencerState {
     }
 
     private void noteOutOfStep(Decision.OutOfStep outOfStep, Gap span) {
-        if (outOfStep.bent()) {
+        if (outOfStep.kind() == Decision.OutOfStep.Kind.BENT) {
             make(new Change.TimeBent(span));
         }
         Gap skip = Gap.between(span.from() + outOfStep.ranMs(), span.to());

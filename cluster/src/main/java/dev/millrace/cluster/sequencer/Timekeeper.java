@@ -1,6 +1,7 @@
 package dev.millrace.cluster.sequencer;
 
 import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.sequencer.Decision.OutOfStep.Kind;
 import dev.millrace.engine.time.Gap;
 import java.time.Duration;
 import java.util.Locale;
@@ -48,11 +49,19 @@ final class Timekeeper {
         long ranMs = nowMs - lastTickAtMs;
         // Another leader's tick took an unknown time to get here.
         boolean jumps = time - lastTime - ranMs > (lastTickWasOwn ? TOLERANCE_MS : Gap.TOLERANCE_MS);
-        lastTickAtMs = nowMs;
-        lastTickWasOwn = true;
         slowed = time - agreedMs > TOLERANCE_MS;
         leadMs = Math.max(time, agreedMs) - shownMs;
-        return jumps || slowed || leadMs > TOLERANCE_MS ? new Decision.OutOfStep(ranMs, jumps || slowed) : null;
+        Kind kind = null;
+        if (slowed || (jumps && lastTickWasOwn)) {
+            kind = Kind.BENT;
+        } else if (leadMs > TOLERANCE_MS) {
+            kind = Kind.AHEAD;
+        } else if (jumps) {
+            kind = Kind.RESUMED;
+        }
+        lastTickAtMs = nowMs;
+        lastTickWasOwn = true;
+        return kind == null ? null : new Decision.OutOfStep(ranMs, kind);
     }
 
     /** Why records are not stamped with what the clocks show, if they are not. */
