@@ -58,6 +58,9 @@ class RecordFileTest {
             a,b,mean_kw~2027-01-31,08:30Z,1     | --column ts=a --column ts=#2     | 2027-01-31T08:30:00Z
             ts~2026-10-25 02:30                 | --zone CET --repeated-hour second | 2026-10-25T01:30:00Z
             ts~2026-10-25 2:30~2026-10-25 2:00  | --zone CET --repeated-hour infer | 2026-10-25T00:30:00Z 2026-10-25T01:00:00Z
+            ts~25/10/2026 02:30 CEST~25/10/2026 02:30 CET | --zone Europe/Berlin   | 2026-10-25T00:30:00Z 2026-10-25T01:30:00Z
+            ts~251026023000S~251026023000W      | --zone Europe/Amsterdam          | 2025-10-26T00:30:00Z 2025-10-26T01:30:00Z
+            ts~="1801384200000"                 |                                  | 2027-01-31T08:30:00Z
             ts~2016-12-31T23:59:60.5Z           |                                  | 2016-12-31T23:59:59.999Z
             ts~1.801384200001e12                |                                  | 2027-01-31T08:30:00.001Z
             {"ts": 1.8013842e+12}               |                                  | 2027-01-31T08:30:00Z
@@ -94,6 +97,8 @@ class RecordFileTest {
             {"mean_kw": 1}               | --column ts=when | the field 'when', and no record has it
             ts;mean_kw~20/06/2026;3,120  | --zone UTC | Give --decimal
             ts;mean_kw~06/01/2026;3,120~06/20/2026;3,120 | --zone UTC | Give --decimal
+            ts~2026-06-20 12:00 CST      | --zone Europe/Berlin | ends in CST. Give --zone a place
+            ts,mean_kw~Total,1           |            | if the line is a total or a note, remove it
             ts~1.80138E+12               |            | '1.80138E+12' is not a date and time
             """)
     void aDoubtIsNamedWithTheOptionThatSettlesIt(String lines, String options, String message) {

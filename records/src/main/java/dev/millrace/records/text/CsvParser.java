@@ -101,6 +101,10 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
 
     @Override
     protected void handleField(int index, char[] text, int offset, int length, boolean quoted) {
+        if (dialect.isOfFile() && isGuardedNumber(text, offset, length)) {
+            handleField(index, text, offset + 2, length - 3, true);
+            return;
+        }
         int start = offset;
         int end = offset + length;
         while (start < end && isSpace(text[start])) {
@@ -132,10 +136,26 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
         } catch (MillraceException e) {
             String value = new String(text, start, end - start);
             boolean mayBeMark = value.chars().noneMatch(Character::isDigit) || value.startsWith("#");
-            String advice =
-                    mayBeMark ? dialect.advise("If it stands for no value, give --null " + TextBody.quote(value)) : "";
+            String advice = mayBeMark
+                    ? dialect.advise(
+                            "If it stands for no value, give --null " + TextBody.quote(value) + remedyForNotes(column))
+                    : "";
             throw TextBody.fault(line(), nameOf(index), e.getMessage() + advice);
         }
+    }
+
+    /** As a null mark, the word would make a record of a row of totals. */
+    private String remedyForNotes(int column) {
+        return types[column] == ColumnType.TIMESTAMP ? ", but if the line is a total or a note, remove it" : "";
+    }
+
+    /** An export writes {@code ="0017"} to keep a spreadsheet from rounding an id or dropping its zeros. */
+    private static boolean isGuardedNumber(char[] text, int offset, int length) {
+        return length > 3
+                && text[offset] == '='
+                && text[offset + 1] == '"'
+                && text[offset + length - 1] == '"'
+                && Timestamps.isWholeNumber(text, offset + 2, length - 3);
     }
 
     private String nameOf(int index) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TimeZone;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,11 @@ public final class FileTimes {
     private static final Pattern DATE_IN_DIGITS =
             Pattern.compile("((?:19|20)\\d\\d(?:0[1-9]|1[0-2])[0-3]\\d)(\\d{4}|\\d{6})?");
 
+    /** Dutch and Belgian meters end their stamps with S in summer time and W in winter time. */
+    private static final Pattern METER_STAMP = Pattern.compile("(\\d{6})(\\d{6})([SW])");
+
+    private static final Pattern WITH_ZONE_NAME = Pattern.compile("(.*\\d(?: ?[AP]M)?) ([A-Z]{2,4}T)");
+
     /** Which of its two instants a local time means, when the clocks have gone back. */
     public enum RepeatedHour {
         FIRST,
@@ -46,6 +52,8 @@ public final class FileTimes {
     private final @Nullable RepeatedHour repeatedHour;
 
     private final Map<Integer, RepeatedHours> passages = new HashMap<>();
+
+    private boolean isTrial;
 
     public FileTimes(
             @Nullable ZoneId zone,
@@ -69,7 +77,10 @@ public final class FileTimes {
 
     /** A reader that tells only whether the dates can be in this order. */
     public FileTimes toTry(DateOrder possibleOrder) {
-        return new FileTimes(ZoneOffset.UTC, possibleOrder, Objects.requireNonNullElse(unit, EpochUnit.NS), null);
+        FileTimes trial =
+                new FileTimes(ZoneOffset.UTC, possibleOrder, Objects.requireNonNullElse(unit, EpochUnit.NS), null);
+        trial.isTrial = true;
+        return trial;
     }
 
     public boolean needsFileOrder() {
@@ -147,6 +158,9 @@ public final class FileTimes {
     private long parseCalendar(int column, String text) {
         CalendarTime time = CalendarTime.parse(text, order);
         if (time == null) {
+            time = withSeason(text);
+        }
+        if (time == null) {
             throw TextValues.refuse(
                     text,
                     CalendarTime.needsOrder(text) && order == null
@@ -155,6 +169,35 @@ public final class FileTimes {
         }
         ZoneOffset offset = time.offset();
         return offset != null ? time.toEpochMs(offset) : inZone(column, text, time.local());
+    }
+
+    /** A time that says whether it is in summer time. Names such as CST are shared, so the place must be given. */
+    private @Nullable CalendarTime withSeason(String text) {
+        Matcher stamp = METER_STAMP.matcher(text);
+        Matcher named = WITH_ZONE_NAME.matcher(text);
+        boolean isStamp = stamp.matches();
+        CalendarTime time = isStamp
+                ? CalendarTime.parse("20" + stamp.group(1) + "T" + stamp.group(2), null)
+                : named.matches() ? CalendarTime.parse(named.group(1), order) : null;
+        if (time == null || time.offset() != null) {
+            return null;
+        }
+        String season = isStamp ? stamp.group(3) : named.group(2);
+        if (zone != null && !zone.getRules().isFixedOffset()) {
+            TimeZone place = TimeZone.getTimeZone(zone);
+            for (ZoneOffset offset : zone.getRules().getValidOffsets(time.local())) {
+                boolean summer = zone.getRules().isDaylightSavings(time.local().toInstant(offset));
+                if (season.equals(
+                        isStamp ? (summer ? "S" : "W") : place.getDisplayName(summer, TimeZone.SHORT, Locale.US))) {
+                    return new CalendarTime(time.local(), offset);
+                }
+            }
+        }
+        if (isTrial) {
+            return time;
+        }
+        throw TextValues.refuse(
+                text, "ends in " + season + ". Give --zone a place that kept that time then, such as Europe/Paris");
     }
 
     private long inZone(int column, String text, LocalDateTime local) {
