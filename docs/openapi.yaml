@@ -38,6 +38,26 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Stream"}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/streams/{stream}/holds:
+    get:
+      operationId: listHolds
+      summary: The latest times at which a stream's watermark waited for rows that the cluster held up
+      x-roles: [read, ingest, define]
+      parameters: [$ref: "#/components/parameters/Stream"]
+      responses:
+        "200":
+          description: Its holds, oldest first
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [holds]
+                properties:
+                  holds:
+                    type: array
+                    items: {type: object, properties: {from: {type: integer, format: int64}, until: {type: integer, format: int64}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/streams/{stream}/records:
     post:
       operationId: ingest

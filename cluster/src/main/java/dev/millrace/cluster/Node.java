@@ -25,7 +25,9 @@ import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.engine.time.Holds;
 import dev.millrace.records.Ack;
+import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
 import dev.millrace.records.OnTime;
 import dev.millrace.records.ProducerNumber;
@@ -99,6 +101,19 @@ public final class Node implements Backend {
     }
 
     @Override
+    public void noteRefusal(@Nullable String stream, MillraceException refusal) {
+        environment.loop().executeSoon(() -> parts.log.holdUps().onRefusal(stream, refusal));
+    }
+
+    @Override
+    public CompletableFuture<List<Holds.Hold>> holds(StreamInfo stream) {
+        return onLoop(reply -> parts.ticks.afterFreshTick(
+                () -> reply.complete(
+                        parts.ticks.view().spells(stream.id()).holds().all()),
+                reply::completeExceptionally));
+    }
+
+    @Override
     public CompletableFuture<LogPage> read(StreamInfo stream, long fromOffset) {
         return onLoop(reply -> parts.log.read(stream, fromOffset, reply));
     }
@@ -150,6 +165,7 @@ public final class Node implements Backend {
                 parts.consensus.isLeader(),
                 reserve.service() == NodeReport.Service.DOZING,
                 parts.ticks,
+                parts.log.recordsLate(),
                 parts.delays)));
     }
 

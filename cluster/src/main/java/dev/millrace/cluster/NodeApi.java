@@ -12,6 +12,7 @@ import dev.millrace.cluster.tables.TableVersion;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.engine.time.Holds;
 import dev.millrace.records.Ack;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
@@ -36,6 +37,16 @@ public interface NodeApi {
     CompletableFuture<OnTime> onTime(StreamInfo stream);
 
     CompletableFuture<Ack> ingest(String stream, RecordFormat format, Bytes body, @Nullable ProducerNumber number);
+
+    /**
+     * Tells of records that a protocol refused before it could {@link #ingest} them, so that their retry is not late.
+     *
+     * @param stream null if the refused body would have named it
+     */
+    void noteRefusal(@Nullable String stream, MillraceException refusal);
+
+    /** The stream's latest holds, oldest first, as of a fresh tick. */
+    CompletableFuture<List<Holds.Hold>> holds(StreamInfo stream);
 
     /** The next page of the log. It is empty only at the end. */
     CompletableFuture<LogPage> read(StreamInfo stream, long fromOffset);

@@ -15,6 +15,7 @@ import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
+import dev.millrace.engine.time.Holds;
 import dev.millrace.records.Ack;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
@@ -66,6 +67,17 @@ final class CheckedSession implements Session {
     public CompletableFuture<Ack> ingest(
             String stream, RecordFormat format, Bytes body, @Nullable ProducerNumber number) {
         return checked(() -> node.ingest(stream, format, body, own(number)), Role.INGEST);
+    }
+
+    /** A protocol calls it only for a request whose roles it has checked. */
+    @Override
+    public void noteRefusal(@Nullable String stream, MillraceException refusal) {
+        node.noteRefusal(stream, refusal);
+    }
+
+    @Override
+    public CompletableFuture<List<Holds.Hold>> holds(StreamInfo stream) {
+        return checked(() -> node.holds(stream), Role.READ, Role.INGEST, Role.DEFINE);
     }
 
     @Override

@@ -25,10 +25,16 @@ public record Vitals(
         int streams,
         int queries,
         long stoppedQueries,
+        long recordsLate,
         DelayMeter.Counts resultDelays) {
 
     public static Vitals of(
-            NodeReport.Health health, boolean isLeader, boolean isDozing, Ticks ticks, DelayMeter delays) {
+            NodeReport.Health health,
+            boolean isLeader,
+            boolean isDozing,
+            Ticks ticks,
+            long recordsLate,
+            DelayMeter delays) {
         ClusterView view = ticks.view();
         List<Member> active = view.roles().active();
         return new Vitals(
@@ -42,6 +48,7 @@ public record Vitals(
                 view.catalog().streams().size(),
                 view.catalog().liveQueryCount(),
                 view.catalog().standingStops().count(),
+                recordsLate,
                 delays.counts());
     }
 }

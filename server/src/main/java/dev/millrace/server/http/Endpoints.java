@@ -15,6 +15,7 @@ final class Endpoints {
             post("/v1/streams/{stream}/records", StreamEndpoints::ingest, INGEST),
             get("/v1/streams/{stream}/records", StreamEndpoints::readBack, READ),
             get("/v1/streams/{stream}", StreamEndpoints::describe, READ, INGEST, DEFINE),
+            get("/v1/streams/{stream}/holds", StreamEndpoints::holds, READ, INGEST, DEFINE),
             post("/v1/tables/{table}/rows", StreamEndpoints::ingest, INGEST),
             get("/v1/tables/{table}/rows", StreamEndpoints::readTable, READ),
             get("/v1/streams/{stream}/sources/{source}", SourceEndpoints::position, INGEST),

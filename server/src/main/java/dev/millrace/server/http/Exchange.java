@@ -1,5 +1,6 @@
 package dev.millrace.server.http;
 
+import dev.millrace.records.MillraceException;
 import dev.millrace.records.text.RecordFormat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -38,7 +39,12 @@ final class Exchange {
     /** Once the request has been refused, the rest of its body is thrown away. */
     void receive(ByteBuf part) {
         if (body != null) {
-            body.append(part);
+            try {
+                body.append(part);
+            } catch (MillraceException refusal) {
+                Objects.requireNonNull(call).onBodyRefused().accept(refusal);
+                throw refusal;
+            }
         }
     }
 

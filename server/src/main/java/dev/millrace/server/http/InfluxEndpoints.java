@@ -31,7 +31,8 @@ final class InfluxEndpoints {
                 Limits.INGEST_BODY_BYTES,
                 body -> new LineWrite(request.node(), body, precision, request.thread())
                         .run()
-                        .thenApply(InfluxEndpoints::reply));
+                        .thenApply(InfluxEndpoints::reply),
+                refusal -> request.node().noteRefusal(null, refusal));
     }
 
     private static Reply reply(LineWrite.Written written) {

@@ -37,6 +37,10 @@ final class MetricsPage {
         MetricsPage metrics = new MetricsPage();
         metrics.addResults(vitals);
         metrics.addIngest(vitals.health());
+        metrics.counter(
+                "millrace_records_late",
+                "Records that entered here too late for windows on measured time.",
+                vitals.recordsLate());
         metrics.addNode(vitals);
         if (!vitals.isDozing()) {
             metrics.addCluster(vitals);

@@ -68,7 +68,11 @@ final class Reception {
                 body -> call.thenCompose(opened -> {
                     Body.checkLimit(body.length(), opened.maxBodyBytes());
                     return opened.run().apply(body);
-                }));
+                }),
+                refusal -> {
+                    var unusedToo =
+                            call.thenAccept(opened -> opened.onBodyRefused().accept(refusal));
+                });
     }
 
     /** The session checks each call too. This spares reading the body of a request that it would refuse. */

@@ -2,6 +2,7 @@ package dev.millrace.server.http;
 
 import dev.millrace.cluster.access.Session;
 import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.engine.time.Holds;
 import dev.millrace.records.Ack;
 import dev.millrace.records.Limits;
 import dev.millrace.records.OnTime;
@@ -34,6 +35,8 @@ final class StreamEndpoints {
             @Nullable WatermarkReply watermark,
             @Nullable OnTime onTime) {}
 
+    record HoldsReply(List<Holds.Hold> holds) {}
+
     private StreamEndpoints() {}
 
     static Call ingest(Request request) {
@@ -43,7 +46,8 @@ final class StreamEndpoints {
         return new Call(
                 Limits.INGEST_BODY_BYTES,
                 body -> node.ingest(request.name(), format, body, number)
-                        .handleAsync((ack, failure) -> acknowledgment(node, ack, failure), request.thread()));
+                        .handleAsync((ack, failure) -> acknowledgment(node, ack, failure), request.thread()),
+                refusal -> node.noteRefusal(request.name(), refusal));
     }
 
     static Call readBack(Request request) {
@@ -71,6 +75,12 @@ final class StreamEndpoints {
                                 ? CompletableFuture.completedFuture(description(stream))
                                 : node.onTime(stream).thenApply(onTime -> description(stream, onTime))),
                 reply -> reply));
+    }
+
+    static Call holds(Request request) {
+        Session node = request.node();
+        return Call.withoutBody(
+                () -> request.reply(node.stream(request.name()).thenCompose(node::holds), HoldsReply::new));
     }
 
     /** Refusals carry the backlog too, since they are when a client most needs to choose another node. */

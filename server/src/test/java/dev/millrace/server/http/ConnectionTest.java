@@ -97,6 +97,7 @@ class ConnectionTest extends HttpFixture {
         FakeNode.Ingest first = node.ingests.take();
         RawClient second = connect();
         assertError(second.request(INGEST, large, CSV), 429, "overloaded");
+        assertThat(node.refusedStreams).containsExactly("s");
         assertThat(second.request("POST /v1/sql", "x").read().status()).isEqualTo(200);
         first.ack().complete(ACK);
         client.read();

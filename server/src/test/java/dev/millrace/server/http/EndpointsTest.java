@@ -75,6 +75,8 @@ class EndpointsTest extends HttpFixture {
                 .isEqualTo(
                         json(
                                 "{'name':'S','columns':[{'name':'k','type':'BIGINT'},{'name':'Note','type':'VARCHAR'}],'unknown_fields':'reject','retention_ms':1000,'priority':'normal','created_at':0}"));
+        assertThat(client.sendHead("GET /v1/streams/s/holds").read().body())
+                .isEqualTo(json("{'holds':[{'from':1500,'until':4000}]}"));
         assertThat(client.sendHead("GET /v1/status").read().body())
                 .contains(
                         json("'ready':true"),

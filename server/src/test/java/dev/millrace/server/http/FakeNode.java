@@ -21,6 +21,7 @@ import dev.millrace.cluster.tables.TableVersion;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.engine.time.Holds;
 import dev.millrace.records.Ack;
 import dev.millrace.records.Column;
 import dev.millrace.records.ColumnType;
@@ -40,11 +41,13 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 
 /** A node with one stream, which records what it is asked and lets the test choose when and how it answers. */
 final class FakeNode implements Session, Gate {
+    final List<String> refusedStreams = new CopyOnWriteArrayList<>();
     static final Schema SCHEMA = new Schema(
             List.of(
                     new Column(Name.unquoted("k"), ColumnType.BIGINT),
@@ -99,6 +102,16 @@ final class FakeNode implements Session, Gate {
     @Override
     public CompletableFuture<OnTime> onTime(StreamInfo stream) {
         return completedFuture(new OnTime(0, 0));
+    }
+
+    @Override
+    public void noteRefusal(String stream, MillraceException refusal) {
+        refusedStreams.add(String.valueOf(stream));
+    }
+
+    @Override
+    public CompletableFuture<List<Holds.Hold>> holds(StreamInfo stream) {
+        return CompletableFuture.completedFuture(List.of(new Holds.Hold(1_500, 4_000)));
     }
 
     @Override

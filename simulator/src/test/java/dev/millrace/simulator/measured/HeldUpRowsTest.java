@@ -2,8 +2,10 @@ package dev.millrace.simulator.measured;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.cluster.Node;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.status.Vitals;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
@@ -11,6 +13,7 @@ import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.world.Machine;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -114,6 +117,18 @@ final class HeldUpRowsTest {
         assertThat(desk.now() - progressIn(beside)).isLessThan(3_000);
         desk.world.runFor(15_000);
         assertThat(desk.now() - progressIn(held)).isLessThan(3_000);
+    }
+
+    @Test
+    void aLateRowIsCountedOnceHoweverOftenItIsSent() {
+        desk = new Desk(ReportedTimeFaultsTest.ON_CLOCK);
+        List<Long> stamps = List.of(desk.now() - 5_000, desk.now());
+        send(0, stamps, 0, () -> send(0, stamps, 0, () -> {}));
+        desk.world.runFor(500);
+        CompletableFuture<Vitals> vitals = ((Node) desk.fleet.hosts().get(0).node()).vitals();
+        desk.world.runFor(100);
+
+        assertThat(vitals.join().recordsLate()).isEqualTo(1);
     }
 
     private void begin(String statements, int mostRowsAtOnce) {
