@@ -49,7 +49,7 @@ slowing, but the noise is far above 5%.
 - **A record at the instant that a hold ends counts first.** Otherwise a meter that reports each minute would be "silent for 1 minute" every time.
 - **Measured holds do not wait for the watermark to sort records.** That would add its delay to every alarm. They run in offset order, and end at
   the key's next record or at the watermark. A test shows that live and replayed records give the same changes. Records of one key that come
-  out of order count as they came.
+  out of order counted as they came, which was wrong: see `alarm-edges.md`.
 - **Silence follows arrival by default,** even with a watermark. One that follows the data stops with the data.
 - **A missing window breaks a hold,** though a record stands until the next. One high window and then a dead feeder is not an overload.
 - **What is raised comes from a replica's state.** Replaying stored changes would miss a raise that is older than their retention.

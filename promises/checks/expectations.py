@@ -9,6 +9,7 @@ from .. import serial
 from ..alarms import ALARMS
 from ..queries import QUERIES
 from ..workload import DELAY_MS, MAX_AHEAD_MS
+from .ticks import overlapping
 
 
 class Expectations:
@@ -92,6 +93,7 @@ class _Witness:
     def __init__(self, ticks, told, marked):
         self._ticks = ticks
         self._marked = marked
+        self._told_ends = {line["window_end"] for line in told}
         self._raises = {
             (row["small"], row["since"]): (row["at"], line["window_end"])
             for line in told
@@ -109,5 +111,7 @@ class _Witness:
         _, end = self._raises.get((key, since), (None, latest))
         return end if at < end <= latest else latest
 
-    def is_marked(self, start, end):
-        return (start, end) in self._marked
+    def began_in_gap(self, start, end):
+        if (start, end) not in self._marked or not overlapping(self._ticks.quiet, start, start):
+            return False
+        return bool(overlapping(self._ticks.stopped, start, start)) or end not in self._told_ends

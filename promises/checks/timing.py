@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+from ..alarms import ALARMS, OnWindows
 from ..queries import QUERIES
 from ..workload import DELAY_MS
 from .evidence import unless
@@ -27,12 +28,14 @@ def holds_keep_their_bound(evidence):
 
 
 def _windows(evidence):
-    """Gives each result line, and whether it is of a kind that a gap marks: a query's window on `accepted_at`."""
+    """Gives each result line, and whether it is of a kind that a gap marks: a window on `accepted_at`, an alarm's too."""
     for line in evidence.lines:
         if "window_end" in line:
             columns = set(line["rows"][0])
             queries = (query for query in QUERIES.values() if columns == {*query.terms, *query.aggregates})
-            yield line, any(query.slide and query.clock == "accepted_at" for query in queries)
+            alarm = ALARMS.get(evidence.lives[line["query"]][0].template)
+            on_arrival = any(query.slide and query.clock == "accepted_at" for query in queries)
+            yield line, on_arrival or isinstance(alarm, OnWindows)
 
 
 def _extent(evidence, line):

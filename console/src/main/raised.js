@@ -21,7 +21,7 @@ export class Raised {
   /** Takes any line of a subscription that began with what was raised. */
   take(line) {
     if (line.raised) {
-      line.raised.forEach((row) => this.#change(line.query, row));
+      line.raised.forEach((row) => this.#change(line.query, row, line.gap));
     } else if (line.rows) {
       line.rows.forEach((row) => this.#change(line.query, row, line.gap));
     } else if (line.error) {

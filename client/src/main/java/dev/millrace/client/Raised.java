@@ -15,8 +15,15 @@ import org.jspecify.annotations.Nullable;
  * The keys that an alarm has raised. Following it after {@code asOf} gives every change since.
  *
  * @param rows for each key, in order, the row that raised it
+ * @param gap whether any of the rows rests on a window with a gap
+ * @param heldBack how many keys the alarm is keeping as they are, since a gap could explain their latest window
  */
-public record Raised(String query, long asOf, List<Map<String, @Nullable Object>> rows) {
+public record Raised(String query, long asOf, List<Map<String, @Nullable Object>> rows, boolean gap, int heldBack) {
+    /** With no gap. */
+    public Raised(String query, long asOf, List<Map<String, @Nullable Object>> rows) {
+        this(query, asOf, rows, false, 0);
+    }
+
     /** Reads the reply of {@code GET /v1/alarms}. An alarm that has stopped fails it, so that it is not taken for quiet. */
     static List<Raised> parseAll(Bytes lines) {
         List<Raised> all = new ArrayList<>();
@@ -27,7 +34,8 @@ public record Raised(String query, long asOf, List<Map<String, @Nullable Object>
                 if (line.error != null) {
                     throw ResultLine.stopped(String.valueOf(line.query), line.error.error());
                 }
-                all.add(new Raised(Objects.requireNonNull(line.query), line.asOf, window.rows()));
+                all.add(new Raised(
+                        Objects.requireNonNull(line.query), line.asOf, window.rows(), line.gap, line.heldBack));
             }
         } catch (IOException e) {
             throw Json.malformed(String.valueOf(e.getMessage()));

@@ -28,6 +28,7 @@ final class ResultLine {
     long endsAt = ABSENT;
     boolean partial;
     boolean gap;
+    int heldBack;
     boolean hasRows;
 
     /** Reads the object at which the parser stands. Its rows, if any, go to the window. */
@@ -42,6 +43,7 @@ final class ResultLine {
                 case "partial" -> line.partial = value == JsonToken.VALUE_TRUE;
                 case "gap" -> line.gap = value == JsonToken.VALUE_TRUE;
                 case "as_of" -> line.asOf = parser.getLongValue();
+                case "held_back" -> line.heldBack = parser.getIntValue();
                 case "progress" -> line.progress = parser.getLongValue();
                 case "log_progress" -> line.logProgress = parser.getLongValue();
                 case "after" -> line.after = Json.readObject(parser);

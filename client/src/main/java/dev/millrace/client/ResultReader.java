@@ -85,7 +85,7 @@ final class ResultReader implements LineFeed.Reader {
         String query = positions.name(index);
         if (line.asOf != ResultLine.ABSENT) {
             markLive();
-            listener.onRaised(new Raised(query, line.asOf, window.rows()));
+            listener.onRaised(new Raised(query, line.asOf, window.rows(), line.gap, line.heldBack));
             positions.onWindowHandled(index, line.asOf);
             return true;
         }

@@ -1,6 +1,5 @@
 package dev.millrace.engine;
 
-import dev.millrace.engine.table.Table;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.engine.time.RuleChange;
@@ -59,10 +58,10 @@ public interface WindowShard {
     void markOpenWindows(int streamId, long time, long startsBefore);
 
     /**
-     * Gives silence alarms, after their {@link #add}, the table whose keys they expect. Before any merge or advance, they must have
+     * Gives alarms, after their {@link #add}, a table that their keys depend on. Before any merge or advance, they must have
      * a value that answers for every instant from the last advance through that time.
      */
-    void useTable(Table table, List<Long> alarmIds);
+    void useTable(FollowedTable table);
 
     /** Takes in a partial. Every earlier epoch with records has been advanced past. */
     void merge(long epochEnd, Bytes partial);
@@ -85,6 +84,9 @@ public interface WindowShard {
     /** What an alarm has raised, as of the last advance. Null for any other query, and for one that has ended or stopped. */
     @Nullable
     RaisedNow raised(long queryId);
+
+    /** The alarms that are holding back, as of the last advance. See {@link RaisedNow#heldBack}. */
+    List<Long> holdingBack();
 
     /** The queries that outgrew a limit. One that has ended is among them until the next checkpoint. */
     List<QueryStop> stops();

@@ -1,10 +1,18 @@
 package dev.millrace.engine;
 
 import dev.millrace.engine.measured.TwoClockShard;
+import dev.millrace.engine.table.Table;
+import dev.millrace.engine.table.TableChange;
+import dev.millrace.engine.table.Tables;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.window.WindowLimits;
+import dev.millrace.records.Schema;
 import dev.millrace.records.Watermark;
 import dev.millrace.records.wire.Bytes;
+import dev.millrace.sql.SqlCompiler;
+import dev.millrace.sql.Statement;
+import dev.millrace.sql.plan.KeyCondition;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -16,11 +24,19 @@ import java.util.stream.IntStream;
 final class AlarmRig {
     static final long START = 1_000_000;
 
+    private static final Schema METERS = ((Statement.CreateStream) SqlCompiler.compile(
+                            "CREATE TABLE meters (k INT PRIMARY KEY, feeder INT, live BOOLEAN)", name -> null)
+                    .get(0))
+            .schema();
+
     private final TestStream stream;
     private final RegisteredQuery alarm;
     private final WindowLimits limits;
     private final MegaGraph graph = Engine.newGraph(1);
     private final Map<Long, List<Window>> windows = new HashMap<>();
+    private final List<Long> marked = new ArrayList<>();
+    private Table meters = Table.empty(METERS);
+    private long rulesChangeAt = Long.MIN_VALUE;
     private WindowShard shard;
     private long offset;
     private long watermark;
@@ -32,9 +48,27 @@ final class AlarmRig {
     AlarmRig(String columns, String definition, long startsAt, WindowLimits limits) {
         this.limits = limits;
         stream = TestStream.of(0, columns);
-        alarm = stream.query(0, START + startsAt, 1, definition);
+        alarm = stream.query(
+                0, START + startsAt, 1, definition, name -> name.key().equals("meters") ? METERS : stream.schema());
         graph.add(alarm);
         shard = newShard();
+        showMeters();
+    }
+
+    /** Until then, the rules are those of release 0.1.0. */
+    AlarmRig rulesChangeAt(long time) {
+        rulesChangeAt = START + time;
+        shard.changeRulesAt(rulesChangeAt);
+        return this;
+    }
+
+    /** A statement on the table {@code meters}, which is in force from this time. */
+    AlarmRig write(long time, String sql) {
+        Statement.WriteRows write =
+                (Statement.WriteRows) SqlCompiler.compile(sql, name -> METERS).get(0);
+        meters = meters.with(new TableChange(START + time, write.rows(), new int[0], write.kept()));
+        showMeters();
+        return this;
     }
 
     /** Integers stand for longs. Earlier epochs are closed first, and this one is left open. */
@@ -50,6 +84,7 @@ final class AlarmRig {
         graph.fold(
                 new LoggedRows(
                         0, stream.schema(), START + time, offset, stream.encode(List.of(rows)), new int[0], judgedBy),
+                new Tables(Map.of("meters", meters)),
                 List.of(fold));
         offset += rows.length;
         shard.merge(epochEnd, fold.finish().get(0));
@@ -68,8 +103,18 @@ final class AlarmRig {
     }
 
     AlarmRig advanceTo(long time) {
-        Window.collect(shard.advanceTo(START + time), windows);
+        ResultBlock block = shard.advanceTo(START + time);
+        Window.collect(block, windows);
+        IntStream.range(0, block.windowCount())
+                .mapToObj(window -> block.describe(window, 1))
+                .filter(WindowNote::gap)
+                .forEach(note -> marked.add(note.end() - START));
         return this;
+    }
+
+    /** The ends of the results so far that are marked {@code gap}. */
+    List<Long> marked() {
+        return marked;
     }
 
     /** Goes on in a new shard, from a checkpoint at this time. */
@@ -77,6 +122,7 @@ final class AlarmRig {
         Bytes checkpoint = advanceTo(time).shard.checkpoint();
         shard = newShard();
         shard.restore(checkpoint);
+        showMeters();
         return this;
     }
 
@@ -115,8 +161,17 @@ final class AlarmRig {
 
     private WindowShard newShard() {
         WindowShard fresh = new TwoClockShard(alarm.lane(), limits);
+        if (rulesChangeAt != Long.MIN_VALUE) {
+            fresh.changeRulesAt(rulesChangeAt);
+        }
         fresh.add(alarm);
         return fresh;
+    }
+
+    private void showMeters() {
+        if (!KeyCondition.tablesFollowedBy(alarm.wholePlan()).isEmpty()) {
+            shard.useTable(new FollowedTable("meters", meters, List.of(0L)));
+        }
     }
 
     private static String text(List<Object> row) {

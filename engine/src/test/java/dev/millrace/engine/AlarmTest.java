@@ -144,6 +144,26 @@ class AlarmTest {
     }
 
     @Test
+    void alarmsThatShareTheirRowsMayHaveDifferentKeys() {
+        TestStream stream = TestStream.of(0, COLUMNS);
+        MegaGraph graph = Engine.newGraph(1);
+        WindowShard shard = Engine.newShard(Lane.ALERTS);
+        for (RegisteredQuery alarm : List.of(
+                stream.query(0, 0, 1, "ON s PER k RAISE WHEN v > 0"),
+                stream.query(1, 0, 1, "ON s RAISE WHEN k = 1 AND v > 0"))) {
+            graph.add(alarm);
+            shard.add(alarm);
+        }
+        MegaGraph.Fold fold = graph.open(Lane.ALERTS, 11);
+        graph.fold(
+                new LoggedRows(
+                        0, stream.schema(), 10, 0, stream.encode(List.<Object[]>of(row(1L, 1.0))), new int[0], 0),
+                List.of(fold));
+        shard.merge(11, fold.finish().get(0));
+        assertThat(shard.advanceTo(11).queryIds()).containsExactlyInAnyOrder(0, 1);
+    }
+
+    @Test
     void aDroppedAlarmsTimersDoNotFire() {
         AlarmRig rig = new AlarmRig(COLUMNS, "ON s PER k RAISE WHEN SILENT FOR 1 SECOND")
                 .send(0, row(1, 0.0))

@@ -3,9 +3,11 @@ package dev.millrace.engine;
 import static dev.millrace.engine.AlarmRig.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.engine.window.WindowLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Alarms whose timers follow a stream's stamps. Those count from {@link AlarmRig#START}, as all times here do. */
@@ -15,6 +17,7 @@ class MeasuredAlarmTest {
     private static final String LIVE =
             "ts TIMESTAMP, k INT, v DOUBLE, WATERMARK FOR ts AS accepted_at - INTERVAL '1' SECOND";
     private static final String SAG = "ON s PER k RAISE WHEN v < 207 FOR 3 SECONDS CLEAR WHEN v > 212 FOR 1 SECOND";
+    private static final String BAND = "ON s PER k RAISE WHEN v < 207 CLEAR WHEN v > 212";
     private static final String SILENT = "ON s PER k TIMED BY ts RAISE WHEN SILENT FOR 3 SECONDS";
 
     @Test
@@ -71,6 +74,54 @@ class MeasuredAlarmTest {
         AlarmRig rig = new AlarmRig(LIVE, SILENT).send(100, reading(0, 1, 230)).gap(1000, 60_000);
         assertThat(rig.changesBy(63_000)).isEmpty();
         assertThat(rig.changesBy(63_001)).containsExactly("1 raised 62000 0");
+    }
+
+    @Test
+    void anOlderReadingChangesNothingEvenForAQuietKey() {
+        for (String columns : List.of(LIVE, REPLAYED)) {
+            AlarmRig rig = new AlarmRig(columns, BAND)
+                    .send(1000, reading(900, 1, 150), reading(900, 2, 230))
+                    .restartAt(1010)
+                    .send(1020, reading(500, 1, 230), reading(500, 2, 150))
+                    .send(1040, reading(900, 1, 231));
+            assertThat(rig.changesBy(5000)).containsExactly("1 raised 900 900 150.0", "1 cleared 900 900 231.0");
+        }
+    }
+
+    @Test
+    void aRequestIsJudgedAtOnceInMeasuredOrder() {
+        AlarmRig rig =
+                new AlarmRig(LIVE, BAND).send(1000, reading(900, 1, 230), reading(700, 1, 150), reading(500, 1, 230));
+        assertThat(rig.changesBy(1001)).containsExactly("1 raised 700 700 150.0", "1 cleared 900 900 230.0");
+        AlarmRig silence =
+                new AlarmRig(REPLAYED, SILENT).send(9000, reading(0, 1, 1), reading(4000, 1, 1), reading(2000, 1, 1));
+        assertThat(silence.changesBy(9001)).isEmpty();
+    }
+
+    @Test
+    void stampsThatTheWatermarkHasPassedTakeNoRoom() {
+        AlarmRig rig = new AlarmRig(LIVE, BAND, 0, new WindowLimits(100, 25, 100));
+        for (int key = 0; key < 200; key++) {
+            rig.send(100L * key, reading(100L * key, key, 230));
+        }
+        assertThat(rig.advanceTo(20_000).shard().stops()).isEmpty();
+        rig.send(
+                20_000,
+                IntStream.range(0, 26)
+                        .mapToObj(key -> reading(20_000, key, 230))
+                        .toArray(Object[][]::new));
+        assertThat(rig.advanceTo(20_001).shard().stops()).hasSize(1);
+    }
+
+    @Test
+    void arrivalDecidesUntilTheRulesChange() {
+        AlarmRig rig = new AlarmRig(LIVE, BAND)
+                .rulesChangeAt(1010)
+                .send(1000, reading(900, 1, 150), reading(500, 1, 230), reading(900, 2, 150))
+                .restartAt(1005)
+                .send(1020, reading(500, 2, 230));
+        assertThat(rig.changesBy(5000))
+                .containsExactly("1 raised 900 900 150.0", "1 cleared 500 500 230.0", "2 raised 900 900 150.0");
     }
 
     private static Object[] reading(long stamp, int key, double voltage) {

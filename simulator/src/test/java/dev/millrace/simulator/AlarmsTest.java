@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
+import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteReader;
@@ -26,11 +27,7 @@ final class AlarmsTest {
     void theClustersOwnOutageRaisesNothingButADeadMeterIsSeen() {
         sql(DEAD);
         sendFor(1000, 1, 2);
-        scene.world.machines().forEach(Machine::kill);
-        scene.fleet.hosts().forEach(Host::hold);
-        scene.world.runFor(20_000);
-        scene.fleet.hosts().forEach(Host::release);
-        scene.awaitReady();
+        stopAllFor(20_000);
         sendFor(5000, 1);
         follow(new Cursor("dead", 0L));
         sendFor(500, 1);
@@ -64,6 +61,29 @@ final class AlarmsTest {
     }
 
     @Test
+    void afterAnOutageAnAlarmJudgesWhatItCanAndStatusNamesTheOneThatHoldsBack() {
+        String windows = " ON HOP(s, accepted_at, INTERVAL '1' SECOND, INTERVAL '20' SECOND) PER id RAISE WHEN ";
+        sql("CREATE ALARM high" + windows + "MAX(id) > 1; CREATE ALARM low" + windows + "SUM(id) < 1000");
+        scene.world.runFor(21_000);
+        stopAllFor(2000);
+        follow(new Cursor("high", 0L));
+        follow(new Cursor("low", 0L));
+        sendFor(3000, 2);
+
+        assertThat(heard).containsExactly("2 raised");
+        assertThat(scene.await(scene.node(0).status()).problems())
+                .filteredOn(problem -> problem.contains("holding back"))
+                .singleElement()
+                .asString()
+                .endsWith(": low");
+
+        scene.world.runFor(20_000);
+        assertThat(heard).containsExactly("2 raised", "2 raised");
+        assertThat(scene.await(scene.node(0).status()).problems())
+                .noneMatch(problem -> problem.contains("holding back"));
+    }
+
+    @Test
     void mistakesAreNamed() {
         sql(DEAD);
         assertThat(
@@ -81,6 +101,14 @@ final class AlarmsTest {
         return scene.await(scene.node(0).sql(statement, null)).get(0);
     }
 
+    private void stopAllFor(long durationMs) {
+        scene.world.machines().forEach(Machine::kill);
+        scene.fleet.hosts().forEach(Host::hold);
+        scene.world.runFor(durationMs);
+        scene.fleet.hosts().forEach(Host::release);
+        scene.awaitReady();
+    }
+
     private void sendFor(long durationMs, long... ids) {
         for (long until = scene.world.wallMs() + durationMs; scene.world.wallMs() < until; scene.world.runFor(100)) {
             for (long id : ids) {
@@ -93,9 +121,9 @@ final class AlarmsTest {
         Subscriber subscriber = (lines, sent) -> {
             for (ResultLine line : lines) {
                 if (line instanceof ResultLine.Raised raised) {
-                    note("now ", raised.keys().rows());
+                    note("now ", raised.query(), raised.keys().rows());
                 } else if (line instanceof ResultLine.Window window) {
-                    note("", window.rows());
+                    note("", window.query(), window.rows());
                 }
             }
             sent.run();
@@ -103,11 +131,12 @@ final class AlarmsTest {
         scene.await(scene.node(1).subscribe(List.of(cursor), subscriber)).start();
     }
 
-    private void note(String prefix, Bytes rows) {
+    private void note(String prefix, QueryInfo alarm, Bytes rows) {
         for (ByteReader in = new ByteReader(rows); in.remaining() > 0; ) {
             heard.add(prefix + ResultValues.read(in) + " " + ResultValues.read(in));
-            ResultValues.read(in);
-            ResultValues.read(in);
+            for (int column = 2; column < alarm.columnNames().size(); column++) {
+                ResultValues.read(in);
+            }
         }
     }
 }

@@ -145,7 +145,7 @@ class TablesTest {
 
         assertThat(resultsOf("w")).containsExactly(17L, 2L, 18L, 1L);
         scene.lines.clear();
-        assertThat(resultsOf("a")).startsWith(2L).endsWith(18L);
+        assertThat(resultsOf("a")).containsExactly(2L, "raised", 1100L, 1100L, 18L, null);
     }
 
     @Test

@@ -23,7 +23,12 @@ final class WindowText {
     }
 
     static String forPeople(Raised raised) {
-        return forPeople(Terminal.time(raised.asOf()) + "  " + raised.query() + "  [raised now]", raised.rows());
+        String head = Terminal.time(raised.asOf()) + "  " + raised.query();
+        String rows = forPeople(head + "  [raised now]" + (raised.gap() ? "  [gap]" : ""), raised.rows());
+        return raised.heldBack() == 0
+                ? rows
+                : rows + Terminal.plain(head) + "  [holding back]  keys that a gap leaves in doubt: "
+                        + raised.heldBack() + "\n";
     }
 
     private static String forPeople(String head, List<Map<String, @Nullable Object>> rows) {
@@ -47,7 +52,7 @@ final class WindowText {
 
     static String asJson(Raised raised) {
         return JsonText.of(out -> {
-            WindowJson.startRaised(raised.query(), raised.asOf(), out);
+            WindowJson.startRaised(raised.query(), raised.asOf(), raised.gap(), raised.heldBack(), out);
             endWithRows("raised", raised.rows(), out);
         });
     }

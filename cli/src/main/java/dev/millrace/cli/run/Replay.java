@@ -1,6 +1,7 @@
 package dev.millrace.cli.run;
 
 import dev.millrace.engine.Engine;
+import dev.millrace.engine.FollowedTable;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.MegaGraph;
 import dev.millrace.engine.QueryStop;
@@ -16,6 +17,7 @@ import dev.millrace.records.Watermark;
 import dev.millrace.records.wire.Codec;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.AlarmRule;
+import dev.millrace.sql.plan.KeyCondition;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.Timing;
 import java.util.ArrayList;
@@ -42,8 +44,8 @@ final class Replay {
     private final List<ResultShape> shapes;
     private final Map<String, Table> tables = new HashMap<>();
 
-    /** The silence alarms that expect each table's keys. */
-    private final Map<String, List<Long>> rosters = new HashMap<>();
+    /** The alarms whose keys depend on each table. */
+    private final Map<String, List<Long>> followers = new HashMap<>();
 
     private final long endsAt;
 
@@ -141,9 +143,8 @@ final class Replay {
         registered.add(query);
         graph.add(query);
         laneOf(query.lane()).shard.add(query);
-        AlarmRule.Roster roster = AlarmRule.Roster.of(plan);
-        if (roster != null) {
-            rosters.computeIfAbsent(roster.table(), table -> new ArrayList<>()).add(query.id());
+        for (String name : KeyCondition.tablesFollowedBy(plan)) {
+            followers.computeIfAbsent(name, table -> new ArrayList<>()).add(query.id());
         }
     }
 
@@ -157,8 +158,9 @@ final class Replay {
 
     private void use(Name name, Table table) {
         tables.put(name.key(), table);
-        if (rosters.containsKey(name.key())) {
-            laneOf(Lane.ALERTS).shard.useTable(table, rosters.get(name.key()));
+        if (followers.containsKey(name.key())) {
+            FollowedTable followed = new FollowedTable(name.key(), table, followers.get(name.key()));
+            lanes.values().forEach(lane -> lane.shard.useTable(followed));
         }
     }
 

@@ -3,29 +3,35 @@ package dev.millrace.cluster.shards;
 import dev.millrace.cluster.tables.TableHost;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.TableInfo;
+import dev.millrace.engine.FollowedTable;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.table.Table;
-import dev.millrace.sql.plan.AlarmRule;
+import dev.millrace.sql.plan.KeyCondition;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The tables whose keys a shard's silence alarms expect. The shard reads no tick until this node has them through it. */
+/** The tables that give a shard's alarms their keys, or can shut keys out. The shard reads no tick until this node has them through it. */
 final class ExpectedTables {
     /** A table that the catalog has forgotten. The shard is then behind the log's cut, and waits for a checkpoint. */
     private static final int FORGOTTEN = -1;
 
     private static final class Followed {
+        final String name;
         final Set<Long> alarmIds = new TreeSet<>();
 
         /** The value that all of them have been given. */
         @Nullable
         Table given;
+
+        Followed(String name) {
+            this.name = name;
+        }
     }
 
     private final ClusterView view;
@@ -39,9 +45,8 @@ final class ExpectedTables {
 
     /** For a query that is live at this tick. It may be added again. */
     void add(RegisteredQuery query, long tickIndex) {
-        AlarmRule.Roster roster = query.isAlarm() ? AlarmRule.Roster.of(query.wholePlan()) : null;
-        if (roster != null) {
-            Followed followed = byTableId.computeIfAbsent(idOf(roster.table(), tickIndex), id -> new Followed());
+        for (String name : query.isAlarm() ? KeyCondition.tablesFollowedBy(query.wholePlan()) : List.<String>of()) {
+            Followed followed = byTableId.computeIfAbsent(idOf(name, tickIndex), id -> new Followed(name));
             followed.alarmIds.add(query.id());
             followed.given = null;
         }
@@ -59,12 +64,12 @@ final class ExpectedTables {
 
     /** Gives the tables that have changed, once they are ready. */
     @SuppressWarnings("ReferenceEquality") // A table is a value, and each change makes another.
-    void supply(long time, long tickIndex, BiConsumer<Table, List<Long>> shard) {
+    void supply(long time, long tickIndex, Consumer<FollowedTable> shard) {
         byTableId.forEach((id, followed) -> {
             Table table = Objects.requireNonNull(tables.asOf(id, tickIndex, time));
             if (table != followed.given) {
                 followed.given = table;
-                shard.accept(table, List.copyOf(followed.alarmIds));
+                shard.accept(new FollowedTable(followed.name, table, List.copyOf(followed.alarmIds)));
             }
         });
     }

@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +26,7 @@ import org.slf4j.LoggerFactory;
  * checkpoint to run from, at first and whenever it falls far behind, and saves checkpoints as it goes.
  */
 final class Replica {
+    private static final int MOST_NAMED_ALARMS = 10;
     /** Less than this is quicker to rerun than to fetch another replica's state for. */
     private static final long WORTH_A_JUMP_MS = 2000;
 
@@ -129,6 +131,29 @@ final class Replica {
     @Nullable
     String problem() {
         return problem;
+    }
+
+    /** Names the alarms that are holding back. Every replica knows, so only the first that is up tells. */
+    @Nullable
+    String holdingBack() {
+        List<Long> alarmIds = run == null ? List.of() : run.holdingBack();
+        boolean tells = !alarmIds.isEmpty()
+                && view.replicaMembers(shard.partition()).stream()
+                        .filter(Member::up)
+                        .limit(1)
+                        .anyMatch(member ->
+                                member.address().equals(context.environment().address()));
+        if (!tells) {
+            return null;
+        }
+        String names = alarmIds.stream()
+                .map(view.catalog()::query)
+                .filter(Objects::nonNull)
+                .limit(MOST_NAMED_ALARMS)
+                .map(alarm -> alarm.name().written())
+                .collect(Collectors.joining(", "));
+        return "alarms are holding back, since a gap in their windows could explain the verdict: " + names
+                + (alarmIds.size() > MOST_NAMED_ALARMS ? " and others" : "");
     }
 
     void discard() {

@@ -111,7 +111,7 @@ public final class ShardHost implements Ticks.Listener {
 
     public List<String> problems() {
         return replicas.values().stream()
-                .map(Replica::problem)
+                .flatMap(replica -> Stream.of(replica.problem(), replica.holdingBack()))
                 .filter(Objects::nonNull)
                 .distinct()
                 .toList();

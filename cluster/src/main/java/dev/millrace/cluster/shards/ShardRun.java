@@ -110,6 +110,10 @@ final class ShardRun {
         return windows.arithmeticFaults();
     }
 
+    List<Long> holdingBack() {
+        return windows.holdingBack();
+    }
+
     List<NodeReport.QueryCount> costs() {
         return windows.costs();
     }

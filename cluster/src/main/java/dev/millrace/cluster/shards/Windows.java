@@ -8,12 +8,12 @@ import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.engine.Engine;
+import dev.millrace.engine.FollowedTable;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.ResultBlock;
 import dev.millrace.engine.WindowShard;
-import dev.millrace.engine.table.Table;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.records.wire.Bytes;
@@ -39,6 +39,7 @@ final class Windows {
             ResultBlock results,
             long nextWindowEnd,
             List<QueryStop> stops,
+            List<Long> holdingBack,
             Map<Long, Long> faults,
             Map<Long, Long> work) {}
 
@@ -53,7 +54,7 @@ final class Windows {
     private long reportedThrough;
     private long preparedFor;
     private @Nullable QueryTally tally;
-    private Advanced latest = new Advanced(ResultBlock.EMPTY, 0, List.of(), Map.of(), Map.of());
+    private Advanced latest = new Advanced(ResultBlock.EMPTY, 0, List.of(), List.of(), Map.of(), Map.of());
 
     Windows(WorkQueue queue, Lane lane, CostMeter meter, long startTime, Output output, Runnable onRoom) {
         this.queue = queue;
@@ -102,8 +103,8 @@ final class Windows {
         step(() -> shard.markOpenWindows(marked.streamId(), marked.time(), marked.startsBefore()));
     }
 
-    void useTable(Table table, List<Long> alarmIds) {
-        step(() -> shard.useTable(table, alarmIds));
+    void useTable(FollowedTable table) {
+        step(() -> shard.useTable(table));
     }
 
     void restore(Bytes state) {
@@ -120,6 +121,10 @@ final class Windows {
 
     Map<Long, Long> arithmeticFaults() {
         return latest.faults();
+    }
+
+    List<Long> holdingBack() {
+        return latest.holdingBack();
     }
 
     List<NodeReport.QueryCount> costs() {
@@ -155,6 +160,7 @@ final class Windows {
                             results,
                             shard.nextWindowEnd(),
                             stops.asOf(to),
+                            shard.holdingBack(),
                             new TreeMap<>(shard.arithmeticFaults()),
                             shard.takeWork());
                 },

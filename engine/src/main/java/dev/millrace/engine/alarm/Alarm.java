@@ -25,6 +25,14 @@ public interface Alarm {
 
     RaisedNow raised();
 
+    /** See {@link RaisedNow#heldBack}. */
+    default int heldBack() {
+        return 0;
+    }
+
+    /** After a restore: every result through this time has been given. */
+    default void resumeAt(long time) {}
+
     /** Called after a close. */
     void write(ByteWriter out);
 

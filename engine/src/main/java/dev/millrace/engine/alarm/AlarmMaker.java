@@ -1,11 +1,14 @@
 package dev.millrace.engine.alarm;
 
+import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.records.ColumnType;
 import dev.millrace.sql.plan.AlarmRule;
+import dev.millrace.sql.plan.KeyCondition;
 import dev.millrace.sql.plan.QueryPlan;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Makes the alarms of one shard, which share their working memory. */
 public final class AlarmMaker {
@@ -13,10 +16,10 @@ public final class AlarmMaker {
 
     private final Map<Shape, Readings> readingsByShape = new HashMap<>();
     private final Judge judge = new Judge();
-    private final Outages outages;
+    private final Surroundings log;
 
-    public AlarmMaker(Outages outages) {
-        this.outages = outages;
+    public AlarmMaker(Surroundings log) {
+        this.log = log;
     }
 
     /** The block in which the alarm takes its readings. */
@@ -26,16 +29,23 @@ public final class AlarmMaker {
                 new Shape(types, plan.rule().keyCount()), shape -> new Readings(types, shape.keyCount()));
     }
 
-    public Alarm make(QueryPlan.Alarm plan, long startsAt, WatermarkMoves moves) {
-        KeyFormat keys = readingsFor(plan).keys;
-        HoldClock clock = HoldClock.of(plan.rule().measured(), outages, moves);
-        if (plan.rule() instanceof AlarmRule.OnSilence silence) {
-            return new SilenceAlarm(silence, keys, judge, clock, startsAt);
+    /** Null if no table can shut one of the alarm's keys out. */
+    public @Nullable KeyFilter filterFor(QueryPlan.Alarm plan) {
+        KeyCondition condition = KeyCondition.of(plan);
+        return condition == null ? null : new KeyFilter(condition, readingsFor(plan).keys, judge);
+    }
+
+    public Alarm make(QueryPlan.Alarm plan, RegisteredQuery query, @Nullable KeyFilter filter, WatermarkMoves moves) {
+        if (plan.source() instanceof QueryPlan.Windowed) {
+            return new WindowAlarm(plan, query, readingsFor(plan), judge, filter, log);
         }
-        AlarmRule.OnCondition rule = (AlarmRule.OnCondition) plan.rule();
-        return plan.source() instanceof QueryPlan.Windowed windows
-                ? new WindowAlarm(rule, keys, judge, windows.slideMs())
-                : new RecordAlarm(rule, keys, judge, clock);
+        KeyFormat keys = readingsFor(plan).keys;
+        Changes changes = new Changes(keys, plan.givesReasons());
+        HoldClock clock = HoldClock.of(plan.rule().measured(), log.outages(), moves);
+        KeyReviews reviews = filter == null ? null : new KeyReviews(filter, log.rules(), query.startsAt());
+        return plan.rule() instanceof AlarmRule.OnSilence silence
+                ? new SilenceAlarm(silence, keys, changes, judge, clock, reviews, query.startsAt())
+                : new RecordAlarm((AlarmRule.OnCondition) plan.rule(), changes, judge, clock, reviews, log.rules());
     }
 
     /** How often the arithmetic of conditions and reports gave NULL since the last call. */

@@ -3,30 +3,48 @@ package dev.millrace.engine.alarm;
 import dev.millrace.engine.RaisedNow;
 import dev.millrace.records.Limits;
 import dev.millrace.records.ResultValues;
+import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
+import java.util.Arrays;
+import java.util.Objects;
 
 /**
  * Result rows of an alarm, in the encoding of {@link ResultValues}.
  *
  * <pre>
- * row = the key's values | 'raised' or 'cleared' | at | since | the reported values
+ * row = the key's values | 'raised' or 'cleared' | at | since | the reported values | perhaps a reason
  * </pre>
  */
 public final class Changes {
     private static final Bytes RAISED = text("raised");
     private static final Bytes CLEARED = text("cleared");
+    private static final Bytes SHUT_OUT = text("a table change took the key out of the alarm's filter");
+    private static final Bytes NO_REASON =
+            new ByteWriter().putByte(ResultValues.NULL).view();
 
     private final KeyFormat keys;
+    private final boolean givesReasons;
     private final ByteWriter rows = new ByteWriter(0);
     private int count;
+    private boolean gap;
 
-    Changes(KeyFormat keys) {
+    Changes(KeyFormat keys, boolean givesReasons) {
         this.keys = keys;
+        this.givesReasons = givesReasons;
     }
 
     public int count() {
         return count;
+    }
+
+    /** Whether any of them rests on a window with a gap. */
+    public boolean hasGap() {
+        return gap;
+    }
+
+    void markGap() {
+        gap = true;
     }
 
     public Bytes rows() {
@@ -35,13 +53,33 @@ public final class Changes {
 
     /** Returns the row. Past the limit of a result's size, which stops the alarm, it keeps no more. */
     Bytes add(byte[] key, boolean raised, long at, long since, Bytes report) {
+        return add(key, raised, at, since, report, NO_REASON);
+    }
+
+    /** Clears a key that a table has shut out. No reading did that, so each reported value is NULL. */
+    void addShutOut(byte[] key, long at, long since, int reportedCount) {
+        byte[] nulls = new byte[reportedCount];
+        Arrays.fill(nulls, (byte) ResultValues.NULL);
+        add(key, false, at, since, Bytes.of(nulls), SHUT_OUT);
+    }
+
+    /** The {@code at} of a row. */
+    long timeOf(Bytes row) {
+        ByteReader in = new ByteReader(row);
+        for (int column = 0; column <= keys.types().size(); column++) {
+            ResultValues.read(in);
+        }
+        return (Long) Objects.requireNonNull(ResultValues.read(in));
+    }
+
+    private Bytes add(byte[] key, boolean raised, long at, long since, Bytes report, Bytes reason) {
         int start = rows.size();
         if (start <= Limits.ALARM_RESULT_BYTES) {
             keys.writeValues(key, rows);
             rows.putRaw(raised ? RAISED : CLEARED);
             rows.putByte(ResultValues.INTEGER).putSigned(at);
             rows.putByte(ResultValues.INTEGER).putSigned(since);
-            rows.putRaw(report);
+            rows.putRaw(report).putRaw(givesReasons ? reason : Bytes.EMPTY);
             count++;
         }
         return rows.view().slice(start, rows.size() - start);
@@ -57,11 +95,15 @@ public final class Changes {
 
     /** What to gather the next result's changes in. */
     Changes next() {
-        return count == 0 ? this : new Changes(keys);
+        return count == 0 ? this : another();
+    }
+
+    Changes another() {
+        return new Changes(keys, givesReasons);
     }
 
     RaisedNow asRaised() {
-        return new RaisedNow(count, rows());
+        return new RaisedNow(count, rows(), 0, gap, 0);
     }
 
     private static Bytes text(String value) {

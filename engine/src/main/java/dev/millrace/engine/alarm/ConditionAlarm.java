@@ -7,6 +7,7 @@ import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.AlarmRule;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -14,7 +15,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An alarm that raises on one condition and clears on another. It keeps nothing for a quiet key.
+ * An alarm that raises on one condition and clears on another. It keeps no state for a quiet key.
  *
  * <pre>
  * quiet  --raise is TRUE-->  on hold  --the hold is over-->  raised
@@ -39,10 +40,33 @@ abstract class ConditionAlarm implements Alarm {
         long latest;
         Bytes report = Bytes.EMPTY;
 
+        /** On windows: how long the hold has stood still, and the end of the latest window with rows. */
+        long pausedMs;
+
+        long heardAt;
+
+        /** On windows: whether the hold and the raise rest on a gap, and whether one is keeping the key as it is. */
+        boolean holdHasGap;
+
+        boolean raiseHasGap;
+        boolean heldBack;
+
         KeyState(Key key) {
             this.key = key;
         }
+
+        boolean isRaised() {
+            return raisedBy != null;
+        }
     }
+
+    /** Begins a saved state. One of release 0.1.0 begins with a key's length instead, which is never this. */
+    private static final long SECOND_FORMAT = Integer.MAX_VALUE;
+
+    private static final int ON_HOLD = 1;
+    private static final int HOLD_HAS_GAP = 2;
+    private static final int RAISE_HAS_GAP = 4;
+    private static final int HELD_BACK = 8;
 
     private static final Comparator<KeyState> OLDEST_FIRST =
             Comparator.<KeyState>comparingLong(state -> state.since).thenComparing(state -> state.key);
@@ -52,18 +76,16 @@ abstract class ConditionAlarm implements Alarm {
 
     final NavigableSet<KeyState> clearing = new TreeSet<>(OLDEST_FIRST);
 
-    private final AlarmRule.OnCondition rule;
-    private final KeyFormat keys;
-    private final Judge judge;
+    final AlarmRule.OnCondition rule;
+    final Judge judge;
     private final Map<Key, KeyState> states = new LinkedHashMap<>();
     private final KeySieve sieve = new KeySieve();
     private Changes changes;
 
-    ConditionAlarm(AlarmRule.OnCondition rule, KeyFormat keys, Judge judge) {
+    ConditionAlarm(AlarmRule.OnCondition rule, Changes changes, Judge judge) {
         this.rule = rule;
-        this.keys = keys;
         this.judge = judge;
-        changes = new Changes(keys);
+        this.changes = changes;
     }
 
     abstract long timeOf(Readings readings, int row);
@@ -71,23 +93,36 @@ abstract class ConditionAlarm implements Alarm {
     /** When the key's hold is over. */
     abstract long dueAt(KeyState state);
 
-    /** Does what became of a hold between its latest reading and the next, which has this time. */
-    abstract void catchUp(KeyState state, long time);
+    /** Comes before a block's rows are taken. Returns whether that alone needs a close. */
+    abstract boolean begin(Readings readings);
 
-    /** The same for every hold, once the result that ends here has had all its readings. */
-    abstract void catchUpAll(long end);
+    /** Whether to be given the rows that neither raise nor belong to a kept key. */
+    boolean wantsQuietKeys(Readings readings) {
+        return false;
+    }
+
+    abstract void take(Readings readings, int row, boolean raises);
+
+    /** Does what needs no reading, once the result that ends here has had them all. */
+    abstract void finish(long end);
+
+    /** What a checkpoint needs beside the keys' states. */
+    abstract void writeOwn(ByteWriter out);
+
+    abstract void readOwn(ByteReader in);
 
     @Override
     public final boolean take(Readings readings) {
         int raisingCount = judge.find(rule.raise().condition(), readings.batch);
-        if (raisingCount == 0 && states.isEmpty()) {
-            return false;
+        boolean touched = begin(readings);
+        boolean everyRow = wantsQuietKeys(readings);
+        if (raisingCount == 0 && states.isEmpty() && !everyRow) {
+            return touched;
         }
         int[] hashes = readings.hashes();
-        boolean touched = false;
         for (int row = 0, next = 0; row < readings.count(); row++) {
             boolean raises = next < raisingCount && judge.found[next] == row;
-            if (raises || sieve.mayHold(hashes[row])) {
+            if (raises || everyRow || sieve.mayHold(hashes[row])) {
                 take(readings, row, raises);
                 next += raises ? 1 : 0;
                 touched = true;
@@ -98,53 +133,87 @@ abstract class ConditionAlarm implements Alarm {
 
     @Override
     public final Changes close(long end) {
-        catchUpAll(end);
+        finish(end);
         Changes closed = changes;
         changes = closed.next();
         return closed;
     }
 
     @Override
-    public final int keyCount() {
+    public int keyCount() {
         return states.size();
     }
 
     @Override
-    public final RaisedNow raised() {
-        Changes rows = new Changes(keys);
+    public RaisedNow raised() {
+        Changes rows = changes.another();
         states.values().stream()
+                .filter(KeyState::isRaised)
                 .sorted(Comparator.comparing(state -> state.key))
-                .map(state -> state.raisedBy)
-                .filter(Objects::nonNull)
-                .forEach(rows::addAgain);
+                .forEach(state -> {
+                    rows.addAgain(Objects.requireNonNull(state.raisedBy));
+                    if (state.raiseHasGap) {
+                        rows.markGap();
+                    }
+                });
         return rows.asRaised();
     }
 
-    /** For each key: its bytes, the row that raised it or none, and whether it is on hold, with the hold's times and report. */
+    /** For each key: its bytes, the row that raised it or none, its flags, and any hold's times and report. */
     @Override
     public final void write(ByteWriter out) {
+        writeOwn(out.putUnsigned(SECOND_FORMAT));
         for (KeyState state : states.values()) {
             out.putBytes(Bytes.of(state.key.bytes)).putBytes(Objects.requireNonNullElse(state.raisedBy, Bytes.EMPTY));
-            out.putByte(state.onHold ? 1 : 0);
+            out.putByte((state.onHold ? ON_HOLD : 0)
+                    | (state.holdHasGap ? HOLD_HAS_GAP : 0)
+                    | (state.raiseHasGap ? RAISE_HAS_GAP : 0)
+                    | (state.heldBack ? HELD_BACK : 0));
             if (state.onHold) {
                 out.putSigned(state.since).putSigned(state.latest).putBytes(state.report);
+                out.putUnsigned(state.pausedMs);
             }
         }
     }
 
     @Override
-    public final void read(ByteReader in) {
+    public final void read(ByteReader saved) {
+        Bytes all = saved.getRaw(saved.remaining());
+        ByteReader in = new ByteReader(all);
+        boolean secondFormat = in.getUnsigned() == SECOND_FORMAT;
+        if (secondFormat) {
+            readOwn(in);
+        } else {
+            in = new ByteReader(all);
+        }
         while (in.remaining() > 0) {
             KeyState state = keep(new Key(in.getBytes().toArray()));
             Bytes raisedBy = in.getBytes();
             state.raisedBy = raisedBy.length() == 0 ? null : Bytes.of(raisedBy.toArray());
-
-            if (in.getByte() != 0) {
+            int flags = in.getByte();
+            state.holdHasGap = (flags & HOLD_HAS_GAP) != 0;
+            state.raiseHasGap = (flags & RAISE_HAS_GAP) != 0;
+            state.heldBack = (flags & HELD_BACK) != 0;
+            if ((flags & ON_HOLD) != 0) {
                 beginHold(state, in.getSigned());
                 state.latest = in.getSigned();
                 state.report = Bytes.of(in.getBytes().toArray());
+                state.pausedMs = secondFormat ? in.getUnsigned() : 0;
             }
         }
+    }
+
+    final @Nullable KeyState stateOf(Key key) {
+        return states.get(key);
+    }
+
+    final List<Key> keptKeys() {
+        return List.copyOf(states.keySet());
+    }
+
+    /** The latest time that the key's state rests on. */
+    final long timeOf(KeyState state) {
+        return state.onHold ? state.latest : state.raisedBy == null ? Long.MIN_VALUE : changes.timeOf(state.raisedBy);
     }
 
     final long holdMs(KeyState state) {
@@ -157,6 +226,10 @@ abstract class ConditionAlarm implements Alarm {
         boolean raises = state.raisedBy == null;
         Bytes row = changes.add(state.key.bytes, raises, at, state.since, state.report);
         state.raisedBy = raises ? Bytes.of(row.toArray()) : null;
+        state.raiseHasGap = state.holdHasGap;
+        if (state.holdHasGap) {
+            changes.markGap();
+        }
         forgetIfQuiet(state);
     }
 
@@ -165,23 +238,24 @@ abstract class ConditionAlarm implements Alarm {
         forgetIfQuiet(state);
     }
 
-    private void take(Readings readings, int row, boolean raises) {
-        Key key = readings.key(row);
-        KeyState state = states.get(key);
-        long time = timeOf(readings, row);
-        if (state != null && state.onHold) {
-            catchUp(state, time);
-            state = states.get(key);
+    /** Forgets a key that a table has shut out, and clears it if it is raised. */
+    final void leave(Key key, long time) {
+        KeyState state = Objects.requireNonNull(states.get(key));
+        if (state.isRaised()) {
+            long at = Math.max(time, timeOf(state));
+            changes.addShutOut(key.bytes, at, at, rule.report().size());
         }
-        boolean raised = state != null && state.raisedBy != null;
-        boolean awaited = raised ? !raises && judge.clears(rule, readings, row) : raises;
+        leaveHold(state);
+        forget(state);
+    }
+
+    /** Takes a reading that does or does not meet the condition which the key awaits. */
+    final void step(KeyState state, boolean awaited, Readings readings, int row) {
         if (!awaited) {
-            if (state != null && state.onHold) {
-                breakHold(state);
-            }
+            breakHold(state);
             return;
         }
-        state = state != null ? state : keep(key);
+        long time = timeOf(readings, row);
         if (!state.onHold) {
             beginHold(state, time);
         }
@@ -192,27 +266,38 @@ abstract class ConditionAlarm implements Alarm {
         }
     }
 
-    private KeyState keep(Key key) {
-        KeyState state = new KeyState(key);
-        states.put(key, state);
-        sieve.add(key, states.keySet());
+    /** The key's state, which is new if it had none. */
+    KeyState keep(Key key) {
+        KeyState state = states.get(key);
+        if (state == null) {
+            state = new KeyState(key);
+            states.put(key, state);
+            sieve.add(key, states.keySet());
+        }
         return state;
+    }
+
+    void forget(KeyState state) {
+        states.remove(state.key);
     }
 
     private void beginHold(KeyState state, long since) {
         state.onHold = true;
         state.since = since;
+        state.pausedMs = 0;
         (state.raisedBy == null ? raising : clearing).add(state);
     }
 
     private void leaveHold(KeyState state) {
-        state.onHold = false;
-        (state.raisedBy == null ? raising : clearing).remove(state);
+        if (state.onHold) {
+            state.onHold = false;
+            (state.raisedBy == null ? raising : clearing).remove(state);
+        }
     }
 
-    private void forgetIfQuiet(KeyState state) {
+    void forgetIfQuiet(KeyState state) {
         if (state.raisedBy == null) {
-            states.remove(state.key);
+            forget(state);
         }
     }
 }

@@ -13,11 +13,13 @@ import java.util.stream.IntStream;
 
 /** Takes keys of some types from rows to bytes, and from bytes to a result's values. */
 final class KeyFormat {
+    private final List<ColumnType> types;
     private final ColumnBatch decoded;
     private final int[] firstColumns;
     private final ByteWriter encoded = new ByteWriter();
 
     KeyFormat(List<ColumnType> types) {
+        this.types = types;
         decoded = new ColumnBatch(types, 1);
         firstColumns = IntStream.range(0, types.size()).toArray();
     }
@@ -41,6 +43,21 @@ final class KeyFormat {
             }
         }
         return encoded.view();
+    }
+
+    List<ColumnType> types() {
+        return types;
+    }
+
+    ColumnBatch decode(List<Key> keys) {
+        ColumnBatch batch = new ColumnBatch(types, keys.size());
+        for (int row = 0; row < keys.size(); row++) {
+            for (int column = 0, at = 0; column < types.size(); column++) {
+                at = GroupKeys.read(keys.get(row).bytes, at, batch.column(column), row);
+            }
+        }
+        batch.setRowCount(keys.size());
+        return batch;
     }
 
     void writeValues(byte[] key, ByteWriter out) {

@@ -49,6 +49,12 @@ public final class Outages {
                 .toList();
     }
 
+    /** The end of the gap that this instant is inside, or else the instant. */
+    long endOfGapAt(long time) {
+        int gap = lastAtOrBefore(froms, time - 1);
+        return gap < 0 ? time : Math.max(time, tos.getLong(gap));
+    }
+
     /** The first instant outside every gap by which this much running time has passed. */
     long after(long since, long runningMs) {
         if (tos.isEmpty() || since >= tos.topLong()) {

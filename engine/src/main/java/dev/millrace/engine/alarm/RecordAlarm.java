@@ -1,18 +1,34 @@
 package dev.millrace.engine.alarm;
 
+import dev.millrace.engine.time.RuleChange;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.sql.plan.AlarmRule;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
+import org.jspecify.annotations.Nullable;
 
 /** Conditions on records. A reading stands until the key's next one, so a hold can end by its timer alone. */
 final class RecordAlarm extends ConditionAlarm {
     private final HoldClock clock;
+    private final RuleChange rules;
+    private final NewestReadings newest;
+    private final @Nullable KeyReviews reviews;
 
-    RecordAlarm(AlarmRule.OnCondition rule, KeyFormat keys, Judge judge, HoldClock clock) {
-        super(rule, keys, judge);
+    RecordAlarm(
+            AlarmRule.OnCondition rule,
+            Changes changes,
+            Judge judge,
+            HoldClock clock,
+            @Nullable KeyReviews reviews,
+            RuleChange rules) {
+        super(rule, changes, judge);
         this.clock = clock;
+        this.reviews = reviews;
+        this.rules = rules;
+        newest = new NewestReadings(clock);
     }
 
     @Override
@@ -26,14 +42,36 @@ final class RecordAlarm extends ConditionAlarm {
     }
 
     @Override
-    void catchUp(KeyState state, long time) {
-        if (dueAt(state) < time) {
+    boolean begin(Readings readings) {
+        return goesByNewest(readings) && newest.note(readings);
+    }
+
+    @Override
+    void take(Readings readings, int row, boolean raises) {
+        Key key = readings.key(row);
+        KeyState state = stateOf(key);
+        long time = timeOf(readings, row);
+        // A state from before the rules changed has no stamp among the newest.
+        if (goesByNewest(readings) && (newest.isOutdated(readings, row) || (state != null && time < timeOf(state)))) {
+            return;
+        }
+        if (state != null && state.onHold && dueAt(state) < time) {
             change(state, dueAt(state));
+            state = stateOf(key);
+        }
+        if (state != null) {
+            step(state, state.isRaised() ? !raises && judge.meets(rule.clear(), readings, row) : raises, readings, row);
+        } else if (raises) {
+            step(keep(key), true, readings, row);
         }
     }
 
     @Override
-    void catchUpAll(long end) {
+    void finish(long end) {
+        if (reviews != null) {
+            reviews.leaving(end, key -> stateOf(key) != null, this::keptKeys).forEach(key -> leave(key, end - 1));
+        }
+        newest.sweep(end);
         if (raising.isEmpty() && clearing.isEmpty()) {
             return;
         }
@@ -53,7 +91,35 @@ final class RecordAlarm extends ConditionAlarm {
 
     @Override
     public long nextEnd() {
-        return Math.min(nextEndOf(raising), nextEndOf(clearing));
+        return Math.min(
+                Math.min(nextEndOf(raising), nextEndOf(clearing)),
+                Math.min(newest.nextEnd(), reviews == null ? NEVER : reviews.nextEnd()));
+    }
+
+    @Override
+    public int keyCount() {
+        return Math.max(super.keyCount(), newest.size());
+    }
+
+    @Override
+    public void resumeAt(long time) {
+        if (reviews != null) {
+            reviews.passTime(time);
+        }
+    }
+
+    @Override
+    void writeOwn(ByteWriter out) {
+        newest.write(out);
+    }
+
+    @Override
+    void readOwn(ByteReader in) {
+        newest.read(in);
+    }
+
+    private boolean goesByNewest(Readings readings) {
+        return rule.measured() != null && rules.appliesToClose(readings.end());
     }
 
     private long nextEndOf(NavigableSet<KeyState> onHold) {

@@ -15,6 +15,8 @@ import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongPriorityQueue;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,7 @@ public final class SilenceAlarm implements Alarm {
     private final KeyFormat keys;
     private final HoldClock clock;
     private final Judge judge;
+    private final @Nullable KeyReviews reviews;
     private final AlarmRule.@Nullable Roster roster;
     private final KeyCodes codes = new KeyCodes();
     private HeardTimes heardAt = new HeardTimes();
@@ -46,13 +49,21 @@ public final class SilenceAlarm implements Alarm {
 
     private Changes changes;
 
-    SilenceAlarm(AlarmRule.OnSilence rule, KeyFormat keys, Judge judge, HoldClock clock, long startsAt) {
+    SilenceAlarm(
+            AlarmRule.OnSilence rule,
+            KeyFormat keys,
+            Changes changes,
+            Judge judge,
+            HoldClock clock,
+            @Nullable KeyReviews reviews,
+            long startsAt) {
         holdMs = rule.holdMs();
         this.keys = keys;
         roster = rule.roster();
         this.judge = judge;
         this.clock = clock;
-        changes = new Changes(keys);
+        this.changes = changes;
+        this.reviews = reviews;
 
         if (rule.keyCount() == 0) {
             hear(codes.codeOf(Bytes.EMPTY), startsAt);
@@ -94,6 +105,10 @@ public final class SilenceAlarm implements Alarm {
 
     @Override
     public Changes close(long end) {
+        if (reviews != null) {
+            reviews.leaving(end, key -> heardAt.get(codeOf(key)) != UNKNOWN, this::keptKeys)
+                    .forEach(key -> leave(codeOf(key), end));
+        }
         long reached = clock.reached(end);
         if (firstDueAt() < reached) {
             runTimers(reached);
@@ -105,7 +120,16 @@ public final class SilenceAlarm implements Alarm {
 
     @Override
     public long nextEnd() {
-        return timers.isEmpty() ? NEVER : clock.endThatPasses(firstDueAt());
+        return Math.min(
+                timers.isEmpty() ? NEVER : clock.endThatPasses(firstDueAt()),
+                reviews == null ? NEVER : reviews.nextEnd());
+    }
+
+    @Override
+    public void resumeAt(long time) {
+        if (reviews != null) {
+            reviews.passTime(time);
+        }
     }
 
     @Override
@@ -117,7 +141,7 @@ public final class SilenceAlarm implements Alarm {
     public RaisedNow raised() {
         LongArrayList raised = new LongArrayList(raisedAt.keySet());
         codes.sort(raised);
-        Changes rows = new Changes(keys);
+        Changes rows = changes.another();
         raised.forEach(code -> rows.add(codes.keyOf(code), true, raisedAt.get(code), heardAt.get(code), Bytes.EMPTY));
         return rows.asRaised();
     }
@@ -167,7 +191,9 @@ public final class SilenceAlarm implements Alarm {
     private boolean hear(long code, long time) {
         long before = heardAt.put(code, time);
         if (before == UNKNOWN) {
-            setTimer(code, time);
+            if (!departed.remove(code)) {
+                setTimer(code, time);
+            }
         } else if (time < before) {
             heardAt.put(code, before);
         } else if (time - before >= holdMs) {
@@ -209,6 +235,28 @@ public final class SilenceAlarm implements Alarm {
         } else if (heard != UNKNOWN) {
             departed.add(code);
         }
+    }
+
+    /** For a key that a joined table has shut out. */
+    private void leave(long code, long end) {
+        long heard = heardAt.remove(code);
+        if (raisedAt.containsKey(code)) {
+            long at = Math.max(raisedAt.remove(code), end - 1);
+            changes.addShutOut(codes.keyOf(code), at, heard, 0);
+            codes.release(code);
+        } else {
+            departed.add(code);
+        }
+    }
+
+    private long codeOf(Key key) {
+        return codes.find(Bytes.of(key.bytes));
+    }
+
+    private List<Key> keptKeys() {
+        List<Key> all = new ArrayList<>(heardAt.size());
+        heardAt.forEach((code, heard) -> all.add(new Key(codes.keyOf(code).clone())));
+        return all;
     }
 
     private void setTimer(long code, long since) {

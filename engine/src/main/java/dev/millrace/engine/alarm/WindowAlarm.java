@@ -1,17 +1,85 @@
 package dev.millrace.engine.alarm;
 
+import dev.millrace.engine.RaisedNow;
+import dev.millrace.engine.RegisteredQuery;
+import dev.millrace.engine.alarm.WindowReading.Part;
+import dev.millrace.engine.time.RuleChange;
+import dev.millrace.engine.time.WindowGrid;
+import dev.millrace.records.ResultValues;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.sql.plan.AlarmRule;
+import dev.millrace.sql.plan.QueryPlan;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Conditions on a window's aggregates, which are a reading at the window's end. A hold needs every window in a row to meet its
- * condition, so one that has no rows for the key, or that the alarm was not shown, breaks it.
+ * Conditions on a window's aggregates, which are a reading at the window's end. A window with no rows for a key is a reading too,
+ * whose counts are 0. Where a gap could explain a verdict, the key stays as it is, and its hold stands still.
+ *
+ * <p>Under the old rules it is shown only the windows that have rows and no gap, and any other breaks a hold.
  */
 final class WindowAlarm extends ConditionAlarm {
-    private final long slideMs;
+    private final Surroundings log;
+    private final Readings buffer;
+    private final WindowGrid grid;
+    private final WindowReading shape;
+    private final long completeFrom;
+    private final @Nullable KeyFilter filter;
 
-    WindowAlarm(AlarmRule.OnCondition rule, KeyFormat keys, Judge judge, long slideMs) {
-        super(rule, keys, judge);
-        this.slideMs = slideMs;
+    /** Only a condition that reads a count can be met by an empty window. */
+    private final boolean raiseCounts;
+
+    private final boolean clearCounts;
+
+    /** Whether one empty window may be judged differently from the last. */
+    private final boolean readsBounds;
+
+    /** Whether an empty window may raise a key, so that quiet ones must be kept. */
+    private final boolean keepsQuietKeys;
+
+    /** The keys that an empty window could change. While there are none, such windows are skipped. */
+    private final Set<KeyState> awake = new LinkedHashSet<>();
+
+    /** The next window to close, with or without rows, ends after this. */
+    private long wakesAfter = Long.MIN_VALUE;
+
+    /** The log's time as of which the filter admits every kept key. */
+    private long filteredAt = Long.MIN_VALUE;
+
+    /** The keys of the block in hand that the filter shuts out, once that has been asked. */
+    private @Nullable Set<Key> shutOut;
+
+    WindowAlarm(
+            QueryPlan.Alarm plan,
+            RegisteredQuery query,
+            Readings buffer,
+            Judge judge,
+            @Nullable KeyFilter filter,
+            Surroundings log) {
+        super((AlarmRule.OnCondition) plan.rule(), new Changes(buffer.keys, plan.givesReasons()), judge);
+        QueryPlan.Windowed windows = (QueryPlan.Windowed) plan.source();
+        this.log = log;
+        this.buffer = buffer;
+        this.filter = filter;
+        grid = WindowGrid.of(plan);
+        shape = new WindowReading(windows, rule.keyCount());
+        completeFrom = query.completeFrom();
+        raiseCounts = shape.reads(rule.raise().condition(), Part.COUNT);
+        clearCounts = shape.reads(rule.clear().condition(), Part.COUNT);
+        readsBounds = Stream.of(rule.raise().condition(), rule.clear().condition())
+                .anyMatch(condition -> shape.reads(condition, Part.START) || shape.reads(condition, Part.END));
+        keepsQuietKeys = raiseCounts && emptyWindowMayRaise();
+        if (keepsQuietKeys && rule.keyCount() == 0 && windows.timing().watermark() == null) {
+            keep(new Key(new byte[0]));
+            wakesAfter = query.startsAt();
+        }
     }
 
     @Override
@@ -21,27 +89,191 @@ final class WindowAlarm extends ConditionAlarm {
 
     @Override
     long dueAt(KeyState state) {
-        return state.since + holdMs(state);
+        return state.since + holdMs(state) + state.pausedMs;
     }
 
     @Override
-    void catchUp(KeyState state, long time) {
-        // Half a slide to spare, since a day in a time zone may have 25 hours.
-        if (state.latest + slideMs + slideMs / 2 < time) {
-            breakHold(state);
+    boolean begin(Readings readings) {
+        shutOut = null;
+        return false;
+    }
+
+    @Override
+    boolean wantsQuietKeys(Readings readings) {
+        return keepsQuietKeys && log.rules().appliesToClose(readings.end());
+    }
+
+    @Override
+    void take(Readings readings, int row, boolean raises) {
+        Key key = readings.key(row);
+        if (!isShutOut(readings, key) && (raises || wantsQuietKeys(readings) || stateOf(key) != null)) {
+            KeyState state = keep(key);
+            state.heardAt = readings.end();
+            judgeWindow(state, readings, row, false);
         }
     }
 
-    /** Only frees what {@link #catchUp} would, for the keys that never come back. */
     @Override
-    void catchUpAll(long end) {
-        if (!raising.isEmpty()) {
-            raising.stream().filter(state -> state.latest < end).toList().forEach(this::breakHold);
+    void finish(long end) {
+        boolean newRules = log.rules().appliesToClose(end);
+        if (newRules && filter != null) {
+            long time = log.closeTimes().of(end);
+            if (!filter.isUnchanged(filteredAt, time)) {
+                filter.shutOut(keptKeys(), time).forEach(key -> leave(key, end));
+            }
+            filteredAt = time;
         }
+        List<KeyState> unheard = awake.stream()
+                .filter(state -> state.heardAt != end)
+                .sorted(Comparator.comparing(state -> state.key))
+                .toList();
+        boolean judged = newRules && grid.startOf(end) >= completeFrom;
+        for (KeyState state : unheard) {
+            if (judged) {
+                judgeEmptyWindow(state, end);
+            } else {
+                breakHold(state);
+            }
+        }
+        List.copyOf(awake).forEach(state -> settle(state, end, judged));
+        wakesAfter = awake.isEmpty()
+                ? log.closeTimes().sameThrough(end)
+                // The windows that end inside an outage would all be judged alike.
+                : Math.max(end, grid.lastEndAtOrBefore(log.outages().endOfGapAt(end)) - 1);
     }
 
     @Override
     public long nextEnd() {
-        return NEVER;
+        boolean idle = awake.isEmpty() && (filter == null || keyCount() == 0);
+        return idle || log.rules().time() == RuleChange.NOT_YET
+                ? NEVER
+                : grid.firstEndAfter(Math.max(wakesAfter, log.rules().time()));
+    }
+
+    @Override
+    public void resumeAt(long time) {
+        wakesAfter = Math.max(wakesAfter, time);
+    }
+
+    @Override
+    public int heldBack() {
+        return (int) awake.stream().filter(state -> state.heldBack).count();
+    }
+
+    @Override
+    public RaisedNow raised() {
+        return super.raised().holdingBack(heldBack());
+    }
+
+    @Override
+    KeyState keep(Key key) {
+        KeyState state = super.keep(key);
+        awake.add(state);
+        return state;
+    }
+
+    @Override
+    void forget(KeyState state) {
+        super.forget(state);
+        awake.remove(state);
+    }
+
+    /** That waits for {@link #settle}. */
+    @Override
+    void forgetIfQuiet(KeyState state) {}
+
+    @Override
+    void writeOwn(ByteWriter out) {
+        out.putSigned(wakesAfter);
+    }
+
+    @Override
+    void readOwn(ByteReader in) {
+        wakesAfter = in.getSigned();
+    }
+
+    private void judgeEmptyWindow(KeyState state, long end) {
+        ByteWriter row = new ByteWriter();
+        buffer.keys.writeValues(state.key.bytes, row);
+        showEmpty(row, grid.startOf(end), end);
+        judgeWindow(state, buffer, 0, true);
+        // Such a fault belongs to no record, and how often a key is judged so depends on restarts.
+        judge.takeFaults();
+    }
+
+    private void judgeWindow(KeyState state, Readings readings, int row, boolean empty) {
+        long end = readings.end();
+        long start = grid.startOf(end);
+        // Half a slide to spare, since a day in a time zone may have 25 hours.
+        if (state.onHold
+                && !log.rules().appliesToClose(state.latest)
+                && state.latest + grid.slideMs() + grid.slideMs() / 2 < end) {
+            breakHold(state);
+        }
+        BooleanSupplier verdict = () -> {
+            // Its faults were counted with the block's.
+            boolean raises = (raiseCounts || !empty) && judge.uncounted(() -> judge.meets(rule.raise(), readings, row));
+            return state.isRaised()
+                    ? !raises && (clearCounts || !empty) && judge.meets(rule.clear(), readings, row)
+                    : raises;
+        };
+        boolean awaited = verdict.getAsBoolean();
+        boolean gap = log.gaps().overlap(start, end);
+        boolean surplus = log.outages().endOfGapAt(start) > start;
+        boolean doubtful =
+                gap && (empty || judge.uncounted(() -> shape.gapCouldExplain(readings, row, surplus, verdict)));
+        state.heldBack = doubtful && awaited;
+        state.holdHasGap = gap || (state.onHold && state.holdHasGap);
+        if (!doubtful) {
+            step(state, awaited, readings, row);
+        } else if (state.onHold) {
+            state.pausedMs += end - state.latest;
+            state.latest = end;
+        }
+    }
+
+    /** Forgets a quiet key, and lets a raised one sleep, once empty windows can do nothing more to it. */
+    private void settle(KeyState state, long end, boolean judged) {
+        if (state.onHold || state.heldBack) {
+            return;
+        }
+        boolean spent =
+                judged && state.heardAt != end && !readsBounds && !log.gaps().overlap(grid.startOf(end), end);
+        if (state.isRaised()) {
+            if (spent) {
+                awake.remove(state);
+            }
+        } else if (!keepsQuietKeys || (rule.keyCount() > 0 && (spent || !judged))) {
+            forget(state);
+        }
+    }
+
+    /** A sliding window keeps a key's rows for a while after a table has shut it out. */
+    private boolean isShutOut(Readings readings, Key key) {
+        if (filter == null || !log.rules().appliesToClose(readings.end())) {
+            return false;
+        }
+        if (shutOut == null) {
+            List<Key> all =
+                    IntStream.range(0, readings.count()).mapToObj(readings::key).toList();
+            shutOut = Set.copyOf(filter.shutOut(all, log.closeTimes().of(readings.end())));
+        }
+        return shutOut.contains(key);
+    }
+
+    private boolean emptyWindowMayRaise() {
+        if (readsBounds || shape.reads(rule.raise().condition(), Part.KEY)) {
+            return true;
+        }
+        ByteWriter row = new ByteWriter();
+        IntStream.range(0, rule.keyCount()).forEach(column -> row.putByte(ResultValues.NULL));
+        showEmpty(row, 0, 0);
+        return judge.uncounted(() -> judge.meets(rule.raise(), buffer, 0));
+    }
+
+    private void showEmpty(ByteWriter key, long start, long end) {
+        shape.writeEmpty(start, end, key);
+        buffer.begin(end);
+        buffer.add(new ByteReader(key.view()));
     }
 }

@@ -1,6 +1,7 @@
 package dev.millrace.engine.measured;
 
 import dev.millrace.engine.BlockBuilder;
+import dev.millrace.engine.FollowedTable;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.RaisedNow;
@@ -10,6 +11,7 @@ import dev.millrace.engine.WindowNote;
 import dev.millrace.engine.sharing.PartialEntry;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
+import dev.millrace.engine.time.RuleChange;
 import dev.millrace.engine.window.Shard;
 import dev.millrace.engine.window.WindowLimits;
 import dev.millrace.records.Watermark;
@@ -46,6 +48,7 @@ final class MeasuredStream {
 
     private final int streamId;
     private final Watermark rule;
+    private final RuleChange rules;
     private final Holds holds;
     private final WindowLimits limits;
     private final Shard inner;
@@ -66,15 +69,37 @@ final class MeasuredStream {
     /** The cohorts that passed their limit in the epoch that ends at {@code mergedEpochEnd}. */
     private final Set<Cohort> crowded = new LinkedHashSet<>();
 
+    /** Whether the inner shard has yet to learn at which watermark the rules change. */
+    private boolean awaitsNewRules;
+
     private long mergedEpochEnd;
     private long watermark;
 
-    MeasuredStream(int streamId, Watermark rule, Holds holds, WindowLimits limits) {
+    MeasuredStream(int streamId, Watermark rule, RuleChange rules, Holds holds, WindowLimits limits) {
         this.streamId = streamId;
         this.rule = rule;
         this.holds = holds;
         this.limits = limits;
         inner = new Shard(Lane.SHORT_PANES, limits);
+        this.rules = rules;
+        inner.closeTimes().closeAt(this::timeThatCloses);
+        followRules();
+    }
+
+    /** Tells the inner shard, in measured time. Where the watermark follows the data, that is known only when it next moves. */
+    void followRules() {
+        if (rules.time() != Long.MIN_VALUE) {
+            awaitsNewRules = rule.followsData() || rules.time() == RuleChange.NOT_YET;
+            inner.changeRulesAt(awaitsNewRules ? RuleChange.NOT_YET : rule.behind(rules.time()));
+        }
+    }
+
+    void useTable(FollowedTable table) {
+        inner.useTable(table);
+    }
+
+    List<Long> holdingBack() {
+        return inner.holdingBack();
     }
 
     void add(RegisteredQuery query, QueryPlan plan) {
@@ -166,7 +191,7 @@ final class MeasuredStream {
     @Nullable
     RaisedNow raised(long queryId) {
         RaisedNow raised = stops.containsKey(queryId) ? null : inner.raised(queryId);
-        return raised == null ? null : new RaisedNow(raised.rowCount(), raised.rows(), watermark);
+        return raised == null ? null : raised.atWatermark(watermark);
     }
 
     Collection<QueryStop> stops() {
@@ -250,6 +275,13 @@ final class MeasuredStream {
 
     /** Takes the inner shard to a new watermark, pane by pane, so that it meets its limits at the same ones everywhere. */
     private void release(long newWatermark, long time, BlockBuilder out) {
+        if (awaitsNewRules && rules.appliesToClose(time)) {
+            awaitsNewRules = false;
+            inner.changeRulesAt(watermark);
+        }
+        if (rule.followsData()) {
+            inner.closeTimes().closeTogether(newWatermark, time);
+        }
         while (panes.firstEnd() <= newWatermark) {
             long end = panes.firstEnd();
             inner.merge(end, panes.takeFirst());

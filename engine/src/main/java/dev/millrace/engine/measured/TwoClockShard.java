@@ -1,6 +1,7 @@
 package dev.millrace.engine.measured;
 
 import dev.millrace.engine.BlockBuilder;
+import dev.millrace.engine.FollowedTable;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.RaisedNow;
@@ -8,9 +9,9 @@ import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.ResultBlock;
 import dev.millrace.engine.WindowShard;
 import dev.millrace.engine.sharing.PartialEntry;
-import dev.millrace.engine.table.Table;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
+import dev.millrace.engine.time.RuleChange;
 import dev.millrace.engine.window.Shard;
 import dev.millrace.engine.window.WindowLimits;
 import dev.millrace.records.Watermark;
@@ -36,6 +37,7 @@ public final class TwoClockShard implements WindowShard {
     private final Lane lane;
     private final WindowLimits limits;
     private final Shard onArrival;
+    private final RuleChange rules = new RuleChange();
     private final Map<Integer, MeasuredStream> streams = new TreeMap<>();
     private final Long2ObjectMap<MeasuredStream> streamsByQuery = new Long2ObjectOpenHashMap<>(0);
     private final Map<Integer, Holds> holdsByStream = new TreeMap<>();
@@ -54,7 +56,16 @@ public final class TwoClockShard implements WindowShard {
 
     @Override
     public void changeRulesAt(long time) {
+        rules.setTime(time);
         onArrival.changeRulesAt(time);
+        streams.values().forEach(MeasuredStream::followRules);
+    }
+
+    @Override
+    public List<Long> holdingBack() {
+        List<Long> alarmIds = new ArrayList<>(onArrival.holdingBack());
+        streams.values().forEach(stream -> alarmIds.addAll(stream.holdingBack()));
+        return alarmIds;
     }
 
     @Override
@@ -65,8 +76,8 @@ public final class TwoClockShard implements WindowShard {
             onArrival.add(query, plan);
             return;
         }
-        MeasuredStream stream =
-                streams.computeIfAbsent(query.streamId(), id -> new MeasuredStream(id, rule, holdsOf(id), limits));
+        MeasuredStream stream = streams.computeIfAbsent(
+                query.streamId(), id -> new MeasuredStream(id, rule, rules, holdsOf(id), limits));
         stream.add(query, plan);
         streamsByQuery.put(query.id(), stream);
     }
@@ -121,8 +132,9 @@ public final class TwoClockShard implements WindowShard {
     }
 
     @Override
-    public void useTable(Table table, List<Long> alarmIds) {
-        onArrival.useTable(table, alarmIds);
+    public void useTable(FollowedTable table) {
+        onArrival.useTable(table);
+        streams.values().forEach(stream -> stream.useTable(table));
     }
 
     @Override

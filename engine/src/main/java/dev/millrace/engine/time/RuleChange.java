@@ -15,6 +15,10 @@ public final class RuleChange {
         time = tickTime;
     }
 
+    public long time() {
+        return time;
+    }
+
     /** Whether today's rules hold for a record that was accepted at this instant. */
     public boolean appliesToRecord(long acceptedAt) {
         return acceptedAt >= time;

@@ -1,12 +1,16 @@
 package dev.millrace.engine.window;
 
+import dev.millrace.engine.FollowedTable;
 import dev.millrace.engine.RaisedNow;
+import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.alarm.Alarm;
 import dev.millrace.engine.alarm.AlarmMaker;
 import dev.millrace.engine.alarm.Changes;
+import dev.millrace.engine.alarm.KeyFilter;
 import dev.millrace.engine.alarm.Outages;
 import dev.millrace.engine.alarm.Readings;
 import dev.millrace.engine.alarm.SilenceAlarm;
+import dev.millrace.engine.alarm.Surroundings;
 import dev.millrace.engine.alarm.WatermarkMoves;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
@@ -21,6 +25,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -43,6 +48,7 @@ final class Alarms {
     private final TreeSet<StandingAlarm> byTimer =
             new TreeSet<>(Comparator.<StandingAlarm>comparingLong(alarm -> alarm.timerEnd)
                     .thenComparingLong(alarm -> alarm.query.id));
+    private final Set<Long> holdingBack = new TreeSet<>();
     private final List<StandingAlarm> toClose = new ArrayList<>();
     private final List<StandingAlarm> readers = new ArrayList<>();
 
@@ -53,10 +59,15 @@ final class Alarms {
         this.results = results;
     }
 
-    void add(StandingQuery query, int streamId, QueryPlan.Alarm plan) {
-        Measured stream = measuredOf(streamId);
-        StandingAlarm alarm =
-                new StandingAlarm(query, maker().make(plan, query.startsAt, stream.moves), maker().readingsFor(plan));
+    void add(StandingQuery query, RegisteredQuery registered, QueryPlan.Alarm plan) {
+        Measured stream = measuredOf(registered.streamId());
+        KeyFilter filter = maker().filterFor(plan);
+        StandingAlarm alarm = new StandingAlarm(
+                query,
+                maker().make(plan, registered, filter, stream.moves),
+                maker().readingsFor(plan),
+                filter,
+                plan.rule());
         query.alarm = alarm;
         byId.put(query.id, alarm);
         if (plan.rule().measured() != null) {
@@ -74,6 +85,7 @@ final class Alarms {
         if (alarm != null) {
             byTimer.remove(alarm);
             byId.remove(query.id);
+            holdingBack.remove(query.id);
             byStream.values().forEach(stream -> stream.alarms.remove(alarm));
             rosters.remove(query.id);
             query.alarm = null;
@@ -87,6 +99,26 @@ final class Alarms {
 
     private Measured measuredOf(int streamId) {
         return byStream.computeIfAbsent(streamId, id -> new Measured(new WatermarkMoves(), new LinkedHashSet<>()));
+    }
+
+    /** It passes over the ids that are not this shard's. */
+    void useTable(FollowedTable followed) {
+        rosters.useTable(followed.table(), followed.alarmIds());
+        for (long id : followed.alarmIds()) {
+            StandingAlarm alarm = byId.get(id);
+            if (alarm != null && alarm.filter != null) {
+                alarm.filter.useTable(followed.name(), followed.table());
+                resetTimer(alarm);
+            }
+        }
+    }
+
+    void resetTimers() {
+        byId.values().forEach(this::resetTimer);
+    }
+
+    List<Long> holdingBack() {
+        return List.copyOf(holdingBack);
     }
 
     void moveWatermark(int streamId, long time, long watermark, long closedThrough) {
@@ -106,14 +138,29 @@ final class Alarms {
                 readers.add(query.alarm);
             }
         }
-        Readings readings = readers.get(0).readings;
+        OptionalInt stampColumn = readers.get(0).stampColumn;
+        if (stampColumn.isPresent() && results.rules.appliesToClose(end)) {
+            rows.sortByTime(stampColumn.getAsInt());
+        }
+        // Alarms that read the same columns have different blocks if they have more or fewer of them for a key.
+        while (!readers.isEmpty()) {
+            Readings readings = readers.get(0).readings;
+            takeRecords(readings, end, rows);
+            readers.removeIf(alarm -> alarm.readings.equals(readings));
+        }
+    }
+
+    private void takeRecords(Readings readings, long end, TickRows rows) {
         for (int row = 0; row < rows.count(); ) {
             for (readings.begin(end); row < rows.count() && !readings.isFull(); row++) {
                 readings.add(new ByteReader(rows.valuesOf(row)));
             }
-            readers.forEach(this::feed);
+            for (StandingAlarm alarm : readers) {
+                if (alarm.readings.equals(readings)) {
+                    feed(alarm);
+                }
+            }
         }
-        readers.clear();
     }
 
     /** Gives the alarm the rows of its oldest open window, unless that began before the alarm did. */
@@ -152,7 +199,7 @@ final class Alarms {
         }
         for (StandingAlarm alarm : toClose) {
             alarm.awaitsClose = false;
-            if (end <= alarm.query.endsAt && !give(alarm, end)) {
+            if (alarm.query.stopped || (end <= alarm.query.endsAt && !give(alarm, end))) {
                 remove(alarm.query);
                 onStop.accept(alarm.query);
             }
@@ -190,8 +237,11 @@ final class Alarms {
             Bytes state = in.getBytes();
             if (alarm != null) {
                 alarm.keys.read(new ByteReader(state));
-                resetTimer(alarm);
             }
+        }
+        for (StandingAlarm alarm : byId.values()) {
+            alarm.keys.resumeAt(time);
+            noteState(alarm);
         }
     }
 
@@ -218,9 +268,18 @@ final class Alarms {
             results.stop(alarm.query, end, WindowLimits.tooManyChanges());
         } else {
             results.addChanges(alarm.query, end, changes);
-            resetTimer(alarm);
+            noteState(alarm);
         }
         return !alarm.query.stopped;
+    }
+
+    private void noteState(StandingAlarm alarm) {
+        if (alarm.keys.heldBack() > 0) {
+            holdingBack.add(alarm.query.id);
+        } else {
+            holdingBack.remove(alarm.query.id);
+        }
+        resetTimer(alarm);
     }
 
     private void resetTimer(StandingAlarm alarm) {
@@ -236,7 +295,7 @@ final class Alarms {
 
     private AlarmMaker maker() {
         if (maker == null) {
-            maker = new AlarmMaker(outages);
+            maker = new AlarmMaker(new Surroundings(outages, results.gaps, results.rules, results.closeTimes));
         }
         return maker;
     }

@@ -4,6 +4,7 @@ import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.ResultBlock;
 import dev.millrace.engine.WindowNote;
 import dev.millrace.engine.alarm.Changes;
+import dev.millrace.engine.alarm.CloseTimes;
 import dev.millrace.engine.time.Gaps;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.records.wire.ByteWriter;
@@ -22,8 +23,9 @@ final class Results {
     final WindowLimits limits;
     final WorkMeter work = new WorkMeter();
     final TickRows tickRows = new TickRows();
-    final Alarms alarms = new Alarms(this);
     final Gaps gaps = new Gaps();
+    final CloseTimes closeTimes = new CloseTimes();
+    final Alarms alarms = new Alarms(this);
     private final Long2LongOpenHashMap faults = new Long2LongOpenHashMap();
     private final NavigableMap<Long, QueryStop> stops = new TreeMap<>();
     private final LongArrayList queryIds = new LongArrayList();
@@ -45,7 +47,7 @@ final class Results {
     void endWindow(StandingQuery query, int rowCount) {
         work.charge(query, rowCount);
         if (query.alarm != null) {
-            if (!hasGap(query)) {
+            if (rules.appliesToClose(query.nextEnd) || !hasGap(query)) {
                 alarms.takeWindow(query.alarm, rows.view().slice(windowStart(), rows.size() - windowStart()));
             }
             rows.truncate(windowStart());
@@ -63,6 +65,9 @@ final class Results {
 
     void addChanges(StandingQuery alarm, long end, Changes changes) {
         if (changes.count() > 0) {
+            if (changes.hasGap()) {
+                new WindowNote(alarm.grid.startOf(end), end, true).write(rows);
+            }
             rows.putRaw(changes.rows());
             addWindow(alarm, end, changes.count());
         }

@@ -1,15 +1,16 @@
 package dev.millrace.engine.window;
 
+import dev.millrace.engine.FollowedTable;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.RaisedNow;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.ResultBlock;
 import dev.millrace.engine.WindowShard;
+import dev.millrace.engine.alarm.CloseTimes;
 import dev.millrace.engine.sharing.FoldIdentity;
 import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.engine.sharing.PartialEntry;
-import dev.millrace.engine.table.Table;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.engine.time.WindowGrid;
@@ -63,6 +64,17 @@ public final class Shard implements WindowShard {
     @Override
     public void changeRulesAt(long time) {
         results.rules.setTime(time);
+        results.alarms.resetTimers();
+    }
+
+    /** For the owner of a shard on measured time to set. */
+    public CloseTimes closeTimes() {
+        return results.closeTimes;
+    }
+
+    @Override
+    public List<Long> holdingBack() {
+        return results.alarms.holdingBack();
     }
 
     @Override
@@ -85,7 +97,7 @@ public final class Shard implements WindowShard {
         Invariants.check(queries.put(query.id, query) == null, "a query is added once");
         fold.queries.add(query);
         if (whole instanceof QueryPlan.Alarm alarm) {
-            results.alarms.add(query, registered.streamId(), alarm);
+            results.alarms.add(query, registered, alarm);
         }
     }
 
@@ -129,8 +141,8 @@ public final class Shard implements WindowShard {
     public void markOpenWindows(int streamId, long time, long startsBefore) {}
 
     @Override
-    public void useTable(Table table, List<Long> alarmIds) {
-        results.alarms.rosters.useTable(table, alarmIds);
+    public void useTable(FollowedTable table) {
+        results.alarms.useTable(table);
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.List;
 
@@ -33,6 +34,23 @@ final class TickRows {
         }
         if (!rising) {
             Arrays.sort(places.elements(), 0, places.size());
+        }
+    }
+
+    /** Puts the rows in order of a TIMESTAMP column, and by offset only where that is the same. */
+    void sortByTime(int column) {
+        long[] times = new long[count()];
+        boolean rising = true;
+        for (int row = 0; row < times.length; row++) {
+            ByteReader in = new ByteReader(valuesOf(row));
+            for (int skipped = 0; skipped < column; skipped++) {
+                ResultValues.read(in);
+            }
+            times[row] = in.getByte() == ResultValues.INTEGER ? in.getSigned() : Long.MIN_VALUE;
+            rising &= row == 0 || times[row] >= times[row - 1];
+        }
+        if (!rising) {
+            LongArrays.quickSort(times, places.elements(), 0, times.length);
         }
     }
 

@@ -29,9 +29,16 @@ public final class WindowJson {
     }
 
     /** For what an alarm has raised. */
-    public static void startRaised(String query, long asOf, JsonGenerator out) throws IOException {
+    public static void startRaised(String query, long asOf, boolean gap, int heldBack, JsonGenerator out)
+            throws IOException {
         startObject(query, out);
         out.writeNumberField("as_of", asOf);
+        if (gap) {
+            out.writeBooleanField("gap", true);
+        }
+        if (heldBack > 0) {
+            out.writeNumberField("held_back", heldBack);
+        }
     }
 
     private static void startObject(String query, JsonGenerator out) throws IOException {

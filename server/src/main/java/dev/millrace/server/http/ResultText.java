@@ -75,7 +75,12 @@ final class ResultText implements LineStream.Source {
     }
 
     private void beginRaised(ResultLine.Raised raised, JsonGenerator out) throws IOException {
-        WindowJson.startRaised(raised.query().name().written(), raised.asOf(), out);
+        WindowJson.startRaised(
+                raised.query().name().written(),
+                raised.asOf(),
+                raised.keys().gap(),
+                raised.keys().heldBack(),
+                out);
         out.writeFieldName("raised");
         beginRows(raised.query(), raised.keys().rowCount(), raised.keys().rows(), out);
     }

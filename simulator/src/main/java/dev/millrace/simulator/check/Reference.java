@@ -27,8 +27,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The log as the clients came to know it, and a serial run over it. It shares no code with the engine. */
 public final class Reference {
-    /** The values are as {@link ResultValues} reads them, row after row. */
-    record Result(Life life, long end, int rowCount, List<@Nullable Object> values) {}
+    /**
+     * The values are as {@link ResultValues} reads them, row after row.
+     *
+     * @param restsOnGap it is an alarm's, and a change in it rests on a window with a gap
+     */
+    record Result(Life life, long end, int rowCount, List<@Nullable Object> values, boolean restsOnGap) {}
 
     private final History history;
     private final Map<StreamSpec, Map<Long, Logged>> logs = new HashMap<>();
@@ -102,7 +106,7 @@ public final class Reference {
             List<@Nullable Object> values = new ArrayList<>();
             output.forEach(values::addAll);
             if (!output.isEmpty()) {
-                windows.add(new Result(life, end, output.size(), values));
+                windows.add(new Result(life, end, output.size(), values, false));
             }
         });
         return windows;
@@ -115,13 +119,13 @@ public final class Reference {
                 end,
                 window == null
                         ? rows.stream()
-                                .map(row -> reading(row, alarm, row.units() > 0, row.id() % 3 == 0, row.id()))
+                                .map(row -> reading(row, alarm, row.units(), row.id() % 3 == 0, row.id()))
                                 .toList()
                         : groupsOf(rows, alarm.key()).stream()
                                 .map(group -> reading(
                                         group.get(0),
                                         alarm,
-                                        group.stream().mapToLong(Row::units).sum() > 0,
+                                        group.stream().mapToLong(Row::units).sum(),
                                         group.size() > 1,
                                         group.size()))
                                 .toList()));
@@ -129,9 +133,9 @@ public final class Reference {
         return window == null ? serial.overRecords(readings) : serial.overWindows(readings, window);
     }
 
-    private static SerialAlarm.Reading reading(
-            Row row, AlarmSpec alarm, boolean raises, boolean clears, long reported) {
-        return new SerialAlarm.Reading(rankOf(row, alarm.key()), keyOf(row, alarm.key()), raises, clears, reported);
+    private static SerialAlarm.Reading reading(Row row, AlarmSpec alarm, long units, boolean clears, long reported) {
+        return new SerialAlarm.Reading(
+                rankOf(row, alarm.key()), keyOf(row, alarm.key()), units > 0, clears, reported, Long.signum(units));
     }
 
     private static Collection<List<Row>> groupsOf(List<Row> rows, QuerySpec.Grouping grouping) {

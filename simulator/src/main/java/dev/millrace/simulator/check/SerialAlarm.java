@@ -2,6 +2,7 @@ package dev.millrace.simulator.check;
 
 import dev.millrace.simulator.history.AlarmSpec;
 import dev.millrace.simulator.history.History;
+import dev.millrace.simulator.history.JoinSpec;
 import dev.millrace.simulator.history.Life;
 import dev.millrace.simulator.history.QuerySpec;
 import dev.millrace.simulator.history.Row;
@@ -10,7 +11,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,13 +24,20 @@ final class SerialAlarm {
      * A record, or one group of a window.
      *
      * @param rank sorts as the key does
+     * @param sumSign of a window's {@code SUM(v)}
      */
-    record Reading(long rank, List<@Nullable Object> key, boolean raises, boolean clears, long reported) {}
+    record Reading(long rank, List<@Nullable Object> key, boolean raises, boolean clears, long reported, int sumSign) {
+        /** Only says that the key is there. */
+        Reading(long rank, List<@Nullable Object> key) {
+            this(rank, key, false, false, 0, 0);
+        }
+    }
 
     private static final class KeyState {
         final List<@Nullable Object> key;
         boolean raised;
         boolean timing;
+        boolean sawGap;
         long since;
         long elapsedMs;
         long reported;
@@ -39,25 +50,29 @@ final class SerialAlarm {
     private final Life life;
     private final AlarmSpec spec;
     private final History history;
+    private final boolean followsJoin;
     private final Map<Long, KeyState> keys = new TreeMap<>();
     private final List<Reference.Result> results = new ArrayList<>();
     private final List<List<@Nullable Object>> changes = new ArrayList<>();
+    private boolean changesSawGap;
 
     SerialAlarm(Life life, AlarmSpec spec, History history) {
         this.life = life;
         this.spec = spec;
         this.history = history;
+        followsJoin = spec.key() == QuerySpec.Grouping.BY_K
+                && !spec.expectsTable()
+                && life.spec().join() != JoinSpec.NONE;
     }
 
     /** The readings are by the end of their result, which is a millisecond after they were accepted. */
     List<Reference.Result> overRecords(NavigableMap<Long, List<Reading>> readings) {
         if (spec.silence() && spec.key() == QuerySpec.Grouping.NONE) {
-            take(new Reading(0, List.of(), false, false, 0), life.startsAt(), true);
+            take(new Reading(0, List.of()), life.startsAt(), true);
         }
         List<TableWrite> writes = history.tableWrites;
-        long lastInput = Math.max(
-                readings.isEmpty() ? 0 : readings.lastKey(),
-                writes.stream().mapToLong(TableWrite::since).max().orElse(0));
+        Set<Long> writeTimes = writes.stream().map(TableWrite::since).collect(Collectors.toSet());
+        long lastInput = Math.max(readings.isEmpty() ? 0 : readings.lastKey(), lastWrite());
         if (spec.expectsTable()) {
             LongStream.range(0, Row.KEYS).forEach(k -> followTable(k, life.startsAt(), writes));
         }
@@ -73,6 +88,9 @@ final class SerialAlarm {
                     followTable(writes.get(i).k(), now + 1, writes.subList(0, i + 1));
                 }
             }
+            if (writeTimes.contains(now + 1)) {
+                dropShutOut(now + 1, now);
+            }
             for (KeyState state : running ? timing() : List.<KeyState>of()) {
                 if (state.since <= now) {
                     changeIfDue(state, now);
@@ -84,21 +102,75 @@ final class SerialAlarm {
         return results;
     }
 
+    /** An empty window can neither raise nor clear this rule: its SUM is NULL, and its COUNT is not over 1. */
     List<Reference.Result> overWindows(NavigableMap<Long, List<Reading>> readings, QuerySpec.Window window) {
-        long last = readings.isEmpty() ? 0 : readings.lastKey();
-        for (long end = readings.isEmpty() ? 1 : readings.firstKey(); end <= last; end += window.slideMs()) {
+        long last = Math.min(
+                life.endsAt(), Math.max(readings.isEmpty() ? 0 : readings.lastKey(), lastWrite() + window.slideMs()));
+        for (long end = readings.isEmpty() ? last + 1 : readings.firstKey(); end <= last; end += window.slideMs()) {
             long start = end - window.sizeMs();
-            boolean whole = start >= life.startsAt() && !history.hasGapIn(start, end);
+            boolean gap = history.hasGapIn(start, end);
+            boolean surplus = history.hasGapIn(start, start);
             List<KeyState> missed = new ArrayList<>(keys.values());
-            for (Reading reading : whole ? readings.getOrDefault(end, List.of()) : List.<Reading>of()) {
-                missed.remove(keys.get(reading.rank()));
-                take(reading, end, true);
+            for (Reading reading :
+                    start >= life.startsAt() ? readings.getOrDefault(end, List.of()) : List.<Reading>of()) {
+                KeyState state = keys.get(reading.rank());
+                if (!isShutOut(reading.rank(), end) && !(gap && couldBeTheGap(reading, state, surplus))) {
+                    missed.remove(state);
+                    takeWindow(reading, end, gap, window.slideMs());
+                }
             }
-            missed.forEach(state -> state.timing = false);
-            timing().forEach(state -> state.elapsedMs += window.slideMs());
+            for (KeyState state : missed) {
+                state.timing &= gap;
+                state.sawGap |= gap;
+            }
+            dropShutOut(end, end);
             endResult(end);
         }
         return results;
+    }
+
+    private void takeWindow(Reading reading, long end, boolean gap, long slideMs) {
+        KeyState state = keys.computeIfAbsent(reading.rank(), rank -> new KeyState(reading.key()));
+        state.sawGap = gap || (state.timing && state.sawGap);
+        take(reading, end, true);
+        state.elapsedMs += slideMs;
+    }
+
+    /**
+     * Worked out for this rule. More rows leave a sum's sign alone, make a sum of 0 positive, and make any count over 1.
+     * Fewer make both 0, which neither raises nor clears.
+     */
+    private static boolean couldBeTheGap(Reading reading, @Nullable KeyState state, boolean surplus) {
+        boolean raised = state != null && state.raised;
+        boolean verdict = raised ? !reading.raises() && reading.clears() : reading.raises();
+        boolean withMoreRows = raised ? reading.sumSign() < 0 : reading.sumSign() >= 0;
+        return verdict != withMoreRows || (surplus && verdict);
+    }
+
+    private long lastWrite() {
+        return history.tableWrites.stream().mapToLong(TableWrite::since).max().orElse(0);
+    }
+
+    private boolean isShutOut(long k, long time) {
+        return followsJoin && !life.spec().join().keeps(k, time, history.tableWrites);
+    }
+
+    /** Forgets the keys whose records the join would not keep from this time on. */
+    private void dropShutOut(long time, long at) {
+        for (long k : List.copyOf(keys.keySet())) {
+            if (isShutOut(k, time)) {
+                KeyState state = Objects.requireNonNull(keys.remove(k));
+                if (state.raised) {
+                    List<@Nullable Object> row =
+                            new ArrayList<>(List.of(k, "cleared", at, spec.silence() ? state.since : at));
+                    if (!spec.silence()) {
+                        row.add(null);
+                    }
+                    row.add("a table change took the key out of the alarm's filter");
+                    changes.add(row);
+                }
+            }
+        }
     }
 
     private void followTable(long k, long since, List<TableWrite> writes) {
@@ -106,7 +178,7 @@ final class SerialAlarm {
         KeyState state = keys.get(k);
         if (feeder != null && feeder != 1) {
             if (state == null) {
-                take(new Reading(k, List.of(k), false, false, 0), since, true);
+                take(new Reading(k, List.of(k)), since, true);
             }
         } else if (state != null) {
             keys.remove(k);
@@ -166,6 +238,10 @@ final class SerialAlarm {
         if (!spec.silence()) {
             row.add(state.reported);
         }
+        if (followsJoin) {
+            row.add(null);
+        }
+        changesSawGap |= state.sawGap;
         changes.add(row);
     }
 
@@ -173,7 +249,8 @@ final class SerialAlarm {
         if (!changes.isEmpty()) {
             List<@Nullable Object> values = new ArrayList<>();
             changes.forEach(values::addAll);
-            results.add(new Reference.Result(life, end, changes.size(), values));
+            results.add(new Reference.Result(life, end, changes.size(), values, changesSawGap));
+            changesSawGap = false;
             changes.clear();
         }
     }

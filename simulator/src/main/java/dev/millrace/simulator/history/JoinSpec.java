@@ -23,7 +23,11 @@ public enum JoinSpec {
     }
 
     public boolean keeps(Logged record, List<TableWrite> writes) {
-        Long feeder = TableWrite.feederAt(record.acceptedAt(), record.row().k(), writes);
+        return keeps(record.row().k(), record.acceptedAt(), writes);
+    }
+
+    public boolean keeps(long k, long time, List<TableWrite> writes) {
+        Long feeder = TableWrite.feederAt(time, k, writes);
         boolean isOne = feeder != null && feeder == 1;
         return switch (this) {
             case NONE -> true;

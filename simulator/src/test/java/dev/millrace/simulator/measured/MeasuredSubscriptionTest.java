@@ -149,10 +149,11 @@ final class MeasuredSubscriptionTest {
                 .containsExactly(HISTORY + 2_000);
         assertThat(Desk.only(ResultLine.Window.class, lines))
                 .map(ResultLine.Window::end)
-                .containsExactly(HISTORY + 5_000);
+                .as("the first empty window clears it")
+                .containsExactly(HISTORY + 3_000);
         assertThat(Desk.only(ResultLine.Window.class, desk.follow(new Cursor("a", 0L))))
                 .map(ResultLine.Window::end)
-                .containsExactly(HISTORY + 2_000, HISTORY + 5_000);
+                .containsExactly(HISTORY + 2_000, HISTORY + 3_000);
     }
 
     @Test

@@ -10,19 +10,23 @@ public final class Notices {
             "a window with no records gives no row, so this test for a low COUNT never"
                     + " fires for a key that has gone silent; for that, use CREATE ALARM ... RAISE WHEN SILENT FOR ...";
 
+    private static final String UNHEARD_KEYS = "this test for a low COUNT covers a key only from its first record;"
+            + " for keys that may never report, use RAISE WHEN SILENT FOR ... EXPECTING";
+
     private Notices() {}
 
     public static @Nullable String about(QueryPlan plan) {
         if (!(plan.source() instanceof QueryPlan.Windowed windows)) {
             return null;
         }
-        boolean trapped = (plan instanceof QueryPlan.Alarm alarm && alarm.rule() instanceof AlarmRule.OnCondition rule)
-                ? wantsNone(
-                        rule.raise().condition(),
-                        true,
-                        input -> isCount(windows.outputs().get(input.index()), windows))
-                : wantsNone(windows.having(), true, input -> isCount(input, windows));
-        return trapped ? EMPTY_WINDOWS : null;
+        if (plan instanceof QueryPlan.Alarm alarm && alarm.rule() instanceof AlarmRule.OnCondition rule) {
+            boolean low = wantsNone(
+                    rule.raise().condition(),
+                    true,
+                    input -> isCount(windows.outputs().get(input.index()), windows));
+            return low && (rule.keyCount() > 0 || windows.timing().watermark() != null) ? UNHEARD_KEYS : null;
+        }
+        return wantsNone(windows.having(), true, input -> isCount(input, windows)) ? EMPTY_WINDOWS : null;
     }
 
     /** Whether the condition needs a comparison of a count with a constant to come out as it would for a count of 0. */

@@ -60,6 +60,9 @@ public sealed interface QueryPlan permits QueryPlan.Windowed, QueryPlan.Alert, Q
 
     /** A rule over the rows of another query. The filter and outputs are that query's, and only the rule's changes are results. */
     record Alarm(QueryPlan source, AlarmRule rule) implements QueryPlan {
+        /** See {@link #givesReasons}. */
+        public static final Expr REASON = new Expr.NullLiteral(ColumnType.VARCHAR);
+
         @Override
         public Expr filter() {
             return source.filter();
@@ -70,13 +73,25 @@ public sealed interface QueryPlan permits QueryPlan.Windowed, QueryPlan.Alert, Q
             return source.outputs();
         }
 
-        /** The key, whether it was raised or cleared, when, since when, and what the rule reports. */
+        /**
+         * Whether its rows end with the reason for a change that a table made. Those of release 0.1.0 do not, and a plan's form is
+         * fixed, so this is told by a last output that the rule does not read.
+         */
+        public boolean givesReasons() {
+            return outputs().size() > rule.keyCount()
+                    && outputs().get(outputs().size() - 1).equals(REASON);
+        }
+
+        /** The key, whether it was raised or cleared, when, since when, what the rule reports, and perhaps a reason. */
         @Override
         public List<ColumnType> resultTypes() {
             List<ColumnType> types = new ArrayList<>(source.resultTypes().subList(0, rule.keyCount()));
             types.addAll(List.of(ColumnType.VARCHAR, ColumnType.TIMESTAMP, ColumnType.TIMESTAMP));
             if (rule instanceof AlarmRule.OnCondition conditions) {
                 conditions.report().forEach(reported -> types.add(reported.type()));
+            }
+            if (givesReasons()) {
+                types.add(REASON.type());
             }
             return types;
         }

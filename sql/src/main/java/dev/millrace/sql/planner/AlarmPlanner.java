@@ -8,6 +8,7 @@ import dev.millrace.records.Watermark;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.AlarmRule;
 import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.KeyCondition;
 import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.RowScope;
@@ -74,6 +75,14 @@ final class AlarmPlanner {
         CHANGE_COLUMNS.forEach(names::addReserved);
         Expr filter = from.bindFilter(alarm.where, alarm.start);
         AlarmRule rule = alarm.silence != null ? planSilence() : planConditions();
+        if (KeyCondition.of(planOf(filter, rule)) != null) {
+            reading.add(QueryPlan.Alarm.REASON);
+            addName(names.unused("reason"), alarm.start);
+        }
+        return planOf(filter, rule);
+    }
+
+    private QueryPlan.Alarm planOf(Expr filter, AlarmRule rule) {
         return new QueryPlan.Alarm(
                 windowed
                         ? from.windowed(

@@ -35,6 +35,11 @@ final class DistinctNames {
         }
     }
 
+    /** The word, with as many underscores in front as make it a free name. */
+    Name unused(String word) {
+        return keys.contains(word) || spellings.contains(word) ? unused("_" + word) : new Name(word, false);
+    }
+
     List<String> spellings() {
         return List.copyOf(spellings);
     }

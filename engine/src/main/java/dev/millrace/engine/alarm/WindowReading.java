@@ -1,0 +1,145 @@
+package dev.millrace.engine.alarm;
+
+import dev.millrace.engine.sharing.Exprs;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.ColumnVector;
+import dev.millrace.records.ResultValues;
+import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.sql.plan.Aggregate;
+import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.QueryPlan;
+import dev.millrace.sql.plan.TableLookup;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** What each column of a window's reading is: so what it holds with no rows, and how a gap could have bent it. */
+final class WindowReading {
+    enum Part {
+        KEY,
+        START,
+        END,
+        COUNT,
+        SUM,
+        MAX,
+        MIN,
+        /** A mean, a percentile and the like. With rows missing it is a smaller sample, but leans no way. */
+        OTHER
+    }
+
+    /** A way in which the rows that a window should have had may differ from those that it has. */
+    private enum Bend {
+        MORE_ROWS,
+        WIDER_VALUES,
+        FEWER_ROWS
+    }
+
+    /** Past any threshold, yet with room for the rule's arithmetic. */
+    private static final long MANY_TIMES = 1L << 24;
+
+    private static final long FAR = 1L << 44;
+
+    private final List<Part> parts;
+    private final int keyCount;
+
+    WindowReading(QueryPlan.Windowed windows, int keyCount) {
+        this.keyCount = keyCount;
+        parts = IntStream.range(0, windows.outputs().size())
+                .mapToObj(
+                        i -> i < keyCount ? Part.KEY : partOf(windows.outputs().get(i), windows))
+                .toList();
+    }
+
+    boolean reads(Expr condition, Part part) {
+        return Exprs.hasLeaf(condition, leaf -> leaf instanceof Expr.Input input && parts.get(input.index()) == part);
+    }
+
+    /** Writes what follows the key in the reading of a window with no rows. */
+    void writeEmpty(long start, long end, ByteWriter out) {
+        for (Part part : parts.subList(keyCount, parts.size())) {
+            switch (part) {
+                case START -> out.putByte(ResultValues.INTEGER).putSigned(start);
+                case END -> out.putByte(ResultValues.INTEGER).putSigned(end);
+                case COUNT -> out.putByte(ResultValues.INTEGER).putSigned(0);
+                default -> out.putByte(ResultValues.NULL);
+            }
+        }
+    }
+
+    /**
+     * Whether a gap could explain a verdict on this row. It tries the verdict on the furthest that the gap could have bent the
+     * values, which needs no knowledge of the condition's form. Counts and sums are bent alike, so their ratios stand.
+     *
+     * @param surplus the window may also have rows that were sent before it began
+     */
+    boolean gapCouldExplain(Readings readings, int row, boolean surplus, BooleanSupplier verdict) {
+        boolean found = verdict.getAsBoolean();
+        for (Bend bend : Bend.values()) {
+            if ((surplus || bend != Bend.FEWER_ROWS) && whenBent(bend, readings, row, keyCount, verdict) != found) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Bends the columns from this one on, takes the verdict, and puts them back. */
+    private boolean whenBent(Bend bend, Readings readings, int row, int column, BooleanSupplier verdict) {
+        if (column == parts.size()) {
+            return verdict.getAsBoolean();
+        }
+        ColumnVector values = readings.batch.column(column);
+        if (values.type == ColumnType.DOUBLE) {
+            double real = values.doubles[row];
+            values.doubles[row] = bent(real, parts.get(column), bend);
+            boolean found = whenBent(bend, readings, row, column + 1, verdict);
+            values.doubles[row] = real;
+            return found;
+        }
+        if (values.type == ColumnType.VARCHAR) {
+            return whenBent(bend, readings, row, column + 1, verdict);
+        }
+        long real = values.longs[row];
+        double bent = bent((double) real, parts.get(column), bend);
+        if (bent != (double) real) {
+            values.longs[row] = values.type == ColumnType.BOOLEAN ? (bent > 0 ? 1 : 0) : (long) bent;
+        }
+        boolean found = whenBent(bend, readings, row, column + 1, verdict);
+        values.longs[row] = real;
+        return found;
+    }
+
+    /** More rows take a sum further from zero, as they do where its values have one sign. */
+    private static double bent(double value, Part part, Bend bend) {
+        if (part == Part.COUNT || part == Part.SUM) {
+            return switch (bend) {
+                case MORE_ROWS -> (value == 0 ? 1 : value) * MANY_TIMES;
+                case FEWER_ROWS -> 0;
+                case WIDER_VALUES -> value;
+            };
+        }
+        if (bend == Bend.WIDER_VALUES && (part == Part.MAX || part == Part.MIN)) {
+            return value + (part == Part.MAX ? 1 : -1) * (Math.abs(value) + FAR);
+        }
+        return value;
+    }
+
+    private static Part partOf(Expr output, QueryPlan.Windowed windows) {
+        if (!(output instanceof Expr.Input input)) {
+            return Part.OTHER;
+        }
+        if (input.index() < 2) {
+            return input.index() == 0 ? Part.START : Part.END;
+        }
+        Aggregate aggregate =
+                windows.aggregates().get(input.index() - 2 - windows.keys().size());
+        // MAX(f.rating) is how a rule reads a table's value, which more rows would only repeat.
+        boolean joined = TableLookup.of(aggregate.argument()) != null;
+        return switch (aggregate.kind()) {
+            case COUNT, COUNT_DISTINCT -> Part.COUNT;
+            case SUM -> Part.SUM;
+            case MAX -> joined ? Part.OTHER : Part.MAX;
+            case MIN -> joined ? Part.OTHER : Part.MIN;
+            default -> Part.OTHER;
+        };
+    }
+}

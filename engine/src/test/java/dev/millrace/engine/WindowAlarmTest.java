@@ -1,0 +1,136 @@
+package dev.millrace.engine;
+
+import static dev.millrace.engine.AlarmRig.START;
+import static dev.millrace.engine.AlarmRig.row;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.engine.window.WindowLimits;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What an alarm makes of windows that have a gap, or no rows. */
+class WindowAlarmTest {
+    private static final String COLUMNS = "k INT, v DOUBLE";
+    private static final String SECONDS = "ON TUMBLE(s, accepted_at, INTERVAL '1' SECOND) ";
+    private static final String TENS = "ON TUMBLE(s, accepted_at, INTERVAL '10' SECOND) PER k RAISE WHEN ";
+
+    /** The key's values are 20 and 40. One gap lies within the window, and the other reaches into it from before. */
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            MAX(v) > 30                      => true  => true
+            MIN(v) < 30                      => true  => true
+            AVG(v) > 25                      => true  => true
+            AVG(v) < 35                      => true  => true
+            MAX(v) - MIN(v) > 10             => true  => true
+            SUM(v) < 80 OR MAX(v) > 30       => true  => true
+            SUM(v) > 50                      => true  => false
+            SUM(-v) < -50                    => true  => false
+            COUNT(*) >= 2                    => true  => false
+            SUM(v) / COUNT(*) < 35           => true  => false
+            SUM(v) < 80                      => false => false
+            NOT SUM(v) >= 80                 => false => false
+            COUNT(*) BETWEEN 1 AND 5         => false => false
+            MAX(v) < 50                      => false => false
+            MIN(v) > 10                      => false => false
+            SUM(v) < 80 AND MAX(v) > 30      => false => false
+            """)
+    void aWindowWithAGapIsJudgedUnlessTheGapCouldExplainTheVerdict(
+            String condition, boolean within, boolean fromBefore) {
+        for (long gapFrom : new long[] {10_500, 9000}) {
+            boolean raises = gapFrom > 10_000 ? within : fromBefore;
+            AlarmRig rig = new AlarmRig(COLUMNS, TENS + condition)
+                    .gap(gapFrom, 12_000)
+                    .send(15_000, row(1, 20.0), row(1, 40.0))
+                    .restartAt(20_000);
+            assertThat(rig.changesBy(20_000)).hasSize(raises ? 1 : 0);
+            assertThat(rig.marked()).hasSize(raises ? 1 : 0);
+            assertThat(rig.shard().raised(0).gap()).isEqualTo(raises);
+            assertThat(rig.shard().raised(0).heldBack()).isEqualTo(raises ? 0 : 1);
+            assertThat(rig.shard().holdingBack()).hasSize(raises ? 0 : 1);
+            assertThat(rig.advanceTo(30_000).shard().holdingBack()).isEmpty();
+        }
+    }
+
+    @Test
+    void aGapNeitherClearsNorBreaksAHoldAndDoesNotCountTowardsIt() {
+        AlarmRig rig = new AlarmRig(COLUMNS, SECONDS + "PER k RAISE WHEN SUM(v) > 5 FOR 2 SECONDS")
+                .send(0, row(1, 9.0))
+                .send(1000, row(1, 1.0))
+                .gap(1100, 60_000)
+                .restartAt(30_000)
+                .send(60_000, row(1, 8.0))
+                .send(61_000, row(1, 7.0))
+                .send(62_000, row(1, 1.0))
+                .gap(62_100, 64_000)
+                .send(64_000, row(1, 2.0));
+        assertThat(rig.changesBy(90_000)).containsExactly("1 raised 62000 1000 7.0", "1 cleared 65000 65000 2.0");
+        assertThat(rig.marked()).containsExactly(62_000L);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            COUNT(*) >= 1                                       => 2000
+            COUNT(v) >= 1 CLEAR WHEN COUNT(v) = 0 FOR 3 SECONDS => 5000
+            COUNT(DISTINCT v) > 0 AND MAX(v) > 0                => 2000
+            COUNT(*) > 5 OR MAX(v) > 0                          =>
+            SUM(v) > 0                                          =>
+            COALESCE(SUM(v), 0) > 0                             =>
+            """)
+    void anEmptyWindowIsACountOfZeroAndNothingElse(String rule, Long clearedAt) {
+        AlarmRig rig = new AlarmRig(COLUMNS, SECONDS + "PER k RAISE WHEN " + rule).send(0, row(1, 1.0));
+        for (long time = 1000; time <= 9000; time += 4000) {
+            rig.restartAt(time);
+        }
+        assertThat(rig.changesBy(9000)).hasSize(clearedAt == null ? 1 : 2);
+        assertThat(rig.changesBy(9000))
+                .last()
+                .asString()
+                .startsWith(clearedAt == null ? "1 raised" : "1 cleared " + clearedAt);
+        assertThat(rig.advanceTo(10_000).shard().nextWindowEnd()).isEqualTo(Long.MAX_VALUE);
+    }
+
+    @Test
+    void anEmptyWindowWithAGapIsNoCount() {
+        AlarmRig rig = new AlarmRig(COLUMNS, SECONDS + "PER k RAISE WHEN COUNT(*) > 0")
+                .send(0, row(1, 1.0))
+                .gap(1500, 4200);
+        assertThat(rig.advanceTo(5000).shard().holdingBack()).containsExactly(0L);
+        assertThat(rig.changesBy(9000)).containsExactly("1 raised 1000 1000 1", "1 cleared 6000 6000 0");
+    }
+
+    @Test
+    void aLowCountIsRaisedByAnEmptyWindow() {
+        AlarmRig keyed = new AlarmRig(COLUMNS, SECONDS + "PER k RAISE WHEN COUNT(*) < 1")
+                .send(0, row(1, 1.0))
+                .restartAt(1000)
+                .send(7000, row(1, 1.0));
+        assertThat(keyed.changesBy(8000)).containsExactly("1 raised 2000 2000 0", "1 cleared 8000 8000 1");
+        AlarmRig whole = new AlarmRig(COLUMNS, SECONDS + "RAISE WHEN COUNT(*) < 1", 500, WindowLimits.DEFAULT);
+        assertThat(whole.changesBy(9000)).containsExactly("raised 2000 2000 0");
+    }
+
+    @Test
+    void theOldRulesHoldUntilTheyChangeAndAStuckKeyThenClears() {
+        AlarmRig rig = new AlarmRig(COLUMNS, SECONDS + "PER k RAISE WHEN COUNT(*) > 0")
+                .rulesChangeAt(8500)
+                .send(0, row(1, 1.0))
+                .send(3000, row(2, 1.0))
+                .gap(3100, 5000)
+                .restartAt(7000);
+        assertThat(rig.changesBy(20_000)).containsExactly("1 raised 1000 1000 1", "1 cleared 9000 9000 0");
+    }
+
+    @Test
+    void soTheyDoWhereTheWatermarkFollowsTheData() {
+        AlarmRig rig = new AlarmRig(
+                        "ts TIMESTAMP, k INT, WATERMARK FOR ts AS ts - INTERVAL '1' SECOND",
+                        "ON TUMBLE(s, ts, INTERVAL '1' SECOND) PER k RAISE WHEN COUNT(*) > 0")
+                .rulesChangeAt(51_000)
+                .send(50_000, row(START, 1))
+                .moveWatermark(50_200, 4000)
+                .restartAt(50_400)
+                .moveWatermark(52_000, 9000);
+        assertThat(rig.changesBy(53_000)).containsExactly("1 raised 1000 1000 1", "1 cleared 5000 5000 0");
+    }
+}
