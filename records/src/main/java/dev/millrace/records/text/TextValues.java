@@ -10,8 +10,8 @@ import java.util.regex.Pattern;
 
 /** Reads numbers and booleans from text. Errors name the value and the cause, and the caller adds the place. */
 public final class TextValues {
-    /** Any number of this many digits fits a long. */
-    private static final int SAFE_DIGITS = 18;
+    /** A stamp in nanoseconds has this many. They fit in 64 bits with no sign, so an overflow shows as a negative sum. */
+    private static final int SAFE_DIGITS = 19;
 
     /** Spreadsheets and data frames write 17 as 17.0. Three zeros are left out, since 17.000 may mean thousands. */
     private static final Pattern WHOLE_NUMBER = Pattern.compile("[+-]?[0-9]+(\\.00?)?");
@@ -38,6 +38,9 @@ public final class TextValues {
                 return parseUnusualLong(new String(text, offset, length));
             }
             value = 10 * value + (text[i] - '0');
+        }
+        if (value < 0) {
+            return parseUnusualLong(new String(text, offset, length));
         }
         return negative ? -value : value;
     }
