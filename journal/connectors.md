@@ -61,7 +61,7 @@ own, and the killed broker starts again once the controller has missed it.
 | A cache on each node | A load balancer sends the retry elsewhere |
 | **The sequencer keeps the newest 250,000 fingerprints** | Memory on the voters: 2^19 slots of 24 bytes, or 12.6 MB, when full |
 
-A fingerprint is 128 bits of SHA-256. With 64, a thousand bodies a second would lose one to a collision about once in 2,300 years, and nothing would show it.
+That was release 0.1.0, and [points-count-once.md](points-count-once.md) tells why each point now has one. A fingerprint was 128 bits of SHA-256. With 64, a thousand bodies a second would lose one to a collision about once in 2,300 years, and nothing would show it.
 
 InfluxDB's Java client could not read our error document, and threw with a null message. It shows `X-Influxdb-Error`, so refusals now carry that. A string field may hold a line break,
 so a quote that is never closed could swallow its neighbours. The scanner gives up only the first line and reads the rest again, and bounds how much it reads again.
