@@ -46,6 +46,8 @@ do not wait.
 
 One guess was wrong: that any fetched message shows a partition to be awake. With 60 partitions and two copies that took over from each other, each fetched the same last messages again and
 waited anew, and 1,003 of 400,000 rows were still unwritten a minute after the last was sent. Only a message that is new to a copy counts now.
+That run, with a copy killed ten times while the rows were sent, then gave every row once, in order and on time, in three runs of three. But two copies still hold each other up:
+the last row went in 32 s after it was sent, and once no row was written for 15 s.
 
 ## Losses
 

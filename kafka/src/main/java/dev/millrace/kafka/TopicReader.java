@@ -117,15 +117,18 @@ final class TopicReader {
     }
 
     private void followUntilPartitionsAreAdded(boolean showsProgress) {
+        boolean moved = false;
         while (true) {
-            ConsumerRecords<byte[], byte[]> polled = poll();
+            // The partition that has just run dry may be idle already.
+            ConsumerRecords<byte[], byte[]> polled = poll(moved ? Duration.ZERO : POLL);
             boolean hasWork = !polled.nextOffsets().isEmpty() || feeds.stream().anyMatch(PartitionFeed::isWaiting);
             boolean isDue = System.nanoTime() - recheckedAtNanos > RECHECK_NANOS;
             // Only now is it known that the messages are this topic's, and that no new partition has earlier ones.
             if ((hasWork || isDue) && topic.partitionCount() > feeds.size()) {
                 return;
             }
-            if (!hasWork || write(polled) || merge.awaited() == null) {
+            moved = hasWork && write(polled);
+            if (!hasWork || moved || merge.awaited() == null) {
                 unhinderedAtNanos = System.nanoTime();
             }
             if (isDue) {
@@ -136,14 +139,14 @@ final class TopicReader {
     }
 
     /** A partition is fetched only when none of its messages wait, which bounds the memory that it takes. */
-    private ConsumerRecords<byte[], byte[]> poll() {
+    private ConsumerRecords<byte[], byte[]> poll(Duration wait) {
         Map<Boolean, List<TopicPartition>> byWaiting = feeds.stream()
                 .collect(Collectors.partitioningBy(
                         PartitionFeed::isWaiting, Collectors.mapping(feed -> feed.partition, Collectors.toList())));
         consumer.pause(byWaiting.get(true));
         consumer.resume(byWaiting.get(false));
         try {
-            return consumer.poll(POLL);
+            return consumer.poll(wait);
         } catch (OffsetOutOfRangeException gone) {
             topic.partitionCount();
             writer.jumpTo(Map.of()); // It fails if another copy has read on.
