@@ -13,6 +13,7 @@ const COLUMNS = [{ title: "Alarm" }, { title: "Key" }, { title: "Raised", number
 export function drawAlarms(parent, alarms, { most, brief }) {
   const entries = alarms.raised.newest(most);
   const stopped = [...alarms.raised.stopped].slice(0, MOST_STOPPED);
+  const lost = [...alarms.raised.lost].slice(0, MOST_STOPPED);
   const columns = brief ? COLUMNS : [...COLUMNS, { title: "Since", number: true }, { title: "Report" }];
   const rows = entries.map((entry) => cellsOf(entry).slice(0, columns.length));
   render(
@@ -22,6 +23,7 @@ export function drawAlarms(parent, alarms, { most, brief }) {
       {},
       alarms.doubt && html("p", { class: "notice" }, `STALE: ${alarms.doubt}`),
       stopped.map(([name, why]) => html("p", { class: "notice" }, `${name} has stopped: ${why}`)),
+      lost.map((name) => html("p", { class: "notice" }, `${name} may have missed a change: records were lost.`)),
     ),
     html(
       "div",

@@ -20,6 +20,8 @@ export class LiveResults {
   through = null;
   /** Why no more will come, if so. */
   ending = null;
+  /** The stretch over which results may be missing because records were lost, if any. */
+  lost = null;
   #name;
   #feed;
   #after = null;
@@ -59,6 +61,9 @@ export class LiveResults {
   take(line) {
     if (line.rows && line.window_end > this.resultsAfter) {
       this.#keep(line);
+    } else if (line.lost) {
+      this.lost = { from: Math.min(this.lost?.from ?? Infinity, line.lost.from), to: line.lost.to };
+      this.#after = line.lost.to;
     } else if (line.progress !== undefined) {
       this.#advance(line.progress);
     } else if (line.ends_at > this.#began) {

@@ -115,6 +115,10 @@ export class QueryPanel {
     if (this.#live?.doubt) {
       return ["notice", `STALE: ${this.#live.doubt}`];
     }
+    if (this.#live?.lost) {
+      const { from, to } = this.#live.lost;
+      return ["warn", `Live. Records were LOST, so results from ${instant(from)} to ${instant(to)} may be missing.`];
+    }
     return !this.#live || this.#live.isCatchingUp ? ["muted", "Loading recent results"] : ["good", "Live"];
   }
 

@@ -15,6 +15,8 @@ export class Raised {
   count = 0;
   /** The message of each alarm that has stopped, by name. */
   stopped = new Map();
+  /** The alarms that may have missed a change since this was read, because records were lost. */
+  lost = new Set();
   #counts = new Map();
   #entries = new Map();
 
@@ -24,6 +26,8 @@ export class Raised {
       line.raised.forEach((row) => this.#change(line.query, row, line.gap));
     } else if (line.rows) {
       line.rows.forEach((row) => this.#change(line.query, row, line.gap));
+    } else if (line.lost) {
+      this.lost.add(line.query);
     } else if (line.error) {
       this.#forget(line.query);
       this.stopped.set(line.query, line.error.message);
@@ -55,6 +59,7 @@ export class Raised {
     this.count -= this.#counts.get(alarm) ?? 0;
     this.#counts.delete(alarm);
     this.stopped.delete(alarm);
+    this.lost.delete(alarm);
     this.#entries = new Map([...this.#entries].filter(([, entry]) => entry.alarm !== alarm));
   }
 

@@ -2,6 +2,7 @@ package dev.millrace.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
 import dev.millrace.cli.CommandsTest.Outcome;
 import dev.millrace.cli.local.LocalCluster;
 import dev.millrace.cli.local.LocalNode;
@@ -11,6 +12,8 @@ import dev.millrace.records.EncodedRows;
 import dev.millrace.records.text.RejectedRows;
 import dev.millrace.records.wire.Bytes;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -376,6 +379,50 @@ class KafkaTest {
         connector("in", "meters", "--topic=meters", "--skip-lost");
         await(() -> Logs.sizeOf(client, "meters_rejected") > 0);
         assertThat(Logs.column(client, "meters_rejected", "content")).containsExactly("meter three");
+    }
+
+    @Test
+    void aLossGoesToATopicOfItsOwn() throws Exception {
+        String loss = "{\"query\":\"q\",\"lost\":{\"from\":7,\"to\":8}}";
+        String window = "{\"query\":\"q\",\"window_start\":8,\"window_end\":9,\"rows\":[{\"id\":1}]}";
+        byte[] lines = String.join("\n", "{\"progress\":0}", loss, window, "{\"query\":\"q\",\"ends_at\":10}\n")
+                .getBytes(StandardCharsets.UTF_8);
+        // A real loss would cost the other tests their records.
+        HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        node.createContext("/v1/subscribe", exchange -> {
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write(lines);
+            exchange.close();
+        });
+        node.start();
+        try {
+            String url = "http://127.0.0.1:" + node.getAddress().getPort();
+            assertThat(CommandsTest.run(
+                                    "kafka",
+                                    "out",
+                                    "q",
+                                    "--topic=holed",
+                                    "--from-start",
+                                    "--url=" + url,
+                                    "--brokers=" + broker.address)
+                            .code())
+                    .isZero();
+        } finally {
+            node.stop(0);
+        }
+        assertThat(firstMessageOf("holed.millrace-losses")).isEqualTo(loss);
+        assertThat(firstMessageOf("holed")).contains("\"row\":{\"id\":1}");
+    }
+
+    private String firstMessageOf(String topic) {
+        List<String> values = new ArrayList<>();
+        try (KafkaConsumer<String, String> consumer = broker.consumer(topic)) {
+            await(() -> {
+                consumer.poll(Duration.ofMillis(50)).forEach(message -> values.add(message.value()));
+                return !values.isEmpty();
+            });
+        }
+        return values.get(0);
     }
 
     @Test

@@ -25,6 +25,7 @@ final class ResultLine {
     long progress = ABSENT;
     long logProgress = ABSENT;
     Map<String, Object> after = Map.of();
+    Map<String, Object> lost = Map.of();
     long endsAt = ABSENT;
     boolean partial;
     boolean gap;
@@ -47,6 +48,7 @@ final class ResultLine {
                 case "progress" -> line.progress = parser.getLongValue();
                 case "log_progress" -> line.logProgress = parser.getLongValue();
                 case "after" -> line.after = Json.readObject(parser);
+                case "lost" -> line.lost = Json.readObject(parser);
                 case "ends_at" -> line.endsAt = parser.getLongValue();
                 case "error" ->
                     line.error = Refusal.of(

@@ -100,6 +100,9 @@ final class ResultReader implements LineFeed.Reader {
             positions.onWindowHandled(index, line.windowEnd);
             return true;
         }
+        if (!line.lost.isEmpty()) {
+            return onLoss(index, Json.field(line.lost, "from", Long.class), Json.field(line.lost, "to", Long.class));
+        }
         if ((line.error == null && line.endsAt == ResultLine.ABSENT) || !positions.end(index)) {
             return false;
         }
@@ -111,6 +114,16 @@ final class ResultReader implements LineFeed.Reader {
         if (positions.allEnded()) {
             feed.done().complete(null);
         }
+        return true;
+    }
+
+    private boolean onLoss(int index, long from, long to) {
+        if (!positions.isNew(index, to)) {
+            return false;
+        }
+        markLive();
+        listener.onLoss(positions.name(index), from, to);
+        positions.onWindowHandled(index, to);
         return true;
     }
 

@@ -16,6 +16,18 @@ public interface SubscriptionListener {
                 "a listener that asks what " + raised.query() + " has raised must override onRaised");
     }
 
+    /**
+     * Records were lost that could have given results between these times, where there are none. It comes in order with the
+     * query's windows, and {@code to} is a cursor as their ends are. Unless this is overridden, it logs a warning.
+     */
+    default void onLoss(String query, long from, long to) {
+        System.getLogger(SubscriptionListener.class.getName())
+                .log(
+                        System.Logger.Level.WARNING,
+                        "Records were lost, so results of " + query + " from " + from + " to " + to
+                                + " may be missing");
+    }
+
     /** A node broke its promise of order by sending a window that had already been passed. It was left out. */
     default void onRepeatedWindow(String query, long end) {}
 

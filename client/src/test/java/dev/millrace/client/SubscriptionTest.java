@@ -23,6 +23,11 @@ class SubscriptionTest {
         }
 
         @Override
+        public void onLoss(String query, long from, long to) {
+            events.add(query + " lost " + from + " " + to);
+        }
+
+        @Override
         public void onQueryEnded(String query, long endsAt) {
             events.add(query + " ended " + endsAt);
         }
@@ -65,6 +70,21 @@ class SubscriptionTest {
                             "LOAD 10 partial [{id=9007199254740993, kw=2.0, s=é, on=true}, {id=null, kw=1.0E-7, s=, on=false}]",
                             "LOAD ended 12",
                             "b stopped LIMIT_EXCEEDED");
+        }
+    }
+
+    @Test
+    void aLossIsToldOnceAndMovesTheCursor() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(2)) {
+            Subscription subscription = cluster.client.subscribe(List.of(Cursor.fromStart("q")), recorder);
+            String loss = "{'query':'q','lost':{'from':7,'to':8}}\n";
+            cluster.next().write(loss + Received.error(ErrorCode.UNAVAILABLE));
+            Received second = cluster.next();
+            second.write(loss + "{'query':'q','ends_at':9}\n");
+            subscription.await();
+
+            assertThat(second.json()).isEqualTo("{'queries':[{'name':'q','after':8}]}");
+            assertThat(events).containsExactly("q lost 7 8", "stale", "q ended 9");
         }
     }
 

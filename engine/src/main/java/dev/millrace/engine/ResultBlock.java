@@ -6,7 +6,7 @@ import dev.millrace.records.wire.Bytes;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Whole windows that have rows, in parallel arrays. One query's windows are in order of their ends.
+ * Whole windows, in parallel arrays. One with no rows tells that it may have lost them all. One query's windows are in order of their ends.
  *
  * @param windowEnds each window's <em>place</em>: the log's time at which it closed. That is its end, unless it is on
  *     measured time; then its note has its end, and several of a query's windows may share a place

@@ -15,7 +15,7 @@ import dev.millrace.records.wire.Bytes;
 public record WindowNote(long start, long end, boolean gap) {
     private static final int TAG = 0x7F;
 
-    static boolean startsAt(Bytes rows, int place) {
+    public static boolean startsAt(Bytes rows, int place) {
         return rows.array()[rows.offset() + place] == TAG;
     }
 

@@ -35,7 +35,7 @@ public interface WindowShard {
 
     /**
      * Some of the stream's records that were accepted at this time are in no partial. Every window that they could have been in is
-     * treated as if it had a gap. Every earlier epoch with records has been advanced past, and theirs has not.
+     * treated as if it had a gap. For the stream's own alerts, alarms and windows, each of those gives a result, even with no rows. Every earlier epoch with records has been advanced past, and theirs has not.
      */
     void markLoss(int streamId, long acceptedAt);
 

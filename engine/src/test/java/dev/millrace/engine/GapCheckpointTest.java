@@ -3,6 +3,7 @@ package dev.millrace.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.engine.time.Gap;
+import dev.millrace.records.wire.Bytes;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -29,26 +30,44 @@ final class GapCheckpointTest {
         });
     }
 
-    private static void assertFirstTwoWindowsMarked(Consumer<WindowShard> mishap) {
+    @Test
+    void anAlertThatKeptSomeOfATicksRowsIsMarked() {
         TestStream stream = TestStream.of(0, "n BIGINT");
-        RegisteredQuery query =
-                stream.query(0, START, 1, "SELECT COUNT(*)" + TestStream.hop(1000, 4000) + "GROUP BY window_end");
+        RegisteredQuery alert = stream.query(0, START, 1, "SELECT n FROM s");
+        WindowShard shard = Engine.newShard(alert.lane());
+        shard.add(alert);
+        shard.merge(START + 6, oneRow(stream, alert, START + 5));
+        shard.markLoss(0, START + 5);
+        ResultBlock block = shard.advanceTo(START + 6);
+
+        assertThat(block.rowCounts()).containsExactly(1);
+        assertThat(block.describe(0, 1)).isEqualTo(new WindowNote(START + 5, START + 6, true));
+    }
+
+    private static Bytes oneRow(TestStream stream, RegisteredQuery query, long acceptedAt) {
         MegaGraph graph = Engine.newGraph(1);
         graph.add(query);
-        MegaGraph.Fold fold = graph.open(query.lane(), START + 4000);
+        MegaGraph.Fold fold = graph.open(query.lane(), query.lane().epochEnd(acceptedAt));
         graph.fold(
                 new LoggedRows(
                         0,
                         stream.schema(),
-                        START + 3500,
+                        acceptedAt,
                         0,
                         stream.encode(List.<Object[]>of(new Object[] {1L})),
                         new int[0]),
                 List.of(fold));
+        return fold.finish().get(0);
+    }
+
+    private static void assertFirstTwoWindowsMarked(Consumer<WindowShard> mishap) {
+        TestStream stream = TestStream.of(0, "n BIGINT");
+        RegisteredQuery query =
+                stream.query(0, START, 1, "SELECT COUNT(*)" + TestStream.hop(1000, 4000) + "GROUP BY window_end");
         WindowShard first = Engine.newShard(query.lane());
         first.add(query);
         mishap.accept(first);
-        first.merge(START + 4000, fold.finish().get(0));
+        first.merge(START + 4000, oneRow(stream, query, START + 3500));
         first.advanceTo(START + 4000);
 
         WindowShard restored = Engine.newShard(query.lane());

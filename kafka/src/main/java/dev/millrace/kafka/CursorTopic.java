@@ -152,6 +152,15 @@ final class CursorTopic {
         return cursors;
     }
 
+    /** Names the topic that tells of lost results, and creates it if need be. Consumers of results expect only rows. */
+    String lossTopic() {
+        String topic = resultsTopic + ".millrace-losses";
+        if (!Brokers.await(admin.listTopics().names()).contains(topic)) {
+            create(Copies.forNewTopic(brokerCount(), copiesOfResults()).topic(topic, Optional.of(1), NOT_COMPACTED));
+        }
+        return topic;
+    }
+
     /** It counts open transactions too. */
     long endOffset() {
         return Objects.requireNonNull(Topics.endOffsets(admin, List.of(partition), IsolationLevel.READ_UNCOMMITTED)

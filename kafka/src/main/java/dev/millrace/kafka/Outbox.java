@@ -27,6 +27,12 @@ final class Outbox implements SubscriptionListener, AutoCloseable {
     }
 
     @Override
+    public void onLoss(String query, long from, long to) {
+        log.accept("Records were lost, so results of " + query + " from " + from + " to " + to + " may be missing");
+        put(WindowMessages.ofLoss(query, from, to));
+    }
+
+    @Override
     public void onQueryEnded(String query, long endsAt) {
         log.accept(query + " was dropped");
     }

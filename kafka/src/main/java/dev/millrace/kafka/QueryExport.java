@@ -199,11 +199,16 @@ public final class QueryExport {
         Stream<ProducerRecord<byte[], byte[]>> places = windows.isEmpty()
                 ? Stream.of(cursors.signOfLife())
                 : reached.entrySet().stream().map(end -> cursors.entry(end.getKey(), end.getValue()));
-        commit(producer, Stream.concat(places, windows.stream().flatMap(this::recordsOf)));
+        String losses = windows.stream().anyMatch(WindowMessages::isLoss) ? cursors.lossTopic() : topic;
+        commit(
+                producer,
+                Stream.concat(
+                        places,
+                        windows.stream().flatMap(window -> recordsOf(window, window.isLoss() ? losses : topic))));
     }
 
     /** The key keeps a query's rows in one partition, and so in order. */
-    private Stream<ProducerRecord<byte[], byte[]>> recordsOf(WindowMessages window) {
+    private static Stream<ProducerRecord<byte[], byte[]>> recordsOf(WindowMessages window, String topic) {
         byte[] key = window.query().getBytes(StandardCharsets.UTF_8);
         return window.values().stream().map(value -> new ProducerRecord<>(topic, key, value));
     }

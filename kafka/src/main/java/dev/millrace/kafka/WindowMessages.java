@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A window as messages of JSON, one for each row, since a whole window may be far larger than Kafka allows. */
-record WindowMessages(String query, long end, List<byte[]> values, long bytes) {
+record WindowMessages(String query, long end, List<byte[]> values, long bytes, boolean isLoss) {
     /** Roughly what a message holds besides its text. */
     private static final int OVERHEAD_BYTES = 64;
 
@@ -30,7 +30,18 @@ record WindowMessages(String query, long end, List<byte[]> values, long bytes) {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return new WindowMessages(window.query(), window.end(), values, bytes);
+        return new WindowMessages(window.query(), window.end(), values, bytes, false);
+    }
+
+    /** The line that a subscription gives. */
+    static WindowMessages ofLoss(String query, long from, long to) {
+        ByteArrayOutputStream text = new ByteArrayOutputStream();
+        try (JsonGenerator json = JsonValues.newGenerator(text)) {
+            WindowJson.writeLoss(query, from, to, json);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return new WindowMessages(query, to, List.of(text.toByteArray()), text.size() + OVERHEAD_BYTES, true);
     }
 
     private static void write(Window window, int row, JsonGenerator json) throws IOException {

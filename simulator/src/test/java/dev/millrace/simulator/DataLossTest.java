@@ -13,6 +13,7 @@ import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.world.FakeDisk;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -82,12 +83,7 @@ class DataLossTest {
         scene.world.runFor(11_000);
         long lostAt = scene.await(scene.ingest(0, 1, 1)).acceptedAt();
         sendStamp(lostAt);
-        scene.world.runFor(100);
-        killAllAndDeleteBatches();
-        scene.world.runFor(10_000);
-
-        scene.await(scene.node(2).acceptLoss());
-        scene.world.runFor(3000);
+        loseAllBatchesAndGoOn();
         sendStamp(lostAt);
         sendStamp(lostAt + 5000);
         // The mark must outlast a checkpoint and a restart.
@@ -102,6 +98,84 @@ class DataLossTest {
                 .filteredOn(ResultLine.Window.class::isInstance)
                 .extracting(line -> ((ResultLine.Window) line).gap())
                 .containsExactly(true, false);
+    }
+
+    @Test
+    void whatGaveNothingForLackOfLostRecordsSaysSoOnEveryReplica() {
+        scene.sql(0, """
+        CREATE STREAM other (id INT);
+        CREATE QUERY bystander AS SELECT id FROM other;
+        CREATE ALARM high ON s PER id RAISE WHEN id > 0;
+        CREATE QUERY counts AS SELECT COUNT(*) AS n
+        FROM HOP(s, accepted_at, INTERVAL '10' SECOND, INTERVAL '40' SECOND) GROUP BY window_end""");
+        scene.world.runFor(11_000);
+        long lostAt = scene.await(scene.ingest(0, 1, 1)).acceptedAt();
+        loseAllBatchesAndGoOn();
+        scene.sql(
+                0,
+                "CREATE QUERY later AS SELECT COUNT(*) AS n FROM TUMBLE(s, accepted_at, INTERVAL '20' SECOND) GROUP BY window_end");
+        // The last windows close after a checkpoint and a restart.
+        scene.world.runFor(11_000);
+        scene.fleet.hosts().forEach(host -> host.machine().kill());
+        scene.world.runFor(20_000);
+
+        long firstEnd = lostAt - lostAt % 10_000 + 10_000;
+        for (int node = 0; node < 3; node++) {
+            assertThat(linesOf("q", node)).containsExactly(lost(lostAt, lostAt + 1));
+            assertThat(linesOf("high", node)).containsExactly(lost(lostAt, lostAt + 1));
+            assertThat(linesOf("counts", node))
+                    .isEqualTo(IntStream.range(0, 4)
+                            .mapToObj(slide -> firstEnd + slide * 10_000L)
+                            .map(end -> lost(end - 40_000, end))
+                            .toList());
+            assertThat(linesOf("bystander", node)).isEmpty();
+            assertThat(linesOf("later", node)).isEmpty();
+        }
+    }
+
+    @Test
+    void aWatermarkThatJumpsTellsOfEachRunOfEmptyWindowsOnce() {
+        scene.sql(0, """
+        CREATE STREAM m (ts TIMESTAMP, WATERMARK FOR ts AS ts - INTERVAL '1' SECOND);
+        CREATE QUERY counts AS SELECT COUNT(*) AS n FROM TUMBLE(m, ts, INTERVAL '1' SECOND) GROUP BY window_end""");
+        long start = 1_600_000_000_000L;
+        sendStamp(start);
+        scene.world.runFor(11_000);
+        sendStamp(start + 500);
+        loseAllBatchesAndGoOn();
+        sendStamp(start + 30_000);
+        scene.world.runFor(1000);
+
+        assertThat(linesOf("counts", 1))
+                .containsSubsequence("gap until " + (start + 1000), lost(start + 1000, start + 29_000))
+                .hasSizeLessThan(5);
+    }
+
+    private static String lost(long from, long to) {
+        return "lost from " + from + " to " + to;
+    }
+
+    private List<String> linesOf(String query, int node) {
+        scene.lines.clear();
+        scene.subscribe(node, query);
+        scene.world.runFor(500);
+        List<String> told = new ArrayList<>();
+        for (ResultLine line : scene.lines) {
+            if (line instanceof ResultLine.Lost lost) {
+                told.add(lost(lost.from(), lost.to()));
+            } else if (line instanceof ResultLine.Window window) {
+                told.add((window.gap() ? "gap" : "whole") + " until " + window.end());
+            }
+        }
+        return told;
+    }
+
+    private void loseAllBatchesAndGoOn() {
+        scene.world.runFor(100);
+        killAllAndDeleteBatches();
+        scene.world.runFor(10_000);
+        scene.await(scene.node(2).acceptLoss());
+        scene.world.runFor(3000);
     }
 
     private void sendStamp(long stamp) {

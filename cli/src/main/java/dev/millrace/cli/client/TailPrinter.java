@@ -64,6 +64,12 @@ final class TailPrinter implements SubscriptionListener {
     }
 
     @Override
+    public void onLoss(String query, long from, long to) {
+        unlessStopped(() -> print(
+                json ? WindowText.lossAsJson(query, from, to) : WindowText.lossForPeople(query, from, to), query, to));
+    }
+
+    @Override
     public void onRaised(Raised raised) {
         unlessStopped(() ->
                 print(json ? WindowText.asJson(raised) : WindowText.forPeople(raised), raised.query(), raised.asOf()));

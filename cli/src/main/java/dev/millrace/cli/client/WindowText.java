@@ -31,6 +31,12 @@ final class WindowText {
                         + raised.heldBack() + "\n";
     }
 
+    static String lossForPeople(String query, long from, long to) {
+        return Terminal.plain(Terminal.time(to) + "  " + query + "  [lost]  results since " + Terminal.time(from)
+                        + " may be missing")
+                + "\n";
+    }
+
     private static String forPeople(String head, List<Map<String, @Nullable Object>> rows) {
         StringBuilder text = new StringBuilder();
         for (Map<String, @Nullable Object> row : rows) {
@@ -55,6 +61,10 @@ final class WindowText {
             WindowJson.startRaised(raised.query(), raised.asOf(), raised.gap(), raised.heldBack(), out);
             endWithRows("raised", raised.rows(), out);
         });
+    }
+
+    static String lossAsJson(String query, long from, long to) {
+        return JsonText.of(out -> WindowJson.writeLoss(query, from, to, out)) + "\n";
     }
 
     private static void endWithRows(String name, List<Map<String, @Nullable Object>> rows, JsonGenerator out)

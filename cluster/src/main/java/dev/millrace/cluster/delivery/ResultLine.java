@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** One line of a subscription. The HTTP reference gives the meaning of each. */
 public sealed interface ResultLine
         permits ResultLine.Window,
+                ResultLine.Lost,
                 ResultLine.Raised,
                 ResultLine.Progress,
                 ResultLine.Ended,
@@ -27,6 +28,9 @@ public sealed interface ResultLine
             return start < query.completeFrom();
         }
     }
+
+    /** Lost records could have given results over this stretch, which has none. Like a window's end, {@code to} is a cursor. */
+    record Lost(QueryInfo query, long from, long to) implements ResultLine {}
 
     /** What an alarm had raised after its result that ends at {@code asOf}. */
     record Raised(QueryInfo query, long asOf, RaisedNow keys) implements ResultLine {}

@@ -101,8 +101,12 @@ final class Track {
             return;
         }
         afterEnd = note.end();
-        subscription.send(new ResultLine.Window(
-                life, note.start(), note.end(), note.gap(), block.rowCounts()[window], block.rowsOf(window)));
+        int rowCount = block.rowCounts()[window];
+        subscription.send(
+                rowCount == 0
+                        ? new ResultLine.Lost(life, note.start(), note.end())
+                        : new ResultLine.Window(
+                                life, note.start(), note.end(), note.gap(), rowCount, block.rowsOf(window)));
     }
 
     void onStop(QueryStop newStop) {

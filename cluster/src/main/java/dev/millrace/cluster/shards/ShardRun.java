@@ -288,7 +288,7 @@ final class ShardRun {
         if (covered || shard.lane().hasWindows()) {
             epoch.drainAccepted(nextTickIndex, partial -> windows.merge(end, partial));
         }
-        if (covered && shard.lane().hasWindows()) {
+        if (covered) {
             epoch.lost().forEach(windows::markLoss);
         }
         return covered && advanceIfLater(end);

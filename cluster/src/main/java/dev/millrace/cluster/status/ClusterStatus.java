@@ -24,34 +24,6 @@ public record ClusterStatus(
         List<StoppedQuery> stoppedQueries,
         List<String> problems) {
 
-    /** With no stopped queries. */
-    public ClusterStatus(
-            String node,
-            String leader,
-            boolean ready,
-            long time,
-            int streams,
-            int queries,
-            List<NodeStatus> nodes,
-            List<ShardStatus> shards,
-            List<HeavyQuery> heavyQueries,
-            List<QueryFaults> arithmeticFaults,
-            List<String> problems) {
-        this(
-                node,
-                leader,
-                ready,
-                time,
-                streams,
-                queries,
-                nodes,
-                shards,
-                heavyQueries,
-                arithmeticFaults,
-                List.of(),
-                problems);
-    }
-
     /**
      * One node of the cluster.
      *

@@ -81,6 +81,9 @@ final class MeasuredStream {
         this.holds = holds;
         this.limits = limits;
         inner = new Shard(Lane.SHORT_PANES, limits);
+        if (rule.followsData()) {
+            inner.joinLostWindows();
+        }
         this.rules = rules;
         inner.closeTimes().closeAt(this::timeThatCloses);
         followRules();
@@ -141,6 +144,11 @@ final class MeasuredStream {
     /** The lost stamps are unknown, so this marks every open window that a row which was not late could have reached. */
     void markLoss(long acceptedAt, BlockBuilder out) {
         markNow(acceptedAt, acceptedAt + rule.maxAheadMs() + 1, out);
+        for (MeasuredQuery query : queries.values()) {
+            if (query.cohort.startsAt <= acceptedAt) {
+                inner.tellOfLoss(query.id, watermark, acceptedAt + rule.maxAheadMs());
+            }
+        }
     }
 
     void markOpenWindows(long time, long startsBefore) {

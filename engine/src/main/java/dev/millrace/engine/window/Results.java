@@ -26,6 +26,7 @@ final class Results {
     final Gaps gaps = new Gaps();
     final CloseTimes closeTimes = new CloseTimes();
     final Alarms alarms = new Alarms(this);
+    final LossNotices losses = new LossNotices(this);
     private final Long2LongOpenHashMap faults = new Long2LongOpenHashMap();
     private final NavigableMap<Long, QueryStop> stops = new TreeMap<>();
     private final LongArrayList queryIds = new LongArrayList();
@@ -73,7 +74,30 @@ final class Results {
         }
     }
 
+    /** Tells that the query's windows over this stretch gave nothing, and may have lost their rows. */
+    void addLoss(StandingQuery query, long start, long end) {
+        new WindowNote(start, end, true).write(rows);
+        list(query, end, 0);
+    }
+
+    /** The query gives no window that ends after this. */
+    long givesThrough(StandingQuery query) {
+        QueryStop stop = stops.get(query.id);
+        return stop == null ? query.endsAt : Math.min(query.endsAt, stop.at() - 1);
+    }
+
     private void addWindow(StandingQuery query, long end, int rowCount) {
+        if (losses.touches(query, end)) {
+            Bytes written = takeWritten();
+            if (losses.passTo(query, end) && !WindowNote.startsAt(written, 0)) {
+                new WindowNote(query.grid.startOf(end), end, true).write(rows);
+            }
+            rows.putRaw(written);
+        }
+        list(query, end, rowCount);
+    }
+
+    private void list(StandingQuery query, long end, int rowCount) {
         queryIds.add(query.id);
         windowEnds.add(end);
         rowCounts.add(rowCount);
@@ -86,11 +110,17 @@ final class Results {
     }
 
     private void putNote(WindowNote note) {
+        Bytes written = takeWritten();
+        note.write(rows);
+        rows.putRaw(written);
+    }
+
+    /** Takes back the window in hand, so that something can go before it. */
+    private Bytes takeWritten() {
         byte[] written =
                 rows.view().slice(windowStart(), rows.size() - windowStart()).toArray();
         rows.truncate(windowStart());
-        note.write(rows);
-        rows.putRaw(Bytes.of(written));
+        return Bytes.of(written);
     }
 
     /** Where the rows of the window in hand begin. */
@@ -134,6 +164,7 @@ final class Results {
     void forget(StandingQuery query) {
         faults.remove(query.id);
         stops.remove(query.id);
+        losses.forget(query);
     }
 
     Map<Long, Long> faults() {

@@ -119,6 +119,24 @@ public final class Shard implements WindowShard {
     @Override
     public void markLoss(int streamId, long acceptedAt) {
         markWindows(new Gap(acceptedAt, acceptedAt + 1));
+        for (StandingQuery query : queries.values()) {
+            if (query.fold.identity.example().streamId() == streamId && query.startsAt <= acceptedAt) {
+                results.losses.add(query, acceptedAt, acceptedAt);
+            }
+        }
+    }
+
+    /** The query's windows that hold any instant from {@code from} through {@code through} give a result, even with no rows. */
+    public void tellOfLoss(long queryId, long from, long through) {
+        StandingQuery query = queries.get(queryId);
+        if (query != null) {
+            results.losses.add(query, from, through);
+        }
+    }
+
+    /** For a clock that can jump over any number of windows. The empty ones that an advance passes are told as one loss. */
+    public void joinLostWindows() {
+        results.losses.joinWindows();
     }
 
     /** Unlike {@link #gap}, this does not stop the alarms' clock. */
@@ -190,7 +208,9 @@ public final class Shard implements WindowShard {
         if (results.hasWindows() || !crowded.isEmpty()) {
             return closedThrough;
         }
-        return Math.min(nextDue(), ending.isEmpty() ? Long.MAX_VALUE : ending.element().endsAt);
+        return Math.min(
+                Math.min(nextDue(), results.losses.nextEnd()),
+                ending.isEmpty() ? Long.MAX_VALUE : ending.element().endsAt);
     }
 
     @Override
@@ -224,7 +244,9 @@ public final class Shard implements WindowShard {
     public Bytes checkpoint() {
         Invariants.check(!results.hasWindows(), "a checkpoint follows an advance");
         endedStops.clear();
-        Bytes states = ShardCheckpoint.writeFolds(folds.values(), lastCheckpointBytes + lastCheckpointBytes / 8);
+
+        Bytes states = ShardCheckpoint.writeFolds(
+                folds.values(), results.losses, lastCheckpointBytes + lastCheckpointBytes / 8);
         lastCheckpointBytes = states.length();
         return ShardCheckpoint.CODEC.encode(ShardCheckpoint.of(closedThrough, results, states));
     }
@@ -233,7 +255,7 @@ public final class Shard implements WindowShard {
     public void restore(Bytes bytes) {
         ShardCheckpoint checkpoint = ShardCheckpoint.CODEC.decode(bytes);
         checkpoint.restoreMishaps(results, queries);
-        checkpoint.forEachFold(queries, (fold, state) -> {
+        checkpoint.forEachFold(queries, results.losses, (fold, state) -> {
             if (wake(fold, checkpoint.time())) {
                 fold.read(new ByteReader(state));
             }
@@ -285,6 +307,7 @@ public final class Shard implements WindowShard {
             }
             results.alarms.close(end, this::unschedule);
         }
+        results.losses.tellThrough(time);
         while (!ending.isEmpty() && ending.element().endsAt <= time) {
             free(ending.remove());
         }

@@ -16,7 +16,7 @@ import java.util.function.BiConsumer;
  * A shard's state between two epochs.
  *
  * @param faults the count for each of {@code faultedQueryIds}
- * @param folds for each fold that has rows: the count and ids of its queries, then the length and bytes of its state
+ * @param folds for each fold that has rows: the count and ids of its queries, then the length and bytes of its state. An entry with no queries holds the {@link LossNotices}
  */
 record ShardCheckpoint(
         long time,
@@ -40,9 +40,13 @@ record ShardCheckpoint(
                 folds);
     }
 
-    static Bytes writeFolds(Collection<FoldState> folds, int expectedBytes) {
+    static Bytes writeFolds(Collection<FoldState> folds, LossNotices losses, int expectedBytes) {
         ByteWriter out = new ByteWriter(expectedBytes);
         ByteWriter state = new ByteWriter();
+        losses.write(state);
+        if (state.size() > 0) {
+            out.putUnsigned(0).putBytes(state.view());
+        }
         for (FoldState fold : folds) {
             if (fold.scheduledCount > 0) {
                 out.putUnsigned(fold.queries.size());
@@ -73,15 +77,18 @@ record ShardCheckpoint(
     }
 
     /** Gives each saved state with its fold, unless the shard has none of its queries left. */
-    void forEachFold(Long2ObjectMap<StandingQuery> queries, BiConsumer<FoldState, Bytes> action) {
+    void forEachFold(Long2ObjectMap<StandingQuery> queries, LossNotices losses, BiConsumer<FoldState, Bytes> action) {
         for (ByteReader in = new ByteReader(folds); in.remaining() > 0; ) {
             FoldState fold = null;
-            for (int left = in.getCount(); left > 0; left--) {
+            int count = in.getCount();
+            for (int left = count; left > 0; left--) {
                 StandingQuery query = queries.get(in.getUnsigned());
                 fold = query != null ? query.fold : fold;
             }
             Bytes state = in.getBytes();
-            if (fold != null) {
+            if (count == 0) {
+                losses.read(new ByteReader(state), queries);
+            } else if (fold != null) {
                 action.accept(fold, state);
             }
         }

@@ -5,7 +5,7 @@ import com.fasterxml.jackson.core.SerializableString;
 import com.fasterxml.jackson.core.io.SerializedString;
 import java.io.IOException;
 
-/** How results begin in JSON, wherever they leave. Each method starts an object, which the caller gives its rows and ends. */
+/** How results begin in JSON, wherever they leave. Each {@code start} method begins an object, which the caller gives its rows and ends. */
 public final class WindowJson {
     private static final SerializableString QUERY = new SerializedString("query");
     private static final SerializableString WINDOW_START = new SerializedString("window_start");
@@ -26,6 +26,16 @@ public final class WindowJson {
         if (gap) {
             out.writeBooleanField("gap", true);
         }
+    }
+
+    /** The whole object that tells of results which lost records could have given. */
+    public static void writeLoss(String query, long from, long to, JsonGenerator out) throws IOException {
+        startObject(query, out);
+        out.writeObjectFieldStart("lost");
+        out.writeNumberField("from", from);
+        out.writeNumberField("to", to);
+        out.writeEndObject();
+        out.writeEndObject();
     }
 
     /** For what an alarm has raised. */

@@ -54,6 +54,10 @@ final class ResultText implements LineStream.Source {
                 beginWindow(window, out);
             } else if (line instanceof ResultLine.Raised raised) {
                 beginRaised(raised, out);
+            } else if (line instanceof ResultLine.Lost lost) {
+                WindowJson.writeLoss(lost.query().name().written(), lost.from(), lost.to(), out);
+                out.writeRaw('\n');
+                return true;
             } else {
                 Json.writeLine(documentOf(line), out);
                 return true;

@@ -163,6 +163,7 @@ final class FakeNode implements Session, Gate {
                 List.of(new ClusterStatus.ShardStatus("x", List.of("a:1"), 3)),
                 List.of(),
                 List.of(),
+                List.of(),
                 List.of("p")));
     }
 

@@ -40,6 +40,7 @@ class StreamingTest extends HttpFixture {
         assertThat(feed.cursors()).containsExactly(new Cursor("q", 5L), new Cursor("p", null), new Cursor("r", null));
         feed.subscriber().deliver(List.of(window(200, 2), new ResultLine.Progress(200), window(300, 1)), () -> {});
         feed.subscriber().deliver(List.of(), () -> {});
+        feed.subscriber().deliver(List.of(new ResultLine.Lost(QUERY, 300, 400)), () -> {});
         feed.subscriber()
                 .deliver(List.of(new ResultLine.Ended(QUERY), new ResultLine.Stopped(QUERY, "big"), CUT_OFF), () -> {});
         assertThat(client.readChunks())
@@ -48,6 +49,7 @@ class StreamingTest extends HttpFixture {
                                 "{'query':'Q','window_start':100,'window_end':200,'partial':true,'rows':[{'n':0,'a\\'b':0.5},{'n':1,'a\\'b':0.5}]}"),
                         json("{'progress':200}"),
                         json("{'query':'Q','window_start':200,'window_end':300,'rows':[{'n':0,'a\\'b':0.5}]}"),
+                        json("{'query':'Q','lost':{'from':300,'to':400}}"),
                         json("{'query':'Q','ends_at':900}"),
                         json(
                                 "{'query':'Q','error':{'code':'limit_exceeded','message':'big','retryable':false,'retry_after_ms':0}}"),

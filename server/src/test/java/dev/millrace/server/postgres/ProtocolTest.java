@@ -132,6 +132,18 @@ class ProtocolTest {
     }
 
     @Test
+    void aLossInTheRangeGivesOneNotice() throws Exception {
+        client.query("SELECT k FROM q");
+        feeds.take()
+                .deliver(
+                        new ResultLine.Lost(QUERY, 400, 500),
+                        new ResultLine.Lost(QUERY, 500, 600),
+                        window(700, 1),
+                        new ResultLine.Progress(NOW));
+        assertThat(client.replies()).isEqualTo("T N D C ZI");
+    }
+
+    @Test
     void resultsThatStandStillGiveAnErrorAndNotAStaleAnswer() throws Exception {
         client.query("SELECT k FROM q");
         feeds.take().deliver(window(500, 1), new ResultLine.Progress(NOW - 1));

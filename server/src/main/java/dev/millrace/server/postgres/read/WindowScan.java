@@ -46,6 +46,7 @@ final class WindowScan implements Source, Subscriber {
     private long reached;
 
     private long waitedNanos;
+    private boolean toldOfLoss;
 
     WindowScan(Context context, KeptResults kept, WindowRange range) {
         this.context = context;
@@ -107,12 +108,27 @@ final class WindowScan implements Source, Subscriber {
                 values = new ByteReader(next.rows());
                 rowsLeft = next.rowCount();
             }
+        } else if (line instanceof ResultLine.Lost lost) {
+            note(lost);
+            reach(lost.to());
         } else if (line instanceof ResultLine.Progress progress) {
             reach(progress.time());
         } else if (line instanceof ResultLine.Stopped stopped && counts(stopped.query())) {
             throw Select.stopped(stopped);
         } else if (line instanceof ResultLine.Failed failed) {
             throw PgException.of(failed.error());
+        }
+    }
+
+    /** A long loss may be told in thousands of lines, so there is one notice, for the first. */
+    private void note(ResultLine.Lost lost) {
+        boolean inRange = lost.from() + Math.min(lost.query().sizeMs(), lost.to() - lost.from()) <= range.through();
+        if (inRange && counts(lost.query()) && !toldOfLoss) {
+            toldOfLoss = true;
+            context.notices()
+                    .accept("records were lost, so results of "
+                            + kept.query().name().written() + " may be missing, first between "
+                            + Values.time(lost.from()) + " and " + Values.time(lost.to()));
         }
     }
 
