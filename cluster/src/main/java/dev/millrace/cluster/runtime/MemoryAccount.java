@@ -9,6 +9,11 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** A node's heap, divided among its {@linkplain MemoryUse uses}. Safe from any thread. */
 public final class MemoryAccount {
+    /** A few tens of milliseconds' work, however large the heap. */
+    private static final long LARGEST_PIECE_BYTES = 8 << 20;
+
+    private static final int PIECES_IN_INBOXES = 8;
+
     private final Map<MemoryUse, Share> shares = new EnumMap<>(MemoryUse.class);
     private final AtomicLong stateBytes = new AtomicLong();
     private final long plannedBytes;
@@ -32,6 +37,11 @@ public final class MemoryAccount {
 
     public long plannedBytes() {
         return plannedBytes;
+    }
+
+    /** What one shard's partial, or its results for one epoch, may take before the shard is split. */
+    public long pieceBytes() {
+        return Math.min(LARGEST_PIECE_BYTES, share(MemoryUse.INBOXES).limitBytes() / PIECES_IN_INBOXES);
     }
 
     public Share share(MemoryUse use) {

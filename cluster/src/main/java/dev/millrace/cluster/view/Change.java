@@ -37,7 +37,10 @@ public sealed interface Change
                 Change.TimeUncounted,
                 Change.WatermarkHeld,
                 Change.WindowsMarked,
-                Change.QueryStopped {
+                Change.QueryStopped,
+                Change.ShardSplit,
+                Change.ForkStaged,
+                Change.FloorRaised {
     record StreamCreated(StreamInfo stream) implements Change {}
 
     record QueryCreated(QueryInfo query) implements Change {}
@@ -125,4 +128,12 @@ public sealed interface Change
             return stop.queryId();
         }
     }
+
+    /** The fork's replicas are named in the same tick. The slices of a split by key come together. */
+    record ShardSplit(Fork child) implements Change {}
+
+    record ForkStaged(ShardId shard, Fork.Stage stage) implements Change {}
+
+    /** The shard's replicas may save checkpoints through this time, and no later split of it is dated earlier. */
+    record FloorRaised(ShardId shard, long time) implements Change {}
 }

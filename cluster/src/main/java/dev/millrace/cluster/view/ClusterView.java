@@ -33,7 +33,8 @@ public final class ClusterView {
     private long[] nextOffsets = new long[0];
     private final List<Member> members = new ArrayList<>();
     private final Map<String, Member> membersByAddress = new HashMap<>();
-    private final List<List<Integer>> replicas = new ArrayList<>(Collections.nCopies(PARTITIONS, List.of()));
+    private final Map<Integer, List<Integer>> replicas = new TreeMap<>();
+    private final ShardMap shardMap = new ShardMap(this);
     private final Map<Lane, HeavyLane> heavyLanes = new EnumMap<>(Lane.class);
     private final Map<Integer, WatermarkTrail> trails = new TreeMap<>();
     private final Map<Integer, Spells> spells = new TreeMap<>();
@@ -103,18 +104,25 @@ public final class ClusterView {
 
     /** The ids of the members that compute a partition's windows. A newly added one is last, and may be catching up. */
     public List<Integer> replicas(int partition) {
-        return replicas.get(partition);
+        return replicas.getOrDefault(partition, List.of());
     }
 
     public List<Member> replicaMembers(int partition) {
         return replicas(partition).stream().map(members::get).toList();
     }
 
-    /** The ordinary shards, and those of each heavy lane that has ever had a query. */
+    /** The founding shards, those of each heavy lane that has ever had a query, and the forks that are not retired. */
     public List<ShardId> shards() {
-        return Stream.concat(
-                        ShardId.ORDINARY.stream(), heavyLanes.keySet().stream().flatMap(ShardId::allOf))
+        return Stream.of(
+                        ShardId.ORDINARY.stream(),
+                        heavyLanes.keySet().stream().flatMap(ShardId::allOf),
+                        shardMap.forks().stream().map(Fork::shard))
+                .flatMap(shards -> shards)
                 .toList();
+    }
+
+    public ShardMap shardMap() {
+        return shardMap;
     }
 
     /** Null for an ordinary lane, or one that has never had a query. */
@@ -205,6 +213,9 @@ public final class ClusterView {
             catalog.put(Objects.requireNonNull(catalog.query(dropped.queryId())).endingAt(dropped.endsAt()));
         } else if (change instanceof Change.QueryStopped stopped) {
             catalog.put(stopped);
+            shardMap.noteChange(stopped.time());
+        } else if (change instanceof Change.FloorRaised raised) {
+            shardMap.raiseFloor(raised.shard(), raised.time());
         } else if (change instanceof Change.QueryHandedOver handover) {
             catalog.handOver(handover, this);
         } else if (change instanceof Change.WatermarkMoved moved) {
@@ -220,6 +231,7 @@ public final class ClusterView {
         } else if (change instanceof Change.Cut newCut) {
             cut = newCut;
             catalog.forgetExpiredBy(cut.time());
+            shardMap.forgetRetired();
         } else if (change instanceof Change.TimeUncounted uncounted) {
             catalog.leaveUncounted(uncounted.skip());
         } else if (change instanceof Change.TokenChanged changed) {
@@ -252,7 +264,14 @@ public final class ClusterView {
             }
             membersByAddress.put(member.address(), member);
         } else if (change instanceof Change.ReplicasChanged changed) {
-            replicas.set(changed.partition(), changed.memberIds());
+            replicas.put(changed.partition(), changed.memberIds());
+        } else if (change instanceof Change.ShardSplit split) {
+            shardMap.add(split.child());
+        } else if (change instanceof Change.ForkStaged staged) {
+            shardMap.setStage(staged.shard(), staged.stage());
+            if (staged.stage() == Fork.Stage.RETIRED) {
+                replicas.remove(staged.shard().partition());
+            }
         } else if (change instanceof Change.WarmingChanged changed) {
             warming = changed.memberIds();
         } else if (change instanceof Change.StragglersChanged changed) {
@@ -275,9 +294,8 @@ public final class ClusterView {
         changes.add(new Change.StragglersChanged(stragglers));
         tokens.all().forEach(token -> changes.add(new Change.TokenChanged(token)));
         members.forEach(member -> changes.add(new Change.MemberChanged(member)));
-        for (int partition = 0; partition < PARTITIONS; partition++) {
-            changes.add(new Change.ReplicasChanged(partition, replicas(partition)));
-        }
+        changes.addAll(shardMap.toChanges());
+        replicas.forEach((partition, ids) -> changes.add(new Change.ReplicasChanged(partition, ids)));
         heavyLanes.values().forEach(lane -> changes.add(new Change.HeavyLaneChanged(lane)));
         for (StreamInfo stream : catalog.streams()) {
             changes.add(new Change.StreamCreated(stream));
@@ -299,6 +317,8 @@ public final class ClusterView {
         tokens = new Tokens();
         rulesChangedAt = RuleChange.NOT_YET;
         heavyLanes.clear();
+        shardMap.clear();
+        replicas.clear();
         trails.clear();
         spells.clear();
         members.clear();

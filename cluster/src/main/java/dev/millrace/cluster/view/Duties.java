@@ -61,7 +61,7 @@ public record Duties(List<String> fronts, List<Member> folders, int freeFolders)
 
     /** Whether this replica only stands by. A heavy shard has no front, and is read from whichever replica is ahead. */
     public boolean isBack(String address, ShardId shard) {
-        return areSharedOut() && !shard.lane().isHeavy() && !address.equals(fronts.get(shard.partition()));
+        return areSharedOut() && !shard.isForked() && !address.equals(fronts.get(shard.partition()));
     }
 
     public boolean areSharedOut() {

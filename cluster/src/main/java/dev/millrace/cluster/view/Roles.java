@@ -76,6 +76,16 @@ public final class Roles {
         return relays().stream().anyMatch(relay -> relay.id() == member.id());
     }
 
+    /** The replica that subscribers should follow first, and that is sent partials first. Empty while there is none. */
+    public String primaryOf(ShardId shard) {
+        return view.replicaMembers(shard.partition()).stream()
+                .min(Comparator.comparing((Member member) -> !member.up())
+                        .thenComparing(
+                                member -> turnOf(member.address(), new ShardId(Lane.WHOLE_SECONDS, shard.partition()))))
+                .map(Member::address)
+                .orElse("");
+    }
+
     /** Whether it is a replica of any shard. */
     public boolean isOwner(Member member) {
         refresh();
@@ -92,7 +102,7 @@ public final class Roles {
         if (duties.areSharedOut()) {
             return duties.isBack(address, shard) ? 1 : 0;
         }
-        if (shard.lane() != Lane.WHOLE_SECONDS) {
+        if (shard.lane() != Lane.WHOLE_SECONDS || shard.isForked()) {
             return 0;
         }
         return Math.max(0, turns.get(shard.partition()).indexOf(address));

@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The windows of one lane and partition. All lanes of a partition live on the same replicas. */
+/** The windows of one lane and partition. The founding shards of a partition, one for each lane, live on the same replicas. */
 public record ShardId(Lane lane, int partition) {
     /** Those that exist from the start. See also {@link ClusterView#shards}. */
     public static final List<ShardId> ORDINARY =
@@ -15,6 +15,11 @@ public record ShardId(Lane lane, int partition) {
 
     public static Stream<ShardId> allOf(Lane lane) {
         return IntStream.range(0, ClusterView.PARTITIONS).mapToObj(partition -> new ShardId(lane, partition));
+    }
+
+    /** A forked shard has a partition of its own, and is background work. So is what is left of release 0.1.0's heavy lanes. */
+    public boolean isForked() {
+        return partition >= ClusterView.PARTITIONS || lane.isHeavy();
     }
 
     /** Also the name of its folder on disk. */

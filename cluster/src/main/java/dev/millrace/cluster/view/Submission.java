@@ -4,6 +4,7 @@ import dev.millrace.cluster.access.Caller;
 import dev.millrace.cluster.access.Token;
 import dev.millrace.engine.time.StampSummary;
 import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.wire.Bytes;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,9 @@ public sealed interface Submission
                 Submission.RevokeToken,
                 Submission.AcceptLoss,
                 Submission.HeldUp,
-                Submission.Drain {
+                Submission.Drain,
+                Submission.RaiseFloor,
+                Submission.Outgrown {
     /** Changes nothing. Its receipt is a tick that was committed after it was made. */
     record Barrier() implements Submission {}
 
@@ -67,4 +70,22 @@ public sealed interface Submission
      * @param retryAfterMs how long their producer was told to wait
      */
     record HeldUp(@Nullable Integer streamId, long retryAfterMs) implements Submission {}
+
+    /** A replica asks to save a checkpoint of this time. The answer is in the view: see {@link Change.FloorRaised}. */
+    record RaiseFloor(ShardId shard, long time) implements Submission {}
+
+    /**
+     * A piece of a shard's work for one epoch has passed its budget. The costliest folds are split off, or a lone one is split by key.
+     * Where neither can be done, the costliest query is stopped. It is ignored if it is stale or early, so ask again while the need lasts.
+     *
+     * @param loads the costliest folds, in any order
+     * @param keyBounds for a shard with one fold that may be split by key, keys that cut it into parts that would fit
+     */
+    record Outgrown(ShardId shard, long epochEnd, long budget, List<Load> loads, List<Bytes> keyBounds)
+            implements Submission {
+        public static final int MOST_LOADS = 4096;
+    }
+
+    /** What a fold's queries would take together, in the unit of the budget. */
+    record Load(long[] queryIds, long amount) {}
 }

@@ -1,0 +1,258 @@
+package dev.millrace.cluster.view;
+
+import dev.millrace.engine.KeyRange;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which shard gives which windows. A query starts in the founding shard that its registration names, and each {@link Fork} takes
+ * it on from an edge. At any place, each key of each query belongs to exactly one shard.
+ *
+ * <p>A shard has a <em>floor</em>: no replica saves a later checkpoint. Every split is dated at its parent's floor, so a child can
+ * always start from what is on the parent's disks.
+ */
+public final class ShardMap {
+    /** A cluster has at most this many forks that are not retired. */
+    public static final int MOST_FORKS = 2048;
+
+    private final ClusterView view;
+    private final TreeMap<Integer, Fork> forks = new TreeMap<>();
+    private final Map<Integer, Fork.Stage> stages = new TreeMap<>();
+    private final Long2ObjectMap<List<Fork>> forksByQuery = new Long2ObjectOpenHashMap<>();
+    private final Map<ShardId, List<Fork>> childrenByParent = new LinkedHashMap<>();
+    private final Map<ShardId, Long> floors = new LinkedHashMap<>();
+    private List<Fork> unretired = List.of();
+    private long changedAt;
+
+    ShardMap(ClusterView view) {
+        this.view = view;
+    }
+
+    /** Those that are not retired, oldest first. */
+    public List<Fork> forks() {
+        return unretired;
+    }
+
+    /** Null unless the shard came from a split. */
+    public @Nullable Fork fork(ShardId shard) {
+        return forks.get(shard.partition());
+    }
+
+    public Fork.Stage stageOf(Fork fork) {
+        return stages.getOrDefault(fork.shard().partition(), Fork.Stage.RETIRED);
+    }
+
+    /** Oldest first. */
+    public List<Fork> childrenOf(ShardId shard) {
+        return childrenByParent.getOrDefault(shard, List.of());
+    }
+
+    public KeyRange keysOf(ShardId shard) {
+        Fork fork = fork(shard);
+        return fork == null ? KeyRange.ALL : fork.keys();
+    }
+
+    /** The time of the newest tick that split a shard or stopped a query. A partial that was made knowing of it may lack rows without it. */
+    public long changedAt() {
+        return changedAt;
+    }
+
+    /** 0 until a replica has asked to save a checkpoint. */
+    public long floorOf(ShardId shard) {
+        Fork fork = fork(shard);
+        return floors.getOrDefault(shard, fork == null ? 0 : fork.edge());
+    }
+
+    /** Whether the shard may save a checkpoint of this time, once its floor is raised to it. */
+    public boolean mayRaiseFloor(ShardId shard, long time) {
+        return childrenOf(shard).stream()
+                .noneMatch(child -> stageOf(child) == Fork.Stage.NEWBORN && child.edge() < time);
+    }
+
+    /** The query's whole history, in order of place and then of key. The first stay is in its founding shard. */
+    public List<Stay> stays(QueryInfo query) {
+        List<Stay> stays = new ArrayList<>();
+        stays.add(new Stay(query.shard(), KeyRange.ALL, 0, leavesAt(query.shard(), query.id()), false));
+        for (Fork fork : forksOf(query.id())) {
+            long through = leavesAt(fork.shard(), query.id());
+            stays.add(new Stay(fork.shard(), fork.keys(), fork.edge(), through, stageOf(fork) == Fork.Stage.RETIRED));
+        }
+        stays.sort(Comparator.comparingLong(Stay::after)
+                .thenComparing(stay -> stay.keys().from(), KeyRange::compare));
+        return stays;
+    }
+
+    /** The stays that give the window with this place, in order of key. */
+    public List<Stay> at(QueryInfo query, long place) {
+        return stays(query).stream()
+                .filter(stay -> stay.gives(place))
+                .sorted(Comparator.comparing(stay -> stay.keys().from(), KeyRange::compare))
+                .toList();
+    }
+
+    public boolean hasForked(long queryId) {
+        return forksByQuery.containsKey(queryId);
+    }
+
+    /** The fork, or the first of the slices, that took the query from the shard. */
+    public @Nullable Fork departure(ShardId shard, long queryId) {
+        for (Fork fork : forksOf(queryId)) {
+            if (fork.parent().equals(shard)) {
+                return fork;
+            }
+        }
+        return null;
+    }
+
+    /** Whether the query is or ever was in the shard. */
+    public boolean hasHad(ShardId shard, QueryInfo query) {
+        Fork fork = fork(shard);
+        return fork == null ? query.shard().equals(shard) : fork.has(query.id());
+    }
+
+    /** The unexpired queries that the shard has or had, in order of id. For a founding shard it goes through the whole catalog. */
+    public List<QueryInfo> queriesOf(ShardId shard) {
+        Fork fork = fork(shard);
+        Catalog catalog = view.catalog();
+        Stream<QueryInfo> queries = fork == null
+                ? catalog.queries().stream().filter(query -> query.shard().equals(shard))
+                : Arrays.stream(fork.queryIds())
+                        .mapToObj(catalog::query)
+                        .filter(Objects::nonNull)
+                        .filter(query -> !catalog.hasExpired(query));
+        return queries.toList();
+    }
+
+    /**
+     * Records that are accepted from this time on mean nothing to the query in this shard, because it was dropped, stopped or
+     * split off. The time only ever falls, and may fall into the past.
+     */
+    public long foldsUntil(ShardId shard, QueryInfo query) {
+        Change.QueryStopped stopped = view.catalog().stop(query.id());
+        long stopsAt = stopped == null
+                ? Long.MAX_VALUE
+                : Math.min(stopped.time(), shard.lane().epochEnd(stopped.stop().at() - 2));
+        return Math.min(Math.min(query.endsAt(), stopsAt), leavesAt(shard, query.id()));
+    }
+
+    /** Whether the shard's coverage includes the batch. The answer for a batch and a shard never changes. */
+    public boolean needs(ShardId shard, TickBatch batch) {
+        Fork fork = fork(shard);
+        return batch.concerns(shard.lane()) && (fork == null || fork.streamId() == batch.streamId());
+    }
+
+    /**
+     * Whether asking would get some of the shard's queries out of this epoch. If not, and it cannot be split by key either, its work is
+     * done in the smallest pieces that there are, and only what passes the whole account is a reason to ask.
+     */
+    public boolean canShed(ShardId shard, long epochEnd) {
+        return canSplit(shard, epochEnd)
+                && (!shard.isForked()
+                        || queriesOf(shard).stream()
+                                        .filter(query -> foldsUntil(shard, query) >= epochEnd)
+                                        .count()
+                                > 1);
+    }
+
+    /** An epoch at or before the floor has been closed by some replica, so it is known to fit. */
+    public boolean canSplit(ShardId shard, long epochEnd) {
+        return epochEnd > floorOf(shard) && unretired.size() < MOST_FORKS;
+    }
+
+    /** A number that no shard has ever had. */
+    public int nextPartition() {
+        return forks.isEmpty() ? ClusterView.PARTITIONS : forks.lastKey() + 1;
+    }
+
+    void add(Fork fork) {
+        forks.put(fork.shard().partition(), fork);
+        for (long queryId : fork.queryIds()) {
+            forksByQuery.computeIfAbsent(queryId, id -> new ArrayList<>(1)).add(fork);
+        }
+        childrenByParent
+                .computeIfAbsent(fork.parent(), parent -> new ArrayList<>())
+                .add(fork);
+        noteChange(fork.splitAt());
+        setStage(fork.shard(), Fork.Stage.NEWBORN);
+    }
+
+    void setStage(ShardId shard, Fork.Stage stage) {
+        stages.put(shard.partition(), stage);
+        if (stage == Fork.Stage.RETIRED) {
+            floors.remove(shard);
+        }
+        unretired = forks.values().stream()
+                .filter(fork -> stageOf(fork) != Fork.Stage.RETIRED)
+                .toList();
+    }
+
+    void raiseFloor(ShardId shard, long time) {
+        floors.put(shard, time);
+    }
+
+    void noteChange(long time) {
+        changedAt = Math.max(changedAt, time);
+    }
+
+    /** A retired fork tells a late reader that windows were deleted, for as long as the catalog knows its queries. The newest keeps the count. */
+    void forgetRetired() {
+        if (forks.size() == unretired.size()) {
+            return;
+        }
+        for (Fork fork : List.copyOf(forks.headMap(forks.lastKey()).values())) {
+            if (stageOf(fork) == Fork.Stage.RETIRED
+                    && Arrays.stream(fork.queryIds())
+                            .allMatch(id -> view.catalog().query(id) == null)) {
+                forks.remove(fork.shard().partition());
+                stages.remove(fork.shard().partition());
+                childrenByParent.computeIfPresent(fork.parent(), (parent, children) -> without(children, fork));
+                Arrays.stream(fork.queryIds())
+                        .forEach(id -> forksByQuery.computeIfPresent(id, (same, all) -> without(all, fork)));
+            }
+        }
+    }
+
+    List<Change> toChanges() {
+        List<Change> changes = new ArrayList<>();
+        for (Fork fork : forks.values()) {
+            changes.add(new Change.ShardSplit(fork));
+            changes.add(new Change.ForkStaged(fork.shard(), stageOf(fork)));
+        }
+        floors.forEach((shard, time) -> changes.add(new Change.FloorRaised(shard, time)));
+        return changes;
+    }
+
+    void clear() {
+        forks.clear();
+        stages.clear();
+        forksByQuery.clear();
+        childrenByParent.clear();
+        floors.clear();
+        unretired = List.of();
+        changedAt = 0;
+    }
+
+    private List<Fork> forksOf(long queryId) {
+        return forksByQuery.getOrDefault(queryId, List.of());
+    }
+
+    private long leavesAt(ShardId shard, long queryId) {
+        Fork next = departure(shard, queryId);
+        return next == null ? Stay.STILL_THERE : next.edge();
+    }
+
+    private static @Nullable List<Fork> without(List<Fork> forks, Fork gone) {
+        forks.remove(gone);
+        return forks.isEmpty() ? null : forks;
+    }
+}
