@@ -489,6 +489,7 @@ components:
         after: {type: object, additionalProperties: {$ref: "#/components/schemas/Time"}}
         as_of: {$ref: "#/components/schemas/Time"}
         raised: {$ref: "#/components/schemas/Objects"}
+        held_back: {type: integer, description: How many keys a gap leaves in doubt}
         ends_at: {$ref: "#/components/schemas/Time"}
         error: {$ref: "#/components/schemas/Error"}
     Status:
