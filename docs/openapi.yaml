@@ -476,7 +476,7 @@ components:
               raised: {type: boolean, description: Begin with what an alarm has raised}
     ResultLine:
       type: object
-      description: A window, progress, what is raised, a query's end, or an error
+      description: A window, a loss, progress, what is raised, a query's end, or an error
       properties:
         query: {type: string}
         window_start: {$ref: "#/components/schemas/Time"}
@@ -490,6 +490,11 @@ components:
         as_of: {$ref: "#/components/schemas/Time"}
         raised: {$ref: "#/components/schemas/Objects"}
         held_back: {type: integer, description: How many keys a gap leaves in doubt}
+        lost:
+          type: object
+          properties:
+            from: {$ref: "#/components/schemas/Time"}
+            to: {$ref: "#/components/schemas/Time"}
         ends_at: {$ref: "#/components/schemas/Time"}
         error: {$ref: "#/components/schemas/Error"}
     Status:
