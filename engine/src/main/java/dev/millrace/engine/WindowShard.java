@@ -33,6 +33,9 @@ public interface WindowShard {
     /** Comes before any advance past the gap's start. After a restore, one that the checkpoint was in may come again. */
     void gap(Gap gap);
 
+    /** Marks windows on {@code accepted_at} as {@link #gap} does, but does not stop the alarms' clock. */
+    void markWindows(Gap span);
+
     /**
      * Some of the stream's records that were accepted at this time are in no partial. Every window that they could have been in is
      * treated as if it had a gap. For the stream's own alerts, alarms and windows, each of those gives a result, even with no rows. Every earlier epoch with records has been advanced past, and theirs has not.

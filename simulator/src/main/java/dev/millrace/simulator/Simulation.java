@@ -17,11 +17,15 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One run: faults under load, recovery, a calm spell under load, a reading back of everything, and the checks. */
 public final class Simulation {
     /** Each step of recovery must be done within this, which leaves room for a 20 s wait to replace a node. */
     private static final long CONVERGE_WITHIN_MS = 60_000;
+
+    /** How long nodes that started with a wrong clock doubt its correction. */
+    private static final long CLOCK_DOUBT_MS = 300_000;
 
     private static final long CALM_MS = 1500;
     private static final long POLL_MS = 100;
@@ -79,12 +83,26 @@ public final class Simulation {
     private void recover() {
         long faultsEndAtMs = world.busyUntilMs();
         await("the cluster mends", () -> nemesis.isMended() ? List.of() : List.of("a lost disk or node"));
+        sitOutClockDoubt();
         AtomicBoolean ready = new AtomicBoolean();
         operator.whenReady(() -> operator.whenStatus(this::keepsTime, () -> ready.set(true)));
         await("the cluster is ready", () -> ready.get() ? List.of() : List.of("the status"));
         world.runFor(Math.max(0, faultsEndAtMs - world.nowMs()));
         long readyAt = world.wallMs();
         await("the clients catch up", () -> workload.behind(readyAt));
+    }
+
+    /** Stamps may stay off for that long after the clocks are right, but only while the status says so. */
+    private void sitOutClockDoubt() {
+        long doubtEndsAtMs = world.nowMs() + CLOCK_DOUBT_MS;
+        AtomicBoolean ready = new AtomicBoolean();
+        operator.whenReady(() -> ready.set(true));
+        await("the cluster is ready", () -> ready.get() ? List.of() : List.of("the status"));
+        world.runUntil(() -> !blamesClocks(operator.status()), Math.max(0, doubtEndsAtMs - world.nowMs()));
+    }
+
+    private static boolean blamesClocks(@Nullable ClusterStatus status) {
+        return status != null && status.problems().stream().anyMatch(problem -> problem.contains("voters' clocks"));
     }
 
     private boolean keepsTime(ClusterStatus status) {

@@ -192,9 +192,10 @@ class AccessTest {
     }
 
     @Test
-    void tokensWorkWhileTheLogsTimeCreeps() {
+    void tokensWorkWhileTheLogsTimeRunsSlow() {
         Session ana = user("ana", Role.READ);
         scene.world.machines().forEach(machine -> machine.setClockErrorMs(-3_600_000));
+        scene.world.runFor(300_000);
 
         for (int step = 0; step < 40; step++) {
             scene.world.runFor(250);

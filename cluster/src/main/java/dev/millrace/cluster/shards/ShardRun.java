@@ -251,6 +251,8 @@ final class ShardRun {
                 ended.add(stop.queryId());
             } else if (change instanceof Change.TimeSkipped skipped) {
                 windows.gap(skipped.gap());
+            } else if (change instanceof Change.TimeBent bent) {
+                windows.markWindows(bent.span());
             } else if (change instanceof Change.WatermarkHeld held) {
                 windows.hold(held.streamId(), held.hold());
             } else if (change instanceof Change.WindowsMarked marked) {

@@ -87,6 +87,10 @@ final class Windows {
         step(() -> shard.gap(gap));
     }
 
+    void markWindows(Gap span) {
+        step(() -> shard.markWindows(span));
+    }
+
     void markLoss(BatchRef batch) {
         step(() -> shard.markLoss(batch.batch().streamId(), batch.acceptedAt()));
     }

@@ -98,6 +98,11 @@ public final class TwoClockShard implements WindowShard {
     }
 
     @Override
+    public void markWindows(Gap span) {
+        onArrival.markWindows(span);
+    }
+
+    @Override
     public void markLoss(int streamId, long acceptedAt) {
         onArrival.markLoss(streamId, acceptedAt);
         advanceMeasured(lane.epochStart(acceptedAt));

@@ -139,9 +139,9 @@ public final class Shard implements WindowShard {
         results.losses.joinWindows();
     }
 
-    /** Unlike {@link #gap}, this does not stop the alarms' clock. */
-    public void markWindows(Gap gap) {
-        results.gaps.add(gap);
+    @Override
+    public void markWindows(Gap span) {
+        results.gaps.add(span);
     }
 
     @Override

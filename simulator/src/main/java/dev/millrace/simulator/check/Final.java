@@ -26,21 +26,22 @@ final class Final implements Promise {
         for (History.Refusal refusal : history.refusals) {
             if (refusal.asked() instanceof History.Asked.Results asked
                     && refusal.error().code() != ErrorCode.UNKNOWN_QUERY) {
-                long time = refusal.heardAt() + history.clockLeadMs;
                 require(
                         refusal.error().code() == ErrorCode.PAST_RETENTION
                                 && asked.cursors().stream()
-                                        .anyMatch(cursor -> hasExpiredResults(cursor, time, reference)),
+                                        .anyMatch(cursor ->
+                                                hasExpiredResults(cursor, refusal.heardAt(), history, reference)),
                         () -> "results were withheld: " + refusal);
             }
         }
     }
 
-    private static boolean hasExpiredResults(Cursor cursor, long time, Reference reference) {
+    private static boolean hasExpiredResults(Cursor cursor, long time, History history, Reference reference) {
         long after = Objects.requireNonNullElse(cursor.after(), Long.MAX_VALUE);
         return reference.results(cursor.name()).stream()
                 .anyMatch(result -> result.end() > after
-                        && result.end() <= time - result.life().spec().retentionMs());
+                        && history.mayHaveExpired(
+                                result.end(), result.life().spec().retentionMs(), time));
     }
 
     private void checkName(Session session, Cursor cursor, History history, Reference reference) {

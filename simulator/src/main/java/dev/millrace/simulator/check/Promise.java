@@ -20,6 +20,7 @@ public interface Promise {
                         new Final(),
                         new RaisedIsExact(),
                         new Seamless(),
+                        new EvenlyStamped(),
                         new NeverSilentlyStale(),
                         new Prompt(),
                         new BarelyFlinches())

@@ -22,10 +22,10 @@ final class Saved implements Promise {
             if (refusal.asked() instanceof History.Asked.Records asked
                     && refusal.error().code() == ErrorCode.PAST_RETENTION) {
                 Logged record = reference.log(asked.stream()).get(asked.from());
-                long expiredThrough =
-                        refusal.heardAt() + history.clockLeadMs - asked.stream().retentionMs();
                 require(
-                        record != null && record.acceptedAt() <= expiredThrough,
+                        record != null
+                                && history.mayHaveExpired(
+                                        record.acceptedAt(), asked.stream().retentionMs(), refusal.heardAt()),
                         () -> record + " was deleted early: " + refusal);
             }
         }

@@ -19,12 +19,11 @@ final class Seen implements Promise {
         for (History.Refusal refusal : history.refusals) {
             if (refusal.asked() instanceof History.Asked.Results asked
                     && refusal.error().code() == ErrorCode.UNKNOWN_QUERY) {
-                long time = refusal.heardAt() + history.clockLeadMs;
                 require(
                         asked.cursors().stream()
                                 .anyMatch(cursor -> history.livesOf(cursor.name()).stream()
-                                        .allMatch(life -> life.endsAt()
-                                                <= time - life.spec().retentionMs())),
+                                        .allMatch(life -> history.mayHaveExpired(
+                                                life.endsAt(), life.spec().retentionMs(), refusal.heardAt()))),
                         () -> "a query was forgotten: " + refusal);
             }
         }

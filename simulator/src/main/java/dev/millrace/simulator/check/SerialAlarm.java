@@ -77,7 +77,7 @@ final class SerialAlarm {
             LongStream.range(0, Row.KEYS).forEach(k -> followTable(k, life.startsAt(), writes));
         }
         for (long now = life.startsAt(); now < life.endsAt() && (now < lastInput || !timing().isEmpty()); now++) {
-            boolean running = !history.hasGapIn(now, now + 1);
+            boolean running = !history.standsStillIn(now, now + 1);
             for (Reading reading : readings.getOrDefault(now + 1, List.of())) {
                 if (!spec.expectsTable() || keys.containsKey(reading.rank())) {
                     take(reading, now, running);
@@ -109,7 +109,7 @@ final class SerialAlarm {
         for (long end = readings.isEmpty() ? last + 1 : readings.firstKey(); end <= last; end += window.slideMs()) {
             long start = end - window.sizeMs();
             boolean gap = history.hasGapIn(start, end);
-            boolean surplus = history.hasGapIn(start, start);
+            boolean surplus = history.standsStillIn(start, start);
             List<KeyState> missed = new ArrayList<>(keys.values());
             for (Reading reading :
                     start >= life.startsAt() ? readings.getOrDefault(end, List.of()) : List.<Reading>of()) {

@@ -12,6 +12,7 @@ public enum Fault {
     BAD_NETWORK,
     SLOW_LINKS,
     CLOCK_JUMP,
+    CLOCK_JUMP_EVERYWHERE,
     SLOW_CPU,
     NO_IDLE_TIME,
     SLOW_DISK,

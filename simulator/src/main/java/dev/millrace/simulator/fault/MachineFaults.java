@@ -1,6 +1,7 @@
 package dev.millrace.simulator.fault;
 
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.engine.time.Gap;
 import dev.millrace.simulator.fleet.Dice;
 import dev.millrace.simulator.fleet.Fleet;
 import dev.millrace.simulator.fleet.Host;
@@ -12,22 +13,42 @@ import java.util.function.Consumer;
 
 /** What can happen to a machine without harm to anything that it has synced. */
 final class MachineFaults {
-    private static final long LONE_CLOCK_ERROR_MS = 3000;
+    private static final long MOST_CLOCK_ERROR_MS = 100_000_000;
+    private static final long FOLLOWED_CLOCK_ERROR_MS = 3000;
+
+    /** A node does not take a smaller move of its clock for a step. */
+    private static final long UNNOTICED_MS = 100;
 
     /** The leader knows clocks by readings a few seconds old, so two that go wrong within this are wrong together. */
     private static final long BETWEEN_WRONG_CLOCKS_MS = 5000;
+
+    private static final long LOOK_GAP_MS = 100;
 
     private final Fleet fleet;
     private final Dice dice;
     private final Spells spells;
     private final History history;
     private long nextClockJumpMs;
+    private long downSince = Long.MAX_VALUE;
 
     MachineFaults(Fleet fleet, Spells spells, History history) {
         this.fleet = fleet;
         this.spells = spells;
         this.history = history;
         dice = fleet.dice();
+        fleet.world().every(LOOK_GAP_MS, this::noteShutdown);
+    }
+
+    private void noteShutdown() {
+        long now = fleet.world().wallMs();
+        if (fleet.hosts().stream().anyMatch(host -> host.machine().isUp())) {
+            downSince = Long.MAX_VALUE;
+            return;
+        }
+        downSince = Math.min(downSince, now);
+        if (now - downSince > Gap.TOLERANCE_MS + LOOK_GAP_MS) {
+            history.shutdowns.put(downSince + LOOK_GAP_MS, now);
+        }
     }
 
     void crash(Host victim) {
@@ -52,22 +73,36 @@ final class MachineFaults {
         spells.cast("pause " + victim, "", victim.machine()::pause, victim.machine()::resume);
     }
 
-    /** One clock at a time may be far out. A node that is alone has no other to go by, so its jumps are small. */
+    /** One clock at a time may be far out, even across a restart, where there are others to outvote it. */
     void jumpClock(Host victim) {
+        boolean alone = fleet.hosts().size() < ClusterView.COPIES;
+        long errorMs = drawClockError(alone ? FOLLOWED_CLOCK_ERROR_MS : MOST_CLOCK_ERROR_MS);
+        stepClocks(List.of(victim), errorMs, false, alone);
+    }
+
+    /** Time follows voters that start with a wrong clock, and could not be brought back within a run from a large error. */
+    void jumpEveryClock() {
+        boolean outlastsStarts = dice.chance(0.3);
+        long errorMs = drawClockError(outlastsStarts ? FOLLOWED_CLOCK_ERROR_MS : MOST_CLOCK_ERROR_MS);
+        stepClocks(List.copyOf(fleet.hosts()), errorMs, !outlastsStarts, outlastsStarts);
+    }
+
+    private long drawClockError(long mostMs) {
+        return dice.anyScale(20, mostMs) * (dice.chance(0.5) ? 1 : -1);
+    }
+
+    private void stepClocks(List<Host> hosts, long errorMs, boolean untilNextStart, boolean mayBeFollowed) {
         if (fleet.world().nowMs() < nextClockJumpMs) {
             return;
         }
         nextClockJumpMs = Long.MAX_VALUE;
-        boolean alone = fleet.hosts().size() < ClusterView.COPIES;
-        long errorMs = dice.anyScale(20, alone ? LONE_CLOCK_ERROR_MS : 100_000_000) * (dice.chance(0.5) ? 1 : -1);
-        // The agreed clock trusts a leader's own within a tolerance.
-        history.clockLeadMs = Math.max(history.clockLeadMs, alone ? LONE_CLOCK_ERROR_MS : 100);
+        history.clockLeadMs = Math.max(history.clockLeadMs, mayBeFollowed ? FOLLOWED_CLOCK_ERROR_MS : UNNOTICED_MS);
         spells.cast(
                 "wrong clock",
-                "on " + victim + " by " + errorMs + " ms",
-                () -> victim.machine().setClockErrorMs(errorMs),
+                "on " + hosts + " by " + errorMs + " ms" + (untilNextStart ? ", until a start," : ""),
+                () -> hosts.forEach(host -> host.stepClock(errorMs, untilNextStart)),
                 () -> {
-                    victim.machine().setClockErrorMs(0);
+                    hosts.forEach(host -> host.stepClock(0, false));
                     nextClockJumpMs = fleet.world().nowMs() + BETWEEN_WRONG_CLOCKS_MS;
                 });
     }

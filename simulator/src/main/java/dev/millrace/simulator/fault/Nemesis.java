@@ -107,6 +107,7 @@ public final class Nemesis {
             case BAD_NETWORK -> network.spoil();
             case SLOW_LINKS -> network.slowDown(victim);
             case CLOCK_JUMP -> machines.jumpClock(victim);
+            case CLOCK_JUMP_EVERYWHERE -> machines.jumpEveryClock();
             case NO_IDLE_TIME -> machines.starveHeavyLanes();
             case SLOW_CPU -> machines.slowCpu(victim);
             case SLOW_DISK -> machines.slowDisk(victim);

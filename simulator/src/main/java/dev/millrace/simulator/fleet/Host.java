@@ -14,6 +14,7 @@ public final class Host {
     private final Supplier<NodeOptions> options;
     private @Nullable NodeApi node;
     private int holds;
+    private boolean startSetsClock;
 
     Host(Machine machine, Supplier<NodeOptions> options) {
         this.machine = machine;
@@ -43,9 +44,18 @@ public final class Host {
         startIfDue();
     }
 
+    /** As {@link Machine#setClockErrorMs}, but a start may set the clock right again. */
+    public void stepClock(long errorMs, boolean untilNextStart) {
+        machine.setClockErrorMs(errorMs);
+        startSetsClock = untilNextStart;
+    }
+
     void startIfDue() {
         if (holds == 0 && !machine.isUp()) {
             node = null;
+            if (startSetsClock) {
+                stepClock(0, false);
+            }
             Environment environment = machine.start();
             machine.execute(() -> node = new Node(environment, options.get()));
         }

@@ -50,6 +50,9 @@ public final class History {
     /** From each tick that the next followed over a second later, to that next. */
     public final NavigableMap<Long, Long> gaps = new TreeMap<>();
 
+    /** The gaps, and the spans between ticks in which the log says that its time jumped or ran slow. */
+    public final NavigableMap<Long, Long> marks = new TreeMap<>();
+
     public final List<LoneFault> loneFaults = new ArrayList<>();
     public final List<StreamSpec> streams = new ArrayList<>();
     public final List<Request> requests = new ArrayList<>();
@@ -65,8 +68,11 @@ public final class History {
     public final List<Read> reads = new ArrayList<>();
     public final List<Refusal> refusals = new ArrayList<>();
 
-    /** How far ahead of the true time the cluster's may have been, because its only clock was. */
+    /** How far ahead of the true time the cluster's may have been, because its voters started with wrong clocks. */
     public long clockLeadMs;
+
+    /** From and to when every machine was down, for those that lasted long enough to be left out of retention. */
+    public final NavigableMap<Long, Long> shutdowns = new TreeMap<>();
 
     /** From then on, every node was healthy. */
     public long calmFrom = Long.MAX_VALUE;
@@ -88,8 +94,27 @@ public final class History {
     }
 
     public boolean hasGapIn(long from, long to) {
-        Map.Entry<Long, Long> last = gaps.lowerEntry(to);
+        return overlaps(marks, from, to);
+    }
+
+    public boolean standsStillIn(long from, long to) {
+        return overlaps(gaps, from, to);
+    }
+
+    private static boolean overlaps(NavigableMap<Long, Long> spans, long from, long to) {
+        Map.Entry<Long, Long> last = spans.lowerEntry(to);
         return last != null && last.getValue() > from;
+    }
+
+    /** Whether a retention may have passed by a true time. Where clocks were wrong, a stamp does not tell which shutdowns followed it. */
+    public boolean mayHaveExpired(long stamp, long retentionMs, long time) {
+        long downMs = clockLeadMs > 0
+                ? 0
+                : shutdowns.tailMap(stamp, false).entrySet().stream()
+                        .filter(shutdown -> shutdown.getValue() <= time)
+                        .mapToLong(shutdown -> shutdown.getValue() - shutdown.getKey())
+                        .sum();
+        return stamp <= time + clockLeadMs - downMs - retentionMs;
     }
 
     public List<Life> livesOf(String name) {

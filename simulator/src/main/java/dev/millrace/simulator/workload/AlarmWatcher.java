@@ -2,6 +2,7 @@ package dev.millrace.simulator.workload;
 
 import dev.millrace.cluster.Node;
 import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.records.Invariants;
 import dev.millrace.simulator.fleet.Fleet;
@@ -57,6 +58,9 @@ final class AlarmWatcher {
         if (tick.index() == nextTickIndex) {
             if (nextTickIndex++ > 1 && tick.time() - lastTickTime > 1000) {
                 history.gaps.put(lastTickTime, tick.time());
+                history.marks.put(lastTickTime, tick.time());
+            } else if (tick.changes().stream().anyMatch(Change.TimeBent.class::isInstance)) {
+                history.marks.put(lastTickTime, tick.time());
             }
             lastTickTime = tick.time();
         }
