@@ -14,10 +14,16 @@ public final class MemoryAccount {
 
     private static final int PIECES_IN_INBOXES = 8;
 
+    /** It must fit in a frame. */
+    private static final long LARGEST_INDIVISIBLE_PIECE_BYTES = 192 << 20;
+
+    private static final int INDIVISIBLE_PIECES_IN_HEAP = 20;
+
     private final Map<MemoryUse, Share> shares = new EnumMap<>(MemoryUse.class);
     private final AtomicLong stateBytes = new AtomicLong();
     private final long plannedBytes;
     private final long stateLimit;
+    private final long indivisiblePieceBytes;
 
     public MemoryAccount(long heapBytes) {
         this(heapBytes, heapBytes);
@@ -30,6 +36,7 @@ public final class MemoryAccount {
     public MemoryAccount(long plannedBytes, long heapBytes) {
         this.plannedBytes = plannedBytes;
         stateLimit = heapBytes * MemoryUse.STATE_PERCENT / 100;
+        indivisiblePieceBytes = Math.min(LARGEST_INDIVISIBLE_PIECE_BYTES, heapBytes / INDIVISIBLE_PIECES_IN_HEAP);
         for (MemoryUse use : MemoryUse.values()) {
             shares.put(use, new Share(use, (use.isState ? heapBytes : plannedBytes) * use.percent / 100));
         }
@@ -42,6 +49,11 @@ public final class MemoryAccount {
     /** What one shard's partial, or its results for one epoch, may take before the shard is split. */
     public long pieceBytes() {
         return Math.min(LARGEST_PIECE_BYTES, share(MemoryUse.INBOXES).limitBytes() / PIECES_IN_INBOXES);
+    }
+
+    /** What a piece that cannot be split may take. Past this, its query is stopped. */
+    public long indivisiblePieceBytes() {
+        return indivisiblePieceBytes;
     }
 
     public Share share(MemoryUse use) {

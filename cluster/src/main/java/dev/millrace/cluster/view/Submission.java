@@ -76,14 +76,33 @@ public sealed interface Submission
 
     /**
      * A piece of a shard's work for one epoch has passed its budget. The costliest folds are split off, or a lone one is split by key.
-     * Where neither can be done, the costliest query is stopped. It is ignored if it is stale or early, so ask again while the need lasts.
+     * It is ignored if it is stale or early, so ask again while the need lasts.
      *
+     * @param budget what each new shard may be given
+     * @param mayStay how much of the loads may stay where it is
+     * @param atLimit the work cannot be done at all as it stands, so where nothing can be split the costliest query is stopped
      * @param loads the costliest folds, in any order
      * @param keyBounds for a shard with one fold that may be split by key, keys that cut it into parts that would fit
      */
-    record Outgrown(ShardId shard, long epochEnd, long budget, List<Load> loads, List<Bytes> keyBounds)
+    record Outgrown(
+            ShardId shard,
+            long epochEnd,
+            long budget,
+            long mayStay,
+            boolean atLimit,
+            List<Load> loads,
+            List<Bytes> keyBounds)
             implements Submission {
         public static final int MOST_LOADS = 4096;
+
+        /** One that stops no query. */
+        public Outgrown(ShardId shard, long epochEnd, long budget, List<Load> loads, List<Bytes> keyBounds) {
+            this(shard, epochEnd, budget, budget / 2, false, loads, keyBounds);
+        }
+
+        public Outgrown asAtLimit() {
+            return new Outgrown(shard, epochEnd, budget, mayStay, true, loads, keyBounds);
+        }
     }
 
     /** What a fold's queries would take together, in the unit of the budget. */
