@@ -32,8 +32,8 @@ public final class Epoch {
 
     /** Takes the partial whole, or not at all if it overlaps what has been taken. */
     public void offer(LanePartial partial, int partition) {
-        Piece piece = new Piece(
-                partial.covered(), partial.lost(), partial.pieces().get(partition), partial.newestTickIndex());
+        Piece piece =
+                new Piece(partial.covered(), partial.lost(), partial.pieceOf(partition), partial.newestTickIndex());
         if (overlaps(piece, covered)) {
             return;
         }

@@ -1,46 +1,66 @@
 package dev.millrace.cluster.coverage;
 
-import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.ShardMap;
 import dev.millrace.engine.Lane;
 import dev.millrace.records.wire.Bytes;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
- * What some batches of one epoch add to a lane's windows.
+ * What some batches of one epoch add to some of a lane's shards.
  *
  * @param covered the keys of those batches
  * @param lost the keys of those among them whose loss was accepted, and which so added nothing
- * @param spare it is a rerun or a hedge, which a shard keeps aside in case the first run arrives after all
- * @param partitionMask a bit for each partition that it speaks for
- * @param pieces by partition; one is empty if nothing matched, or if its bit is not set
+ * @param spare it is a rerun, which a shard keeps aside in case the first run arrives after all
+ * @param mapChangedAt the {@link ShardMap#changedAt} that its folder knew. It may lack the queries that had left by then, so a
+ *     replica must know as much before it takes the partial
+ * @param pieces one for each shard that it speaks for
  */
 public record LanePartial(
-        Lane lane, long epochEnd, long[] covered, long[] lost, boolean spare, int partitionMask, List<Bytes> pieces) {
-    public static final int ALL_PARTITIONS = (1 << ClusterView.PARTITIONS) - 1;
+        Lane lane, long epochEnd, long[] covered, long[] lost, boolean spare, long mapChangedAt, List<Piece> pieces) {
+    /** It has no bytes if nothing matched. */
+    public record Piece(int partition, Bytes bytes) {}
 
-    public boolean speaksFor(int partition) {
-        return (partitionMask & 1 << partition) != 0;
+    public List<ShardId> shards() {
+        return pieces.stream()
+                .map(piece -> new ShardId(lane, piece.partition()))
+                .toList();
     }
 
-    public LanePartial only(int wantedMask) {
-        List<Bytes> wanted = new ArrayList<>(pieces.size());
-        for (int partition = 0; partition < pieces.size(); partition++) {
-            wanted.add((wantedMask & 1 << partition) != 0 ? pieces.get(partition) : Bytes.EMPTY);
+    public Bytes pieceOf(int partition) {
+        for (Piece piece : pieces) {
+            if (piece.partition() == partition) {
+                return piece.bytes();
+            }
         }
-        return new LanePartial(lane, epochEnd, covered, lost, spare, partitionMask & wantedMask, wanted);
+        throw new IllegalArgumentException("The partial does not speak for partition " + partition);
+    }
+
+    public LanePartial only(IntPredicate partitions) {
+        List<Piece> wanted = pieces.stream()
+                .filter(piece -> partitions.test(piece.partition()))
+                .toList();
+        return new LanePartial(lane, epochEnd, covered, lost, spare, mapChangedAt, wanted);
     }
 
     public LanePartial asSpare() {
-        return new LanePartial(lane, epochEnd, covered, lost, true, partitionMask, pieces);
+        return new LanePartial(lane, epochEnd, covered, lost, true, mapChangedAt, pieces);
     }
 
     public long byteCount() {
-        return pieces.stream().mapToLong(Bytes::length).sum() + (long) covered.length * Long.BYTES;
+        long bytes = (long) covered.length * Long.BYTES;
+        for (Piece piece : pieces) {
+            bytes += piece.bytes().length();
+        }
+        return bytes;
     }
 
     public long newestTickIndex() {
-        return BatchRef.tickIndexOf(Arrays.stream(covered).max().orElse(0));
+        long newest = 0;
+        for (long key : covered) {
+            newest = Math.max(newest, key);
+        }
+        return BatchRef.tickIndexOf(newest);
     }
 }

@@ -25,6 +25,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One copy of the mega graph, with the queue that alone may touch it, and the partials that it is adding to. */
@@ -49,15 +50,18 @@ final class Folder {
             return fold;
         }
 
-        private LanePartial finish(MegaGraph graph, boolean spare) {
+        private LanePartial finish(MegaGraph graph, boolean spare, long mapChangedAt) {
+            List<Bytes> pieces = in(graph).finish();
             return new LanePartial(
                     lane,
                     epochEnd,
                     covered.toLongArray(),
                     lost.toLongArray(),
                     spare,
-                    LanePartial.ALL_PARTITIONS,
-                    in(graph).finish());
+                    mapChangedAt,
+                    IntStream.range(0, pieces.size())
+                            .mapToObj(at -> new LanePartial.Piece(at, pieces.get(at)))
+                            .toList());
         }
     }
 
@@ -65,6 +69,7 @@ final class Folder {
 
     private final WorkQueue queue;
     private final Remit remit;
+    private final ClusterView view;
     private final MegaGraph graph = Engine.newGraph(ClusterView.PARTITIONS);
     private final List<OpenPartial> open = new ArrayList<>();
     /** A lone folder is not timed, which spares a small node the classes that do it. */
@@ -78,6 +83,7 @@ final class Folder {
     Folder(Remit remit, ClusterView view, Clock clock) {
         cpuNanos = remit.folders() > 1 ? clock::threadCpuNanos : () -> 0;
         this.remit = remit;
+        this.view = view;
         queue = remit.newQueue().get();
         List<QueryInfo> queries =
                 view.catalog().queries().stream().filter(remit::includes).toList();
@@ -157,9 +163,9 @@ final class Folder {
         LanePartial first = partials.get(0);
         queue.submit(
                 () -> {
-                    List<Bytes> pieces = new ArrayList<>();
+                    List<LanePartial.Piece> pieces = new ArrayList<>();
                     for (int partition = 0; partition < ClusterView.PARTITIONS; partition++) {
-                        pieces.add(combine(partials, partition));
+                        pieces.add(new LanePartial.Piece(partition, combine(partials, partition)));
                     }
                     return new LanePartial(
                             first.lane(),
@@ -167,7 +173,10 @@ final class Folder {
                             keysIn(partials, LanePartial::covered),
                             keysIn(partials, LanePartial::lost),
                             false,
-                            LanePartial.ALL_PARTITIONS,
+                            partials.stream()
+                                    .mapToLong(LanePartial::mapChangedAt)
+                                    .max()
+                                    .orElse(0),
                             pieces);
                 },
                 then);
@@ -179,7 +188,7 @@ final class Folder {
 
     private Bytes combine(List<LanePartial> partials, int partition) {
         List<Bytes> pieces = partials.stream()
-                .map(partial -> partial.pieces().get(partition))
+                .map(partial -> partial.pieceOf(partition))
                 .filter(piece -> piece.length() > 0)
                 .toList();
         return pieces.isEmpty()
@@ -225,6 +234,7 @@ final class Folder {
     }
 
     private void run(List<Step> steps, List<OpenPartial> closing, boolean spare, Consumer<List<LanePartial>> then) {
+        long mapChangedAt = view.shardMap().changedAt();
         queue.submit(
                 () -> {
                     long beganNanos = cpuNanos.getAsLong();
@@ -238,7 +248,7 @@ final class Folder {
                     }
                     spentCpuNanos.addAndGet(cpuNanos.getAsLong() - beganNanos);
                     return closing.stream()
-                            .map(partial -> partial.finish(graph, spare))
+                            .map(partial -> partial.finish(graph, spare, mapChangedAt))
                             .toList();
                 },
                 then);

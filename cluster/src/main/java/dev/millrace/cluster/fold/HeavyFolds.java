@@ -68,7 +68,7 @@ public final class HeavyFolds implements Ticks.Listener {
                         environment,
                         ticks,
                         Remit.heavy(shard, environment, memoryBytes, tables),
-                        partial -> mail.send(partial.only(1 << shard.partition()))));
+                        partial -> mail.send(partial.only(partition -> partition == shard.partition()))));
     }
 
     private void offer(List<LoadedBatch> batches, FoldStage stage) {

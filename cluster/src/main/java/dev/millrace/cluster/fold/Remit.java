@@ -1,8 +1,8 @@
 package dev.millrace.cluster.fold;
 
-import dev.millrace.cluster.coverage.LanePartial;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.WorkQueue;
+import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.TickBatch;
@@ -29,7 +29,7 @@ public record Remit(
         int folders = Math.min(MOST_FOLDERS, Math.max(1, environment.cpuCount()));
         return new Remit(
                 TickBatch.ORDINARY_LANES,
-                LanePartial.ALL_PARTITIONS,
+                (1 << ClusterView.PARTITIONS) - 1,
                 environment::newCpuQueue,
                 folders,
                 memoryBytes / 8,

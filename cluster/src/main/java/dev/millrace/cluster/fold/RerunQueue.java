@@ -165,7 +165,8 @@ final class RerunQueue {
     private void answerAskers(Run run) {
         LanePartial result = run.result;
         if (result != null) {
-            run.askers.forEach((asker, partitionMask) -> messenger.send(asker, result.only(partitionMask)));
+            run.askers.forEach((asker, partitionMask) ->
+                    messenger.send(asker, result.only(partition -> (partitionMask & 1 << partition) != 0)));
             run.askers.clear();
         }
     }

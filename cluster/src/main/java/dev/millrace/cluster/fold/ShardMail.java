@@ -70,8 +70,9 @@ public final class ShardMail {
 
     private void send(LanePartial partial, Map<Integer, List<String>> ownersByMask) {
         ownersByMask.forEach((mask, owners) -> {
-            if ((mask & partial.partitionMask()) != 0) {
-                messenger.sendAll(owners, partial.only(mask));
+            LanePartial theirs = partial.only(partition -> (mask & 1 << partition) != 0);
+            if (!theirs.pieces().isEmpty()) {
+                messenger.sendAll(owners, theirs);
             }
         });
     }

@@ -13,7 +13,6 @@ import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.tables.TableHost;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Ticks;
-import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.Tick;
@@ -128,9 +127,9 @@ public final class ShardHost implements Ticks.Listener {
     }
 
     private void offer(LanePartial partial) {
-        for (int partition = 0; partition < ClusterView.PARTITIONS; partition++) {
-            Replica replica = replicas.get(new ShardId(partial.lane(), partition));
-            if (replica != null && partial.speaksFor(partition)) {
+        for (ShardId shard : partial.shards()) {
+            Replica replica = replicas.get(shard);
+            if (replica != null) {
                 replica.offer(partial);
             }
         }

@@ -92,8 +92,8 @@ class EpochTest {
                 covered,
                 new long[0],
                 false,
-                1,
-                List.of(Bytes.of(ticks.getBytes(StandardCharsets.UTF_8))));
+                0,
+                List.of(new LanePartial.Piece(0, Bytes.of(ticks.getBytes(StandardCharsets.UTF_8)))));
     }
 
     private static BatchRef batch(int tick) {

@@ -37,6 +37,13 @@ class InboxTest {
 
     private void offer(long epochEnd) {
         List<Bytes> pieces = List.of(Bytes.of(new byte[PARTIAL_BYTES]));
-        inbox.offer(new LanePartial(Lane.ALERTS, epochEnd, new long[] {epochEnd}, new long[0], false, 1, pieces));
+        inbox.offer(new LanePartial(
+                Lane.ALERTS,
+                epochEnd,
+                new long[] {epochEnd},
+                new long[0],
+                false,
+                0,
+                List.of(new LanePartial.Piece(0, pieces.get(0)))));
     }
 }

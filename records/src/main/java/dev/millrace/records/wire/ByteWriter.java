@@ -1,5 +1,6 @@
 package dev.millrace.records.wire;
 
+import dev.millrace.records.Invariants;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -10,6 +11,9 @@ import java.util.Arrays;
 public final class ByteWriter {
     static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    /** The longest array that every JVM makes. */
+    private static final int MOST_BYTES = Integer.MAX_VALUE - 8;
 
     private byte[] array;
     private int size;
@@ -103,7 +107,9 @@ public final class ByteWriter {
     private void makeRoom(int count) {
         if (count > array.length - size) {
             // The slack keeps the few fields that follow a large payload from copying it again.
-            array = Arrays.copyOf(array, Math.max(Math.addExact(size, count + 256), 2 * array.length));
+            long needed = (long) size + count;
+            Invariants.check(needed <= MOST_BYTES, "a buffer fits in an array");
+            array = Arrays.copyOf(array, (int) Math.min(MOST_BYTES, Math.max(needed + 256, 2L * array.length)));
         }
     }
 }

@@ -94,7 +94,7 @@ public final class StaticPlacement implements Router, Ticks.Listener {
                 context.environment(),
                 context.ticks(),
                 own,
-                partial -> context.mail().send(partial.only(partitionMask)));
+                partial -> context.mail().send(partial.only(partition -> (partitionMask & 1 << partition) != 0)));
     }
 
     private void sendToOwners(List<LoadedBatch> batches, Runnable done) {
