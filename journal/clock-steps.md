@@ -22,8 +22,10 @@ The simulator missed it because it made only one clock wrong at a time.
 The old witness rule stays, for voters that restart under a bad clock and so have no step to see.
 
 A node that starts with a wrong clock sees the correction as a step. Left alone, two such nodes would outvote the right one, so a step that
-brings a clock nearer to the cluster's time is believed at once. A node with a stale view can thereby believe a bad step back too early.
-That errs towards slow, marked time, which can be undone, and never towards a jump ahead, which cannot.
+brings a clock nearer to the cluster's time is believed at once. I guessed that a stale view would make this err harmlessly.
+The simulator's new check said otherwise within 100 seeds: a step back of 634 ms fell in a stall of about that length, every node believed it,
+and the jump back hid in a quick restart, unmarked. Now only a clock that has never agreed with the cluster takes the short cut.
+Marking every tick that gains or loses 100 ms on the monotonic clock, a leader's first included, was tried too. It marked windows in plain stalls that a hold had kept whole.
 
 A first draft believed any step before a node's first tick, for machines whose clock is set just after boot. That would let a step in the
 moments after a power cut on all nodes through at any size, so it went.
@@ -57,5 +59,6 @@ A segment of results stores only its latest expiry, so it is kept for all the sk
 
 ## What is left
 
+- A jump that falls in a change of leader or a restart, and with it spans under 1 s, passes for a short stall and has no mark.
 - Nodes that all start with a clock far ahead stamp ahead for twice the error after it is corrected. Offsets promise that `accepted_at` never falls.
 - If they start less than 20 s ahead, it passes for a short outage. Windows on measured time are then marked only from the correction on.

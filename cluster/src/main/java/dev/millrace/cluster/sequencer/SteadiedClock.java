@@ -31,6 +31,9 @@ public final class SteadiedClock {
     private long seenOffsetMs;
     private long doubtEndsAtMs;
 
+    /** What it believes has agreed with the cluster's time. */
+    private boolean confirmed;
+
     SteadiedClock(Clock clock) {
         this.clock = clock;
         believedOffsetMs = seenOffsetMs = clock.wallMs() - clock.steadyMs();
@@ -46,17 +49,19 @@ public final class SteadiedClock {
             LOG.warn("The clock is {} ms from where it was. That is ignored for now", offsetMs - believedOffsetMs);
         } else if (steadyMs >= doubtEndsAtMs) {
             LOG.warn("The clock has kept its step of {} ms, so it is believed", offsetMs - believedOffsetMs);
+            confirmed = false;
             believedOffsetMs = offsetMs;
         }
         seenOffsetMs = offsetMs;
         return new Reading(steadyMs + believedOffsetMs, offsetMs - believedOffsetMs);
     }
 
-    /** A step towards the cluster's time is believed at once: this node started with a wrong clock. */
+    /** A clock that was wrong may step towards the cluster's time at once. A right one may not, since ticks can be stale. */
     public Reading readAgainst(long clusterTime) {
         Reading reading = read();
         long shownMs = reading.timeMs() + reading.heldStepMs();
-        if (Math.abs(shownMs - clusterTime) >= Math.abs(reading.timeMs() - clusterTime)) {
+        confirmed |= Math.abs(reading.timeMs() - clusterTime) <= STEP_MS;
+        if (confirmed || Math.abs(shownMs - clusterTime) >= Math.abs(reading.timeMs() - clusterTime)) {
             return reading;
         }
         believedOffsetMs = seenOffsetMs;
