@@ -25,7 +25,8 @@ A node that starts with a wrong clock sees the correction as a step. Left alone,
 brings a clock nearer to the cluster's time is believed at once. I guessed that a stale view would make this err harmlessly.
 The simulator's new check said otherwise within 100 seeds: a step back of 634 ms fell in a stall of about that length, every node believed it,
 and the jump back hid in a quick restart, unmarked. Now only a clock that has never agreed with the cluster takes the short cut.
-Marking every tick that gains or loses 100 ms on the monotonic clock, a leader's first included, was tried too. It marked windows in plain stalls that a hold had kept whole.
+That was not enough, since voters that restart under the step follow it anyway. So a leader's first tick is marked too if it gains 100 ms, but only on
+`accepted_at`: marking measured time as well, which I tried first, marked windows in plain failovers that a hold had kept whole.
 
 A first draft believed any step before a node's first tick, for machines whose clock is set just after boot. That would let a step in the
 moments after a power cut on all nodes through at any size, so it went.
@@ -59,6 +60,5 @@ A segment of results stores only its latest expiry, so it is kept for all the sk
 
 ## What is left
 
-- A jump that falls in a change of leader or a restart, and with it spans under 1 s, passes for a short stall and has no mark.
 - Nodes that all start with a clock far ahead stamp ahead for twice the error after it is corrected. Offsets promise that `accepted_at` never falls.
 - If they start less than 20 s ahead, it passes for a short outage. Windows on measured time are then marked only from the correction on.

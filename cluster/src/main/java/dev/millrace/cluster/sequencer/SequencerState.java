@@ -163,7 +163,8 @@ final class SequencerState {
     }
 
     private void noteOutOfStep(Decision.OutOfStep outOfStep, Gap span) {
-        if (outOfStep.kind() == Decision.OutOfStep.Kind.BENT) {
+        long unexplainedMs = span.to() - span.from() - outOfStep.ranMs();
+        if (outOfStep.kind() == Decision.OutOfStep.Kind.BENT || unexplainedMs > SteadiedClock.STEP_MS) {
             make(new Change.TimeBent(span));
         }
         Gap skip = Gap.between(span.from() + outOfStep.ranMs(), span.to());

@@ -2,7 +2,6 @@ package dev.millrace.cluster.sequencer;
 
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.sequencer.Decision.OutOfStep.Kind;
-import dev.millrace.engine.time.Gap;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.OptionalLong;
@@ -47,8 +46,7 @@ final class Timekeeper {
     Decision.@Nullable OutOfStep onTick(long time, long lastTime, long agreedMs, long shownMs) {
         long nowMs = clock.steadyMs();
         long ranMs = nowMs - lastTickAtMs;
-        // Another leader's tick took an unknown time to get here.
-        boolean jumps = time - lastTime - ranMs > (lastTickWasOwn ? TOLERANCE_MS : Gap.TOLERANCE_MS);
+        boolean jumps = time - lastTime - ranMs > TOLERANCE_MS;
         slowed = time - agreedMs > TOLERANCE_MS;
         leadMs = Math.max(time, agreedMs) - shownMs;
         Kind kind = null;
