@@ -3,11 +3,13 @@ package dev.millrace.engine;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongSet;
 
-/** Copies chosen windows into a new {@link ResultBlock}. */
+/** Gathers windows into a new {@link ResultBlock}. */
 public final class BlockBuilder {
-    private static final int BYTES_PER_WINDOW = 2 * Long.BYTES + 2 * Integer.BYTES;
+    public static final int BYTES_PER_WINDOW = 2 * Long.BYTES + 2 * Integer.BYTES;
 
     private final LongArrayList queryIds = new LongArrayList();
     private final LongArrayList windowEnds = new LongArrayList();
@@ -35,10 +37,47 @@ public final class BlockBuilder {
     }
 
     public void add(long queryId, long windowEnd, int rowCount, Bytes windowRows) {
+        rows.putRaw(windowRows);
+        endWindow(queryId, windowEnd, rowCount);
+    }
+
+    /** Where a window's rows may be written in place, before {@link #endWindow}. */
+    public ByteWriter rows() {
+        return rows;
+    }
+
+    /** Where the rows of the window in hand begin. */
+    public int windowStart() {
+        return rowsEnds.isEmpty() ? 0 : rowsEnds.topInt();
+    }
+
+    public void endWindow(long queryId, long windowEnd, int rowCount) {
         queryIds.add(queryId);
         windowEnds.add(windowEnd);
         rowCounts.add(rowCount);
-        rowsEnds.add(rows.putRaw(windowRows).size());
+        rowsEnds.add(rows.size());
+    }
+
+    /** Adds the bytes of each query's windows to its total. */
+    public void countBytes(Long2LongOpenHashMap byQuery) {
+        for (int window = 0, start = 0; window < windowCount(); start = rowsEnds.getInt(window++)) {
+            byQuery.addTo(queryIds.getLong(window), (long) BYTES_PER_WINDOW + rowsEnds.getInt(window) - start);
+        }
+    }
+
+    /** A builder with all but these queries' windows. No window is in hand. */
+    public BlockBuilder without(LongSet unwanted) {
+        if (queryIds.longStream().noneMatch(unwanted::contains)) {
+            return this;
+        }
+        BlockBuilder kept = new BlockBuilder();
+        ResultBlock all = build();
+        for (int window = 0; window < all.windowCount(); window++) {
+            if (!unwanted.contains(all.queryIds()[window])) {
+                kept.add(all, window);
+            }
+        }
+        return kept;
     }
 
     /** Adds the windows that end after the given time. */

@@ -16,7 +16,17 @@ public final class Engine {
     }
 
     public static WindowShard newShard(Lane lane) {
-        return new TwoClockShard(lane, WindowLimits.DEFAULT);
+        return newShard(lane, KeyRange.ALL);
+    }
+
+    /** A shard that keeps only these keys. Unless that is all of them, each of its queries {@link #splitsByKey}. */
+    public static WindowShard newShard(Lane lane, KeyRange keys) {
+        return new TwoClockShard(lane, keys, WindowLimits.DEFAULT);
+    }
+
+    /** Whether each window is those of any slices of its keys, laid end to end. An alarm's changes are not in order of key. */
+    public static boolean splitsByKey(QueryPlan plan) {
+        return plan instanceof QueryPlan.Windowed windowed && !windowed.keys().isEmpty() && windowed.ranking() == null;
     }
 
     /** The same in every JVM. Queries that can share state go together. */

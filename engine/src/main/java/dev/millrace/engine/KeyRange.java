@@ -1,10 +1,12 @@
 package dev.millrace.engine;
 
+import dev.millrace.engine.group.GroupKeys;
 import dev.millrace.records.wire.Bytes;
 import java.util.Arrays;
 
 /**
- * A stretch of group keys, in the encoding whose unsigned bytes sort as a window's rows do. Any string of bytes is a bound.
+ * A stretch of group keys, in the encoding whose unsigned bytes sort as a window's rows do. Any string of bytes is a bound,
+ * unless it goes on past a query's own keys into the values that its fold keeps.
  *
  * @param from the least key in it
  * @param until the least key after it, or no bytes if it has no end
@@ -22,7 +24,21 @@ public record KeyRange(Bytes from, Bytes until) {
                 other.offset() + other.length());
     }
 
+    public boolean isAll() {
+        return isFirst() && until.length() == 0;
+    }
+
+    /** Whether no key comes before it. */
+    public boolean isFirst() {
+        return from.length() == 0;
+    }
+
+    /** The key may have lost the zeros at its end, as stored ones do. */
     public boolean contains(Bytes key) {
-        return compare(from, key) <= 0 && (until.length() == 0 || compare(key, until) < 0);
+        return isAtOrAfter(key, from) && (until.length() == 0 || !isAtOrAfter(key, until));
+    }
+
+    private static boolean isAtOrAfter(Bytes key, Bytes bound) {
+        return compare(key, GroupKeys.withoutLastZeros(bound)) >= 0;
     }
 }

@@ -30,6 +30,12 @@ public interface WindowShard {
     /** The query gives the windows that end at or before {@code endsAt}, and then its state is freed. */
     void end(long queryId, long endsAt);
 
+    /**
+     * Frees the query at any moment, with the windows that it has not given yet, and reports no stop. Until its {@link #end}, entries that
+     * name it still count for the other queries of its fold.
+     */
+    void shed(long queryId);
+
     /** Comes before any advance past the gap's start. After a restore, one that the checkpoint was in may come again. */
     void gap(Gap gap);
 
@@ -66,7 +72,7 @@ public interface WindowShard {
      */
     void useTable(FollowedTable table);
 
-    /** Takes in a partial. Every earlier epoch with records has been advanced past. */
+    /** Takes in what a partial has for its queries and keys. Every earlier epoch with records has been advanced past. */
     void merge(long epochEnd, Bytes partial);
 
     /**
@@ -106,12 +112,35 @@ public interface WindowShard {
     /** The units counted for each query since the last call. The queries of a fold share its merging evenly. */
     Map<Long, Long> takeWork();
 
+    /** About how much memory its open windows and its alarms' keys take. Cheap. */
+    long retainedBytes();
+
+    /** Of each fold that has state, or has had work since {@link #restartCosts}. */
+    List<FoldCost> costs();
+
+    void restartCosts();
+
+    /** Up to {@code parts - 1} rising keys that cut the query's groups, as they now are, into equal parts. */
+    List<Bytes> splitKeys(long queryId, int parts);
+
+    /**
+     * From now on, a merge or an advance that passes either limit sheds the costliest folds there and then, and goes on with the others.
+     * It takes at most about twice the limits on the way.
+     *
+     * @param stateBytes for {@link #retainedBytes}
+     * @param outputBytes for the block of one advance
+     */
+    void limitTo(long stateBytes, long outputBytes);
+
+    /** The folds that the limits have shed since the last call. Blocks lack all their windows from the last advance before that. */
+    List<Outgrowth> takeOutgrown();
+
     /** The state just after an {@link #advanceTo}, without the queries. */
     Bytes checkpoint();
 
     /**
      * Takes up a checkpoint. The shard is new, and has been told of every query that was live at the checkpoint's
-     * time, and of any number of later changes.
+     * time, and of any number of later changes. The checkpoint may be that of a shard with more queries and keys.
      */
     void restore(Bytes checkpoint);
 }

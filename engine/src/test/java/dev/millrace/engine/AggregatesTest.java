@@ -2,7 +2,7 @@ package dev.millrace.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.millrace.engine.window.Shard;
+import dev.millrace.engine.measured.TwoClockShard;
 import dev.millrace.engine.window.WindowLimits;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -20,7 +20,8 @@ class AggregatesTest {
 
     private final TestStream stream = TestStream.of(0, "k INT, x DOUBLE");
     private final MegaGraph graph = Engine.newGraph(1);
-    private final WindowShard shard = new Shard(Lane.WHOLE_SECONDS, new WindowLimits(100, 100, 1000));
+    private final WindowShard shard =
+            new TwoClockShard(Lane.WHOLE_SECONDS, KeyRange.ALL, new WindowLimits(100, 100, 1000));
     private final Map<Long, List<Window>> windows = new HashMap<>();
     private long queryCount;
     private long now = START;

@@ -160,7 +160,7 @@ final class AlarmRig {
     }
 
     private WindowShard newShard() {
-        WindowShard fresh = new TwoClockShard(alarm.lane(), limits);
+        WindowShard fresh = new TwoClockShard(alarm.lane(), KeyRange.ALL, limits);
         if (rulesChangeAt != Long.MIN_VALUE) {
             fresh.changeRulesAt(rulesChangeAt);
         }

@@ -13,7 +13,7 @@ final class MeasuredLimitsTest {
     private static final TestStream STREAM = TestStream.of(0, "ts TIMESTAMP, k BIGINT, WATERMARK FOR ts AS ts");
 
     private final MegaGraph graph = Engine.newGraph(1);
-    private final WindowShard shard = new TwoClockShard(Lane.LONG_PANES, new WindowLimits(5, 10, 20));
+    private final WindowShard shard = new TwoClockShard(Lane.LONG_PANES, KeyRange.ALL, new WindowLimits(5, 10, 20));
 
     @Test
     void aQueryStopsWhenTooManyGroupsWaitForTheWatermark() {

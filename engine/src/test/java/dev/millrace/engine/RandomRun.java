@@ -2,7 +2,7 @@ package dev.millrace.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.millrace.engine.window.Shard;
+import dev.millrace.engine.measured.TwoClockShard;
 import dev.millrace.engine.window.WindowLimits;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
@@ -209,7 +209,7 @@ final class RandomRun {
         Owner(Lane lane, int partition) {
             this.lane = lane;
             this.partition = partition;
-            shard = new Shard(lane, limits);
+            shard = new TwoClockShard(lane, KeyRange.ALL, limits);
         }
 
         void take(long epochEnd, List<Bytes> partials) {
@@ -238,7 +238,7 @@ final class RandomRun {
             if (random.nextInt(10) == 0) {
                 Bytes checkpoint = shard.checkpoint();
                 Map<Long, Long> faults = shard.arithmeticFaults();
-                shard = new Shard(lane, limits);
+                shard = new TwoClockShard(lane, KeyRange.ALL, limits);
                 listener = new Listener();
                 restoredAt = time;
                 listener.catchUp(time, this::tell);

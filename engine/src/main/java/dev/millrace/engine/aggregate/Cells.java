@@ -11,8 +11,16 @@ public class Cells {
     private static final int WORDS_IN_A_LINE = 8;
     private static final Object[] NO_ATTACHMENTS = {};
 
+    /** This object, and its array's header. */
+    private static final int OWN_BYTES = 64;
+
+    private static final int TEXT_BYTES = 44;
+    private static final int ARRAY_BYTES = 20;
+    private static final int WIDE_SUM_BYTES = 84;
+
     protected long[] words;
     private @Nullable Object[] attachments = NO_ATTACHMENTS;
+    private long attachedBytes;
 
     public Cells(int capacity) {
         words = new long[capacity];
@@ -22,16 +30,20 @@ public class Cells {
         return words.length;
     }
 
+    /** What it keeps alive. An object that is attached in several places counts in each, as it would after a restore. */
+    public long retainedBytes() {
+        return OWN_BYTES + (long) Long.BYTES * words.length + (long) Integer.BYTES * attachments.length + attachedBytes;
+    }
+
     public final void clear(int from, int to) {
         Arrays.fill(words, from, to, 0);
-        if (attachments.length > 0) {
-            Arrays.fill(attachments, from, to, null);
-        }
+        detach(from, to);
     }
 
     public final void resize(int capacity) {
         words = Arrays.copyOf(words, capacity);
         if (attachments.length > 0) {
+            detach(Math.min(capacity, attachments.length), attachments.length);
             attachments = Arrays.copyOf(attachments, capacity);
         }
     }
@@ -40,9 +52,11 @@ public class Cells {
     public final void copy(int from, Cells into, int to, int count) {
         System.arraycopy(words, from, into.words, to, count);
         if (attachments.length > 0) {
+            long gained = bytesAttached(from, from + count) - into.bytesAttached(to, to + count);
             System.arraycopy(attachments, from, into.attachments(), to, count);
-        } else if (into.attachments.length > 0) {
-            Arrays.fill(into.attachments, to, to + count, null);
+            into.attachedBytes += gained;
+        } else {
+            into.detach(to, to + count);
         }
     }
 
@@ -62,6 +76,7 @@ public class Cells {
         old.attachments = attachments;
         words = new long[capacity];
         attachments = NO_ATTACHMENTS;
+        attachedBytes = 0;
         return old;
     }
 
@@ -70,6 +85,7 @@ public class Cells {
     }
 
     protected final void attach(int at, Object value) {
+        attachedBytes += bytesOf(value) - bytesOf(attachment(at));
         attachments()[at] = value;
     }
 
@@ -78,5 +94,30 @@ public class Cells {
             attachments = new Object[words.length];
         }
         return attachments;
+    }
+
+    private void detach(int from, int to) {
+        if (attachedBytes > 0) {
+            attachedBytes -= bytesAttached(from, to);
+            Arrays.fill(attachments, from, to, null);
+        }
+    }
+
+    private long bytesAttached(int from, int to) {
+        long bytes = 0;
+        for (int at = from; attachments.length > 0 && at < to; at++) {
+            bytes += bytesOf(attachments[at]);
+        }
+        return bytes;
+    }
+
+    /** Text is taken to have a byte for each character, which is half the truth outside Latin-1. */
+    private static long bytesOf(@Nullable Object attachment) {
+        if (attachment instanceof String text) {
+            return TEXT_BYTES + (long) text.length();
+        } else if (attachment instanceof byte[] bytes) {
+            return ARRAY_BYTES + (long) bytes.length;
+        }
+        return attachment instanceof WideSum sum ? WIDE_SUM_BYTES + sum.units().bitLength() / Byte.SIZE : 0;
     }
 }

@@ -23,6 +23,9 @@ public interface Alarm {
     /** How many keys it keeps something for. */
     int keyCount();
 
+    /** About what its keys and its changes so far keep alive. Cheap. */
+    long retainedBytes();
+
     RaisedNow raised();
 
     /** See {@link RaisedNow#heldBack}. */

@@ -38,6 +38,10 @@ public final class Changes {
         return count;
     }
 
+    long retainedBytes() {
+        return rows.view().array().length;
+    }
+
     /** Whether any of them rests on a window with a gap. */
     public boolean hasGap() {
         return gap;

@@ -51,6 +51,9 @@ abstract class ConditionAlarm implements Alarm {
         boolean raiseHasGap;
         boolean heldBack;
 
+        /** Of its key and values, as last counted. */
+        int bytes;
+
         KeyState(Key key) {
             this.key = key;
         }
@@ -68,6 +71,9 @@ abstract class ConditionAlarm implements Alarm {
     private static final int RAISE_HAS_GAP = 4;
     private static final int HELD_BACK = 8;
 
+    /** Its objects, and its entries in the map and the sets. */
+    private static final int BYTES_BESIDE_A_KEY = 270;
+
     private static final Comparator<KeyState> OLDEST_FIRST =
             Comparator.<KeyState>comparingLong(state -> state.since).thenComparing(state -> state.key);
 
@@ -81,6 +87,7 @@ abstract class ConditionAlarm implements Alarm {
     private final Map<Key, KeyState> states = new LinkedHashMap<>();
     private final KeySieve sieve = new KeySieve();
     private Changes changes;
+    private long keyBytes;
 
     ConditionAlarm(AlarmRule.OnCondition rule, Changes changes, Judge judge) {
         this.rule = rule;
@@ -145,6 +152,11 @@ abstract class ConditionAlarm implements Alarm {
     }
 
     @Override
+    public long retainedBytes() {
+        return keyBytes + (long) BYTES_BESIDE_A_KEY * states.size() + changes.retainedBytes();
+    }
+
+    @Override
     public RaisedNow raised() {
         Changes rows = changes.another();
         states.values().stream()
@@ -200,6 +212,7 @@ abstract class ConditionAlarm implements Alarm {
                 state.report = Bytes.of(in.getBytes().toArray());
                 state.pausedMs = secondFormat ? in.getUnsigned() : 0;
             }
+            recount(state);
         }
     }
 
@@ -226,6 +239,8 @@ abstract class ConditionAlarm implements Alarm {
         boolean raises = state.raisedBy == null;
         Bytes row = changes.add(state.key.bytes, raises, at, state.since, state.report);
         state.raisedBy = raises ? Bytes.of(row.toArray()) : null;
+        state.report = Bytes.EMPTY;
+        recount(state);
         state.raiseHasGap = state.holdHasGap;
         if (state.holdHasGap) {
             changes.markGap();
@@ -261,6 +276,7 @@ abstract class ConditionAlarm implements Alarm {
         }
         state.latest = time;
         state.report = judge.report(rule, readings, row);
+        recount(state);
         if (holdMs(state) == 0 || time >= dueAt(state)) {
             change(state, time);
         }
@@ -272,13 +288,23 @@ abstract class ConditionAlarm implements Alarm {
         if (state == null) {
             state = new KeyState(key);
             states.put(key, state);
+            recount(state);
             sieve.add(key, states.keySet());
         }
         return state;
     }
 
     void forget(KeyState state) {
-        states.remove(state.key);
+        if (states.remove(state.key) != null) {
+            keyBytes -= state.bytes;
+        }
+    }
+
+    private void recount(KeyState state) {
+        keyBytes -= state.bytes;
+        state.bytes =
+                state.key.bytes.length + state.report.length() + (state.raisedBy == null ? 0 : state.raisedBy.length());
+        keyBytes += state.bytes;
     }
 
     private void beginHold(KeyState state, long since) {

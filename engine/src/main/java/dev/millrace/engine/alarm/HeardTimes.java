@@ -26,6 +26,10 @@ final class HeardTimes {
         return size;
     }
 
+    long retainedBytes() {
+        return (long) Long.BYTES * pairs.length;
+    }
+
     /** Fetches the slots where these lookups will start. */
     void warm(long[] codes, int from, int to) {
         long sum = 0;

@@ -18,10 +18,18 @@ import java.util.Arrays;
 final class KeyCodes {
     private static final long NUMBERED = 0xFFL << 56;
 
+    /** Its two objects, and its slots in both maps. */
+    private static final int BYTES_BESIDE_A_LONG_KEY = 90;
+
     private final Object2LongOpenHashMap<Bytes> codesOfLongKeys = new Object2LongOpenHashMap<>(0);
     private final Long2ObjectOpenHashMap<Bytes> longKeys = new Long2ObjectOpenHashMap<>(0);
     private final ByteBuffer shortKey = ByteBuffer.allocate(Long.BYTES);
     private long nextCode = NUMBERED;
+    private long longKeyBytes;
+
+    long retainedBytes() {
+        return longKeyBytes + (long) BYTES_BESIDE_A_LONG_KEY * longKeys.size();
+    }
 
     /** A long key keeps its code until it is {@linkplain #release released}. */
     long codeOf(Bytes key) {
@@ -33,6 +41,7 @@ final class KeyCodes {
             Bytes kept = Bytes.of(key.toArray());
             codesOfLongKeys.put(kept, nextCode);
             longKeys.put(nextCode++, kept);
+            longKeyBytes += kept.length();
         }
         return code;
     }
@@ -44,7 +53,9 @@ final class KeyCodes {
 
     void release(long code) {
         if (isNumbered(code)) {
-            codesOfLongKeys.removeLong(longKeys.remove(code));
+            Bytes key = longKeys.remove(code);
+            codesOfLongKeys.removeLong(key);
+            longKeyBytes -= key == null ? 0 : key.length();
         }
     }
 

@@ -23,6 +23,10 @@ final class NewestReadings {
         return stamps.size();
     }
 
+    long retainedBytes() {
+        return stamps.retainedBytes() + codes.retainedBytes();
+    }
+
     /** Notes a block's stamps, for {@link #isOutdated}. Returns whether there is a new key. */
     boolean note(Readings readings) {
         int before = size();

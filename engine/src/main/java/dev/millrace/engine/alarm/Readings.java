@@ -50,7 +50,7 @@ public final class Readings {
         return end;
     }
 
-    int count() {
+    public int count() {
         return batch.rowCount();
     }
 

@@ -102,6 +102,11 @@ final class RecordAlarm extends ConditionAlarm {
     }
 
     @Override
+    public long retainedBytes() {
+        return super.retainedBytes() + newest.retainedBytes();
+    }
+
+    @Override
     public void resumeAt(long time) {
         if (reviews != null) {
             reviews.passTime(time);

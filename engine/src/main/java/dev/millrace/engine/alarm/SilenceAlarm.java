@@ -29,6 +29,12 @@ import org.jspecify.annotations.Nullable;
 public final class SilenceAlarm implements Alarm {
     private static final long UNKNOWN = HeardTimes.UNKNOWN;
 
+    /** Its place in a timer's list, or among the raised or the departed; and a timer's own objects. */
+    private static final int BYTES_OF_A_TIMED_KEY = 10;
+
+    private static final int BYTES_OF_A_MAPPED_KEY = 24;
+    private static final int BYTES_OF_A_TIMER = 72;
+
     private final long holdMs;
     private final KeyFormat keys;
     private final HoldClock clock;
@@ -135,6 +141,16 @@ public final class SilenceAlarm implements Alarm {
     @Override
     public int keyCount() {
         return heardAt.size();
+    }
+
+    @Override
+    public long retainedBytes() {
+        return heardAt.retainedBytes()
+                + codes.retainedBytes()
+                + changes.retainedBytes()
+                + (long) BYTES_OF_A_TIMED_KEY * heardAt.size()
+                + (long) BYTES_OF_A_MAPPED_KEY * (raisedAt.size() + departed.size())
+                + (long) BYTES_OF_A_TIMER * timers.size();
     }
 
     @Override

@@ -76,13 +76,18 @@ public final class GroupKeys {
         return at;
     }
 
-    /** How many bytes the key's first so many values take. */
-    static int lengthOfFirst(int valueCount, byte[] key) {
-        int at = 0;
-        for (int value = 0; value < valueCount; value++) {
-            int tag = key[at++] & 0xFF;
+    /** So many of a key's values from this one on, or as many as it has. It may have lost the zeros at its end. */
+    public static Bytes values(Bytes key, int first, int count) {
+        int from = skip(key, 0, first);
+        return key.slice(from, skip(key, from, count) - from);
+    }
+
+    private static int skip(Bytes key, int from, int valueCount) {
+        int at = from;
+        for (int value = 0; value < valueCount && at < key.length(); value++) {
+            int tag = key.array()[key.offset() + at++] & 0xFF;
             if (tag == TEXT) {
-                while (key[at] != END_OF_TEXT) {
+                while (at < key.length() && key.array()[key.offset() + at] != END_OF_TEXT) {
                     at++;
                 }
                 at++;
@@ -90,7 +95,16 @@ public final class GroupKeys {
                 at += tag < ZERO ? ZERO - 1 - tag : tag - ZERO;
             }
         }
-        return at;
+        return Math.min(at, key.length());
+    }
+
+    /** No key is a prefix of another, so this changes neither which keys are equal nor their order. */
+    public static Bytes withoutLastZeros(Bytes key) {
+        int length = key.length();
+        while (length > 0 && key.array()[key.offset() + length - 1] == 0) {
+            length--;
+        }
+        return key.slice(0, length);
     }
 
     /** Whether the first value is a number above zero that lies within the prefix. */

@@ -36,6 +36,11 @@ class GroupRecords extends Cells {
         return size;
     }
 
+    @Override
+    public long retainedBytes() {
+        return super.retainedBytes() + (long) Integer.BYTES * table.length;
+    }
+
     /** The order of result rows. */
     public final int compareKeys(int one, int other) {
         int order = Long.compareUnsigned(words[one * stride], words[other * stride]);

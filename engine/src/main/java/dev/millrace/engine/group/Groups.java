@@ -1,5 +1,6 @@
 package dev.millrace.engine.group;
 
+import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.aggregate.CellLayout;
 import dev.millrace.engine.aggregate.Cells;
 import dev.millrace.engine.aggregate.Merges;
@@ -58,6 +59,11 @@ public final class Groups extends GroupRecords {
         super(wordsInPane(layout));
         this.layout = layout;
         history = new History(layout);
+    }
+
+    @Override
+    public long retainedBytes() {
+        return super.retainedBytes() + history.retainedBytes();
     }
 
     /** What a group keeps for each slide in which it has rows. */
@@ -152,9 +158,8 @@ public final class Groups extends GroupRecords {
 
     /** The only pane, at this time, of the group that has the first so many keys of a finer one. It is added if need be. */
     public int cellOfLeadingKeys(Groups finer, int fineGroup, int keyCount, long time) {
-        byte[] key = finer.key(fineGroup, new byte[Long.BYTES]).array();
-        int length = GroupKeys.lengthOfFirst(keyCount, key);
-        int group = find(GroupKeys.prefixOf(new Bytes(key, 0, length)), key, 0, length);
+        Bytes key = GroupKeys.values(finer.key(fineGroup, new byte[Long.BYTES]), 0, keyCount);
+        int group = find(GroupKeys.prefixOf(key), key.array(), key.offset(), key.length());
         words[group * stride + TIME] = time ^ NEVER;
         return group * stride + CELL;
     }
@@ -282,18 +287,26 @@ public final class Groups extends GroupRecords {
         }
     }
 
-    /** Takes up what {@link #write} wrote, and returns the number of panes. */
-    public long read(ByteReader in, GroupScratch scratch) {
+    /** Takes up the groups in this range of what {@link #write} wrote, and returns the number of their panes. */
+    public long read(ByteReader in, KeyRange keys, GroupScratch scratch) {
         long panes = 0;
         while (in.remaining() > 0) {
             Bytes key = in.getBytes();
-            int group = find(GroupKeys.prefixOf(key), key.array(), key.offset(), key.length());
-            long time = in.getUnsigned();
-            words[group * stride + TIME] = time ^ NEVER;
-            layout.mergeWritten(in, new int[] {group * stride + CELL}, 1, this);
-            panes += 1 + history.read(group, time, scratch.numbers, in);
+            if (keys.contains(key)) {
+                panes += readGroup(key, in, scratch);
+            } else {
+                new Groups(layout).readGroup(Bytes.EMPTY, in, scratch);
+            }
         }
         return panes;
+    }
+
+    private int readGroup(Bytes key, ByteReader in, GroupScratch scratch) {
+        int group = find(GroupKeys.prefixOf(key), key.array(), key.offset(), key.length());
+        long time = in.getUnsigned();
+        words[group * stride + TIME] = time ^ NEVER;
+        layout.mergeWritten(in, new int[] {group * stride + CELL}, 1, this);
+        return 1 + history.read(group, time, scratch.numbers, in);
     }
 
     @Override

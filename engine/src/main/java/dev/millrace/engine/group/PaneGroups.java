@@ -6,6 +6,7 @@ import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 
 /** The groups of one pane of measured time, which takes rows in any order until the watermark passes it. */
@@ -28,7 +29,7 @@ public final class PaneGroups extends GroupRecords {
         return find(GroupKeys.prefixOf(key), key.array(), key.offset(), key.length()) * stride + CELL;
     }
 
-    /** Merges bodies of one layout into panes. */
+    /** Merges bodies of one layout into panes, and tells by how many bytes they grow. */
     public static final class Sorter {
         private final CellLayout layout;
         private final Totals run;
@@ -45,16 +46,17 @@ public final class PaneGroups extends GroupRecords {
         }
 
         /** For a body whose first key is the end of each group's pane. Returns how many groups are new. */
-        public int sort(ByteReader body, LongFunction<PaneGroups> paneEnding) {
-            return merge(body, paneEnding, true);
+        public int sort(ByteReader body, LongFunction<PaneGroups> paneEnding, LongConsumer onGrowth) {
+            return merge(body, paneEnding, true, onGrowth);
         }
 
         /** For a body that a pane wrote. Returns how many groups are new. */
-        public int restore(ByteReader body, PaneGroups into) {
-            return merge(body, unused -> into, false);
+        public int restore(ByteReader body, PaneGroups into, LongConsumer onGrowth) {
+            return merge(body, unused -> into, false, onGrowth);
         }
 
-        private int merge(ByteReader body, LongFunction<PaneGroups> paneEnding, boolean keyedByPane) {
+        private int merge(
+                ByteReader body, LongFunction<PaneGroups> paneEnding, boolean keyedByPane, LongConsumer onGrowth) {
             int added = 0;
             for (ByteReader allKeys = new ByteReader(body.getBytes()); allKeys.remaining() > 0; ) {
                 int count = 0;
@@ -68,6 +70,7 @@ public final class PaneGroups extends GroupRecords {
                     int skip = keyedByPane ? GroupKeys.lengthOfNumber(end) : 0;
                     PaneGroups pane = paneEnding.apply(end);
                     added -= pane.size();
+                    long bytesBefore = pane.retainedBytes();
                     for (; next < count && (!keyedByPane || paneEndIn(keys[next]) == end); next++) {
                         // A short key may have lost the zeros at its end.
                         int from = Math.min(skip, keys[next].length());
@@ -75,6 +78,7 @@ public final class PaneGroups extends GroupRecords {
                     }
                     merges.run(layout, run, pane);
                     added += pane.size();
+                    onGrowth.accept(pane.retainedBytes() - bytesBefore);
                 }
                 Arrays.fill(keys, 0, count, Bytes.EMPTY);
             }

@@ -27,6 +27,11 @@ class PaneQueues extends Cells {
         this.stride = stride;
     }
 
+    @Override
+    public final long retainedBytes() {
+        return super.retainedBytes() + (long) Integer.BYTES * fields.length;
+    }
+
     /** No group from this one on has a pane. */
     final int groupLimit() {
         return fields.length / FIELDS;

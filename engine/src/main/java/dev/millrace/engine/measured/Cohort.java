@@ -27,6 +27,12 @@ final class Cohort {
     final Long2ObjectMap<PaneGroups> panesByEnd = new Long2ObjectOpenHashMap<>(2);
     long waitingGroups;
 
+    /** Of its waiting panes. */
+    long bytes;
+
+    /** Of merging, since the costs were last restarted. */
+    long work;
+
     Cohort(int number, long startsAt, FoldIdentity identity, List<Cohort> kin, PaneGroups.Sorter sorter) {
         this.number = number;
         this.startsAt = startsAt;
@@ -44,10 +50,5 @@ final class Cohort {
             }
         }
         return null;
-    }
-
-    void dropPanes() {
-        panesByEnd.clear();
-        waitingGroups = 0;
     }
 }

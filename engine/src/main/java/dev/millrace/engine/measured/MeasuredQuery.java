@@ -12,6 +12,8 @@ final class MeasuredQuery {
     /** It gives no window that ends after this, in measured time. */
     long lastEnd = Long.MAX_VALUE;
 
+    boolean shed;
+
     /** How many rows it has given at its latest place. */
     private long rowsAtPlace;
 

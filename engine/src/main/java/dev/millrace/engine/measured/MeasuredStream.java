@@ -1,24 +1,33 @@
 package dev.millrace.engine.measured;
 
 import dev.millrace.engine.BlockBuilder;
+import dev.millrace.engine.FoldCost;
 import dev.millrace.engine.FollowedTable;
+import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.RaisedNow;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.ResultBlock;
 import dev.millrace.engine.WindowNote;
+import dev.millrace.engine.WindowShard;
+import dev.millrace.engine.group.BodySlices;
+import dev.millrace.engine.group.KeyBounds;
 import dev.millrace.engine.sharing.PartialEntry;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.engine.time.RuleChange;
+import dev.millrace.engine.window.Room;
 import dev.millrace.engine.window.Shard;
+import dev.millrace.engine.window.ShardScope;
 import dev.millrace.engine.window.WindowLimits;
 import dev.millrace.records.Watermark;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.QueryPlan;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -27,6 +36,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
@@ -52,7 +62,9 @@ final class MeasuredStream {
     private final Holds holds;
     private final WindowLimits limits;
     private final Shard inner;
-    private final WaitingPanes panes = new WaitingPanes();
+    private final KeyRange keys;
+    private final Room room;
+    private final WaitingPanes panes;
     private final Long2ObjectMap<MeasuredQuery> queries = new Long2ObjectOpenHashMap<>();
     private final PriorityQueue<MeasuredQuery> ending =
             new PriorityQueue<>(Comparator.comparingLong(query -> query.endsAt));
@@ -72,15 +84,21 @@ final class MeasuredStream {
     /** Whether the inner shard has yet to learn at which watermark the rules change. */
     private boolean awaitsNewRules;
 
+    /** The windows that have closed since the last advance, at their places. */
+    private BlockBuilder placed = new BlockBuilder();
+
     private long mergedEpochEnd;
     private long watermark;
 
-    MeasuredStream(int streamId, Watermark rule, RuleChange rules, Holds holds, WindowLimits limits) {
+    MeasuredStream(int streamId, Watermark rule, RuleChange rules, Holds holds, ShardScope scope) {
         this.streamId = streamId;
         this.rule = rule;
         this.holds = holds;
-        this.limits = limits;
-        inner = new Shard(Lane.SHORT_PANES, limits);
+        limits = scope.limits();
+        keys = scope.keys();
+        room = scope.room();
+        panes = new WaitingPanes(room);
+        inner = new Shard(Lane.SHORT_PANES, scope);
         if (rule.followsData()) {
             inner.joinLostWindows();
         }
@@ -142,8 +160,8 @@ final class MeasuredStream {
     }
 
     /** The lost stamps are unknown, so this marks every open window that a row which was not late could have reached. */
-    void markLoss(long acceptedAt, BlockBuilder out) {
-        markNow(acceptedAt, acceptedAt + rule.maxAheadMs() + 1, out);
+    void markLoss(long acceptedAt) {
+        markNow(acceptedAt, acceptedAt + rule.maxAheadMs() + 1);
         for (MeasuredQuery query : queries.values()) {
             if (query.cohort.startsAt <= acceptedAt) {
                 inner.tellOfLoss(query.id, watermark, acceptedAt + rule.maxAheadMs());
@@ -155,6 +173,81 @@ final class MeasuredStream {
         marks.merge(time, startsBefore, Math::max);
     }
 
+    /** It passes over the ids that are not its own. */
+    void shed(LongSet queryIds) {
+        inner.shed(queryIds);
+        placed = placed.without(queryIds);
+        for (long queryId : queryIds.toLongArray()) {
+            MeasuredQuery query = queries.get(queryId);
+            if (query != null) {
+                query.shed = true;
+                stops.remove(queryId);
+                foldFaults.remove(queryId);
+                giveNothingAfter(query, 0);
+                if (query.cohort.readerOf(1) == null) {
+                    panes.drop(query.cohort);
+                }
+            }
+        }
+    }
+
+    /** A fold's cohorts are apart in the inner shard, and together here. */
+    void addCosts(List<FoldCost> costs) {
+        Long2ObjectMap<FoldCost> innerCosts = new Long2ObjectOpenHashMap<>();
+        inner.costs().forEach(cost -> innerCosts.put(cost.queryIds()[0], cost));
+        for (List<Cohort> kin : panes.cohorts()) {
+            long[] ids = kin.stream()
+                    .flatMap(cohort -> cohort.queries.stream())
+                    .filter(query -> !query.shed)
+                    .mapToLong(query -> query.id)
+                    .toArray();
+            List<FoldCost> parts = Arrays.stream(ids)
+                    .mapToObj(innerCosts::get)
+                    .filter(Objects::nonNull)
+                    .toList();
+            FoldCost cost = new FoldCost(
+                    ids,
+                    kin.stream().mapToLong(cohort -> cohort.bytes).sum()
+                            + parts.stream().mapToLong(FoldCost::stateBytes).sum(),
+                    kin.stream().mapToLong(cohort -> cohort.work).sum()
+                            + parts.stream().mapToLong(FoldCost::work).sum(),
+                    parts.stream().mapToLong(FoldCost::outputBytes).sum());
+            if (ids.length > 0 && cost.stateBytes() + cost.work() + cost.outputBytes() > 0) {
+                costs.add(cost);
+            }
+        }
+    }
+
+    void restartCosts() {
+        inner.restartCosts();
+        panes.cohorts().forEach(kin -> kin.forEach(cohort -> cohort.work = 0));
+    }
+
+    void countOutput(Long2LongOpenHashMap byQuery) {
+        inner.countOutput(byQuery);
+        placed.countBytes(byQuery);
+    }
+
+    List<Bytes> splitKeys(long queryId, int parts) {
+        KeyBounds bounds = new KeyBounds();
+        queries.get(queryId).cohort.panesByEnd.values().forEach(bounds::add);
+        return inner.splitKeys(queryId, parts, bounds);
+    }
+
+    boolean hasWindows() {
+        return placed.windowCount() > 0;
+    }
+
+    /** Its windows, and those of another block. */
+    ResultBlock takeWindowsWith(ResultBlock others) {
+        if (!hasWindows()) {
+            return others;
+        }
+        ResultBlock all = placed.addAfter(others, Long.MIN_VALUE).build();
+        placed = new BlockBuilder();
+        return all;
+    }
+
     boolean isEmpty() {
         return queries.isEmpty();
     }
@@ -162,20 +255,22 @@ final class MeasuredStream {
     void merge(long epochEnd, PartialEntry entry) {
         mergedEpochEnd = epochEnd;
         Cohort newest = queries.get(entry.queryId()).cohort;
+        Bytes body = BodySlices.cut(entry.body(), keys, 1);
         for (Cohort cohort : newest.kin) {
             if (cohort.startsAt <= newest.startsAt) {
-                merge(entry, cohort);
+                merge(keys.isFirst() ? entry.faults() : 0, body, cohort);
+                room.check();
             }
         }
     }
 
-    /** Gives the windows that close by this time, and the ids of the queries that end by then. */
-    void advanceTo(long time, BlockBuilder out, LongConsumer ended) {
+    /** Closes the windows that are due by this time, and gives the ids of the queries that end by then. */
+    void advanceTo(long time, LongConsumer ended) {
         if (!crowded.isEmpty() && mergedEpochEnd <= time) {
-            closeThrough(mergedEpochEnd, out);
+            closeThrough(mergedEpochEnd);
             stopCrowded();
         }
-        closeThrough(time, out);
+        closeThrough(time);
         while (!ending.isEmpty() && ending.element().endsAt <= time) {
             MeasuredQuery query = ending.remove();
             free(query);
@@ -224,23 +319,26 @@ final class MeasuredStream {
             Optional.ofNullable(queries.get(stop.queryId())).ifPresent(query -> stop(query, stop.at(), stop.message()));
         }
         saved.faults.stream()
-                .filter(faults -> queries.containsKey(faults.queryId))
+                .filter(faults -> keys.isFirst() && has(faults.queryId))
                 .forEach(faults -> foldFaults.put(faults.queryId, faults.count));
         for (WaitingPanes.Saved waiting : saved.panes) {
             Arrays.stream(waiting.queryIds())
-                    .filter(queries::containsKey)
+                    .filter(this::has)
                     .findFirst()
-                    .ifPresent(queryId -> panes.restore(queries.get(queryId).cohort, waiting));
+                    .ifPresent(queryId -> panes.restore(queries.get(queryId).cohort, waiting, keys));
         }
         inner.restore(saved.inner);
     }
 
-    private void merge(PartialEntry entry, Cohort cohort) {
-        if (entry.faults() > 0) {
-            cohort.queries.forEach(query -> foldFaults.merge(query.id, entry.faults(), Long::sum));
+    private void merge(long faults, Bytes body, Cohort cohort) {
+        if (faults > 0) {
+            cohort.queries.stream()
+                    .filter(query -> !query.shed)
+                    .forEach(query -> foldFaults.merge(query.id, faults, Long::sum));
         }
-        if (entry.body().length() > 0 && cohort.readerOf(1) != null) {
-            panes.add(cohort, entry.body());
+        if (body.length() > 0 && cohort.readerOf(1) != null) {
+            panes.add(cohort, body);
+            cohort.work += body.length() / WindowShard.MERGED_BYTES_PER_UNIT;
             if (cohort.waitingGroups > limits.groupSlides()) {
                 crowded.add(cohort);
             }
@@ -255,34 +353,34 @@ final class MeasuredStream {
         return holds.timeThatReaches(end + rule.delayMs());
     }
 
-    private void markNow(long time, long startsBefore, BlockBuilder out) {
+    private void markNow(long time, long startsBefore) {
         // A checkpoint keeps only the gaps that began before the inner shard's time, which it lacks until its first
         // advance.
-        release(watermark, time, out);
+        release(watermark, time);
         inner.markWindows(new Gap(Long.MIN_VALUE, startsBefore));
     }
 
-    private void closeThrough(long time, BlockBuilder out) {
+    private void closeThrough(long time) {
         while (!marks.isEmpty() && marks.firstKey() < time) {
             Map.Entry<Long, Long> mark = marks.pollFirstEntry();
-            moveTo(mark.getKey(), out);
-            markNow(mark.getKey(), mark.getValue(), out);
+            moveTo(mark.getKey());
+            markNow(mark.getKey(), mark.getValue());
         }
-        moveTo(time, out);
+        moveTo(time);
     }
 
-    private void moveTo(long time, BlockBuilder out) {
+    private void moveTo(long time) {
         if (!rule.followsData()) {
-            release(clockWatermarkAt(time), time, out);
+            release(clockWatermarkAt(time), time);
         }
         while (!moves.isEmpty() && moves.firstKey() <= time) {
             Map.Entry<Long, Long> move = moves.pollFirstEntry();
-            release(move.getValue(), move.getKey(), out);
+            release(move.getValue(), move.getKey());
         }
     }
 
     /** Takes the inner shard to a new watermark, pane by pane, so that it meets its limits at the same ones everywhere. */
-    private void release(long newWatermark, long time, BlockBuilder out) {
+    private void release(long newWatermark, long time) {
         if (awaitsNewRules && rules.appliesToClose(time)) {
             awaitsNewRules = false;
             inner.changeRulesAt(watermark);
@@ -293,13 +391,15 @@ final class MeasuredStream {
         while (panes.firstEnd() <= newWatermark) {
             long end = panes.firstEnd();
             inner.merge(end, panes.takeFirst());
-            place(inner.advanceTo(end), time, out);
+            advanceInner(end, time);
         }
         watermark = Math.max(watermark, newWatermark);
-        place(inner.advanceTo(watermark), time, out);
+        advanceInner(watermark, time);
     }
 
-    private void place(ResultBlock block, long time, BlockBuilder out) {
+    private void advanceInner(long innerTime, long time) {
+        inner.advanceTo(innerTime);
+        ResultBlock block = inner.takeWindows();
         for (int window = 0; window < block.windowCount(); window++) {
             MeasuredQuery query = queries.get(block.queryIds()[window]);
             WindowNote note = block.describe(window, query.sizeMs);
@@ -310,7 +410,7 @@ final class MeasuredStream {
             if (query.countRows(place, block.rowCounts()[window]) > limits.groups()) {
                 stop(query, place + 1, limits.tooManyRowsAtOnce());
             } else {
-                out.add(query.id, place, note, block.rowCounts()[window], block.rowsOf(window));
+                placed.add(query.id, place, note, block.rowCounts()[window], block.rowsOf(window));
             }
         }
         for (QueryStop stop : inner.stops()) {
@@ -322,19 +422,25 @@ final class MeasuredStream {
     private void stopCrowded() {
         for (Cohort cohort : crowded) {
             cohort.queries.forEach(query -> stop(query, mergedEpochEnd + 1, limits.tooManyWaiting()));
-            cohort.dropPanes();
+            panes.drop(cohort);
         }
         crowded.clear();
     }
 
     private void stop(MeasuredQuery query, long at, String message) {
-        stops.putIfAbsent(query.id, new QueryStop(query.id, at, message));
+        if (!query.shed) {
+            stops.putIfAbsent(query.id, new QueryStop(query.id, at, message));
+        }
         giveNothingAfter(query, 0);
     }
 
     private void giveNothingAfter(MeasuredQuery query, long lastEnd) {
         query.lastEnd = Math.min(query.lastEnd, lastEnd);
         inner.end(query.id, lastEnd);
+    }
+
+    private boolean has(long queryId) {
+        return queries.containsKey(queryId) && !queries.get(queryId).shed;
     }
 
     private void free(MeasuredQuery query) {

@@ -1,18 +1,23 @@
 package dev.millrace.engine.measured;
 
-import dev.millrace.engine.BlockBuilder;
+import dev.millrace.engine.FoldCost;
 import dev.millrace.engine.FollowedTable;
+import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.Lane;
+import dev.millrace.engine.Outgrowth;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.RaisedNow;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.ResultBlock;
 import dev.millrace.engine.WindowShard;
+import dev.millrace.engine.group.KeyBounds;
 import dev.millrace.engine.sharing.PartialEntry;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.engine.time.RuleChange;
+import dev.millrace.engine.window.Room;
 import dev.millrace.engine.window.Shard;
+import dev.millrace.engine.window.ShardScope;
 import dev.millrace.engine.window.WindowLimits;
 import dev.millrace.records.Watermark;
 import dev.millrace.records.wire.ByteReader;
@@ -21,9 +26,13 @@ import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.Timing;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,10 +41,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A shard for queries on {@code accepted_at} and on measured time. With none of the second kind, it only passes calls on. */
 public final class TwoClockShard implements WindowShard {
+    private static final int PARTS_OF_AN_OUTGROWTH = 8;
+
     private record Saved(List<MeasuredStream.Saved> streams) {}
 
     private final Lane lane;
-    private final WindowLimits limits;
+    private final Room room = new Room(this::makeRoom);
+    private final ShardScope scope;
     private final Shard onArrival;
     private final RuleChange rules = new RuleChange();
     private final Map<Integer, MeasuredStream> streams = new TreeMap<>();
@@ -45,13 +57,13 @@ public final class TwoClockShard implements WindowShard {
     /** Those of the streams that have lost their last query since the last checkpoint. */
     private final List<QueryStop> endedStops = new ArrayList<>();
 
-    private BlockBuilder placed = new BlockBuilder();
+    private final List<Outgrowth> outgrown = new ArrayList<>();
     private long measuredThrough = Long.MIN_VALUE;
 
-    public TwoClockShard(Lane lane, WindowLimits limits) {
+    public TwoClockShard(Lane lane, KeyRange keys, WindowLimits limits) {
         this.lane = lane;
-        this.limits = limits;
-        onArrival = new Shard(lane, limits);
+        scope = new ShardScope(keys, limits, room);
+        onArrival = new Shard(lane, scope);
     }
 
     @Override
@@ -77,7 +89,7 @@ public final class TwoClockShard implements WindowShard {
             return;
         }
         MeasuredStream stream = streams.computeIfAbsent(
-                query.streamId(), id -> new MeasuredStream(id, rule, rules, holdsOf(id), limits));
+                query.streamId(), id -> new MeasuredStream(id, rule, rules, holdsOf(id), scope));
         stream.add(query, plan);
         streamsByQuery.put(query.id(), stream);
     }
@@ -90,6 +102,11 @@ public final class TwoClockShard implements WindowShard {
         } else {
             stream.end(queryId, endsAt);
         }
+    }
+
+    @Override
+    public void shed(long queryId) {
+        shed(LongSet.of(queryId));
     }
 
     @Override
@@ -108,7 +125,7 @@ public final class TwoClockShard implements WindowShard {
         advanceMeasured(lane.epochStart(acceptedAt));
         MeasuredStream stream = streams.get(streamId);
         if (stream != null) {
-            stream.markLoss(acceptedAt, placed);
+            stream.markLoss(acceptedAt);
         }
     }
 
@@ -169,21 +186,25 @@ public final class TwoClockShard implements WindowShard {
 
     @Override
     public ResultBlock advanceTo(long time) {
-        ResultBlock block = onArrival.advanceTo(time);
+        onArrival.advanceTo(time);
         advanceMeasured(time);
-        if (placed.windowCount() == 0) {
-            return block;
+        room.clearOutput();
+        ResultBlock block = onArrival.takeWindows();
+        for (MeasuredStream stream : streams.values()) {
+            block = stream.takeWindowsWith(block);
+            if (stream.isEmpty()) {
+                endedStops.addAll(stream.stops());
+            }
         }
-        ResultBlock all = placed.addAfter(block, Long.MIN_VALUE).build();
-        placed = new BlockBuilder();
-        return all;
+        streams.values().removeIf(MeasuredStream::isEmpty);
+        return block;
     }
 
     @Override
     public long nextWindowEnd() {
-        long due = placed.windowCount() == 0 ? onArrival.nextWindowEnd() : measuredThrough;
+        long due = outgrown.isEmpty() ? onArrival.nextWindowEnd() : measuredThrough;
         for (MeasuredStream stream : streams.values()) {
-            due = Math.min(due, stream.nextDue());
+            due = Math.min(due, stream.hasWindows() ? measuredThrough : stream.nextDue());
         }
         return due;
     }
@@ -220,6 +241,42 @@ public final class TwoClockShard implements WindowShard {
         return onArrival.takeWork();
     }
 
+    @Override
+    public long retainedBytes() {
+        return room.stateBytes();
+    }
+
+    @Override
+    public List<FoldCost> costs() {
+        List<FoldCost> costs = new ArrayList<>(onArrival.costs());
+        streams.values().forEach(stream -> stream.addCosts(costs));
+        return costs;
+    }
+
+    @Override
+    public void restartCosts() {
+        onArrival.restartCosts();
+        streams.values().forEach(MeasuredStream::restartCosts);
+    }
+
+    @Override
+    public List<Bytes> splitKeys(long queryId, int parts) {
+        MeasuredStream stream = streamsByQuery.get(queryId);
+        return stream == null ? onArrival.splitKeys(queryId, parts, new KeyBounds()) : stream.splitKeys(queryId, parts);
+    }
+
+    @Override
+    public void limitTo(long stateBytes, long outputBytes) {
+        room.limitTo(stateBytes, outputBytes);
+    }
+
+    @Override
+    public List<Outgrowth> takeOutgrown() {
+        List<Outgrowth> taken = List.copyOf(outgrown);
+        outgrown.clear();
+        return taken;
+    }
+
     /** The measured streams' state behind its length, then the rest. */
     @Override
     public Bytes checkpoint() {
@@ -249,11 +306,24 @@ public final class TwoClockShard implements WindowShard {
     private void advanceMeasured(long time) {
         if (time > measuredThrough) {
             measuredThrough = time;
-            streams.values().forEach(stream -> stream.advanceTo(time, placed, streamsByQuery::remove));
-            streams.values().stream()
-                    .filter(MeasuredStream::isEmpty)
-                    .forEach(stream -> endedStops.addAll(stream.stops()));
-            streams.values().removeIf(MeasuredStream::isEmpty);
+            streams.values().forEach(stream -> stream.advanceTo(time, streamsByQuery::remove));
         }
+    }
+
+    private void shed(LongSet queryIds) {
+        onArrival.shed(queryIds);
+        streams.values().forEach(stream -> stream.shed(queryIds));
+    }
+
+    private void makeRoom() {
+        Long2LongOpenHashMap output = new Long2LongOpenHashMap();
+        onArrival.countOutput(output);
+        streams.values().forEach(stream -> stream.countOutput(output));
+        LongSet given = new LongOpenHashSet();
+        for (FoldCost cost : room.chooseToShed(costs(), output)) {
+            outgrown.add(new Outgrowth(cost, splitKeys(cost.queryIds()[0], PARTS_OF_AN_OUTGROWTH)));
+            Arrays.stream(cost.queryIds()).forEach(given::add);
+        }
+        shed(given);
     }
 }

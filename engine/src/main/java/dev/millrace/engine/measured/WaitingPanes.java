@@ -1,17 +1,21 @@
 package dev.millrace.engine.measured;
 
+import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.aggregate.CellLayout;
+import dev.millrace.engine.group.BodySlices;
 import dev.millrace.engine.group.PaneGroups;
 import dev.millrace.engine.sharing.FoldIdentity;
 import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.engine.sharing.PartialEntry;
+import dev.millrace.engine.window.Room;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.QueryPlan;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,10 +28,29 @@ final class WaitingPanes {
     /** @param queryIds the cohort's */
     record Saved(long[] queryIds, long[] paneEnds, List<Bytes> bodies) {}
 
+    /** Its places in the two maps. */
+    private static final int BYTES_BESIDE_A_PANE = 80;
+
     private final Map<FoldIdentity, List<Cohort>> cohortsByFold = new LinkedHashMap<>();
     private final Map<Bytes, PaneGroups.Sorter> sortersByLayout = new HashMap<>();
     private final NavigableMap<Long, List<Cohort>> byEnd = new TreeMap<>();
+    private final Room room;
     private int cohortsMade;
+
+    WaitingPanes(Room room) {
+        this.room = room;
+    }
+
+    /** Each fold's. */
+    Collection<List<Cohort>> cohorts() {
+        return cohortsByFold.values();
+    }
+
+    void drop(Cohort cohort) {
+        cohort.panesByEnd.clear();
+        cohort.waitingGroups = 0;
+        charge(cohort, -cohort.bytes);
+    }
 
     /** Queries come in order of their starts. */
     Cohort cohortFor(RegisteredQuery query, QueryPlan plan) {
@@ -44,7 +67,7 @@ final class WaitingPanes {
     }
 
     void remove(Cohort cohort) {
-        cohort.dropPanes();
+        drop(cohort);
         cohort.kin.remove(cohort);
         if (cohort.kin.isEmpty()) {
             cohortsByFold.remove(cohort.identity);
@@ -54,7 +77,7 @@ final class WaitingPanes {
     /** Takes in the body of a partial's entry. */
     void add(Cohort cohort, Bytes body) {
         ByteReader in = PartialEntry.afterLayout(body, cohort.sorter.layout());
-        cohort.waitingGroups += cohort.sorter.sort(in, end -> paneOf(cohort, end));
+        cohort.waitingGroups += cohort.sorter.sort(in, end -> paneOf(cohort, end), bytes -> charge(cohort, bytes));
     }
 
     long firstEnd() {
@@ -71,6 +94,7 @@ final class WaitingPanes {
             PaneGroups pane = cohort.panesByEnd.remove(end);
             MeasuredQuery reader = cohort.readerOf(end);
             cohort.waitingGroups -= pane == null ? 0 : pane.size();
+            charge(cohort, pane == null ? 0 : -BYTES_BESIDE_A_PANE - pane.retainedBytes());
             if (pane != null && reader != null) {
                 body.truncate(0);
                 pane.writeBody(body);
@@ -88,10 +112,14 @@ final class WaitingPanes {
                 .toList();
     }
 
-    void restore(Cohort cohort, Saved saved) {
+    void restore(Cohort cohort, Saved saved, KeyRange keys) {
         for (int i = 0; i < saved.paneEnds.length; i++) {
-            ByteReader in = PartialEntry.afterLayout(saved.bodies.get(i), cohort.sorter.layout());
-            cohort.waitingGroups += cohort.sorter.restore(in, paneOf(cohort, saved.paneEnds[i]));
+            Bytes body = BodySlices.cut(saved.bodies.get(i), keys, 0);
+            if (body.length() > 0) {
+                ByteReader in = PartialEntry.afterLayout(body, cohort.sorter.layout());
+                cohort.waitingGroups +=
+                        cohort.sorter.restore(in, paneOf(cohort, saved.paneEnds[i]), bytes -> charge(cohort, bytes));
+            }
         }
     }
 
@@ -112,8 +140,14 @@ final class WaitingPanes {
         if (pane == null) {
             pane = new PaneGroups(cohort.sorter.layout());
             cohort.panesByEnd.put(end, pane);
+            charge(cohort, BYTES_BESIDE_A_PANE + pane.retainedBytes());
             byEnd.computeIfAbsent(end, absent -> new ArrayList<>()).add(cohort);
         }
         return pane;
+    }
+
+    private void charge(Cohort cohort, long bytes) {
+        cohort.bytes += bytes;
+        room.addState(bytes);
     }
 }

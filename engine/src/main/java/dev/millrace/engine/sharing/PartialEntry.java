@@ -1,6 +1,8 @@
 package dev.millrace.engine.sharing;
 
+import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.aggregate.CellLayout;
+import dev.millrace.engine.group.BodySlices;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
@@ -34,6 +36,11 @@ public record PartialEntry(long queryId, long faults, Bytes body) {
         Invariants.check(in.getCount() == layout.description().length(), "a partial has its fold's layout");
         in.getRaw(layout.description().length());
         return in;
+    }
+
+    /** With only these keys. Unless that is all of them, it is windowed. */
+    public PartialEntry within(KeyRange keys) {
+        return keys.isAll() ? this : new PartialEntry(queryId, faults, BodySlices.cut(body, keys, 0));
     }
 
     public void write(ByteWriter out) {

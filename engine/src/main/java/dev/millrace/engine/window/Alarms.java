@@ -89,6 +89,7 @@ final class Alarms {
             byStream.values().forEach(stream -> stream.alarms.remove(alarm));
             rosters.remove(query.id);
             query.alarm = null;
+            charge(alarm, 0);
         }
     }
 
@@ -143,6 +144,7 @@ final class Alarms {
             rows.sortByTime(stampColumn.getAsInt());
         }
         // Alarms that read the same columns have different blocks if they have more or fewer of them for a key.
+
         while (!readers.isEmpty()) {
             Readings readings = readers.get(0).readings;
             takeRecords(readings, end, rows);
@@ -203,6 +205,7 @@ final class Alarms {
                 remove(alarm.query);
                 onStop.accept(alarm.query);
             }
+            results.room.check();
         }
         toClose.clear();
     }
@@ -246,10 +249,21 @@ final class Alarms {
     }
 
     private void feed(StandingAlarm alarm) {
+        // A fold that alone is too large is about to be given up.
+        if (alarm.query.fold.stateBytes > results.room.mostStateBytes()) {
+            return;
+        }
         if (alarm.keys.take(alarm.readings)) {
             closeSoon(alarm);
         }
+        results.work.charge(alarm.query, alarm.readings.count());
         results.addFaults(alarm.query, maker().takeFaults());
+        charge(alarm, alarm.keys.retainedBytes());
+    }
+
+    private void charge(StandingAlarm alarm, long bytes) {
+        alarm.query.fold.charge(bytes - alarm.bytes, results.room);
+        alarm.bytes = bytes;
     }
 
     private void closeSoon(StandingAlarm alarm) {
@@ -274,6 +288,7 @@ final class Alarms {
     }
 
     private void noteState(StandingAlarm alarm) {
+        charge(alarm, alarm.keys.retainedBytes());
         if (alarm.keys.heldBack() > 0) {
             holdingBack.add(alarm.query.id);
         } else {

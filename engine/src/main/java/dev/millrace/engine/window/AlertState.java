@@ -1,5 +1,6 @@
 package dev.millrace.engine.window;
 
+import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.sharing.FoldIdentity;
 import dev.millrace.engine.sharing.PartialEntry;
 import dev.millrace.records.Invariants;
@@ -13,6 +14,7 @@ import java.util.List;
 final class AlertState extends FoldState {
     private final List<Bytes> bodies = new ArrayList<>(1);
     private boolean fedAlarms;
+    private long bodyBytes;
 
     AlertState(FoldIdentity identity) {
         super(identity);
@@ -21,7 +23,13 @@ final class AlertState extends FoldState {
     @Override
     boolean merge(PartialEntry entry, long time) {
         bodies.add(entry.body());
+        bodyBytes += entry.body().length();
         return false;
+    }
+
+    @Override
+    long retainedBytes() {
+        return bodyBytes;
     }
 
     @Override
@@ -53,6 +61,7 @@ final class AlertState extends FoldState {
     void clear() {
         fedAlarms = false;
         bodies.clear();
+        bodyBytes = 0;
     }
 
     @Override
@@ -61,5 +70,5 @@ final class AlertState extends FoldState {
     }
 
     @Override
-    void read(ByteReader in) {}
+    void read(ByteReader in, KeyRange keys) {}
 }

@@ -1,5 +1,8 @@
 package dev.millrace.engine.window;
 
+import dev.millrace.engine.FoldCost;
+import dev.millrace.engine.KeyRange;
+import dev.millrace.engine.group.KeyBounds;
 import dev.millrace.engine.sharing.FoldIdentity;
 import dev.millrace.engine.sharing.PartialEntry;
 import dev.millrace.records.wire.ByteReader;
@@ -21,9 +24,52 @@ abstract class FoldState {
     /** Every query that sees rows of this time has been scheduled. */
     long wokenFor = Long.MIN_VALUE;
 
+    /** Of its rows and its alarms' keys, as the {@link Room} has them. */
+    long stateBytes;
+
+    private long rowBytes;
+
+    /** Since the costs were last restarted. */
+    long work;
+
+    long outputBytes;
+
     FoldState(FoldIdentity identity) {
         this.identity = identity;
     }
+
+    /** Follows anything that may have changed what it keeps of its rows. */
+    final void recount(Room room) {
+        long change = retainedBytes() - rowBytes;
+        rowBytes += change;
+        charge(change, room);
+    }
+
+    final void charge(long bytes, Room room) {
+        stateBytes += bytes;
+        room.addState(bytes);
+    }
+
+    final boolean hasCost() {
+        return stateBytes + work + outputBytes > 0;
+    }
+
+    final FoldCost cost() {
+        long[] ids = queries.stream()
+                .filter(query -> !query.shed)
+                .mapToLong(query -> query.id)
+                .toArray();
+        return new FoldCost(ids, stateBytes, work, outputBytes);
+    }
+
+    final void restartCost() {
+        work = 0;
+        outputBytes = 0;
+    }
+
+    abstract long retainedBytes();
+
+    void sampleKeys(KeyBounds into) {}
 
     /**
      * Takes in the body of an entry whose rows count from this time.
@@ -60,5 +106,5 @@ abstract class FoldState {
     /** Called between epochs. */
     abstract void write(ByteWriter out);
 
-    abstract void read(ByteReader in);
+    abstract void read(ByteReader in, KeyRange keys);
 }

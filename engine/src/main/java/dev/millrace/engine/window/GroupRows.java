@@ -65,8 +65,8 @@ final class GroupRows {
         totals = new Totals(layout, CAPACITY);
     }
 
-    boolean hasKeys() {
-        return keys.length > 0;
+    int keyCount() {
+        return keys.length;
     }
 
     ColumnVector key(int index) {

@@ -1,7 +1,9 @@
 package dev.millrace.engine.window;
 
+import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.aggregate.CellLayout;
 import dev.millrace.engine.group.Groups;
+import dev.millrace.engine.group.KeyBounds;
 import dev.millrace.engine.sharing.FoldIdentity;
 import dev.millrace.engine.sharing.PartialEntry;
 import dev.millrace.records.wire.ByteReader;
@@ -30,7 +32,7 @@ final class PaneState extends FoldState {
     PaneState(FoldIdentity identity, GroupRows rows, WindowWriter writer, WindowLimits limits) {
         super(identity);
         layout = rows.layout;
-        keyless = !rows.hasKeys();
+        keyless = rows.keyCount() == 0;
         this.writer = writer;
         this.limits = limits;
         headroom = fullHeadroom();
@@ -50,6 +52,18 @@ final class PaneState extends FoldState {
             openTally(entry.queryId(), time);
         }
         return headroom < 0;
+    }
+
+    @Override
+    long retainedBytes() {
+        return groups == null ? 0 : groups.retainedBytes();
+    }
+
+    @Override
+    void sampleKeys(KeyBounds into) {
+        if (groups != null) {
+            into.add(groups);
+        }
     }
 
     @Override
@@ -119,8 +133,8 @@ final class PaneState extends FoldState {
     }
 
     @Override
-    void read(ByteReader in) {
-        headroom -= groups().read(in, writer.scratch);
+    void read(ByteReader in, KeyRange keys) {
+        headroom -= groups().read(in, keys, writer.scratch);
     }
 
     private void openTally(long queryId, long time) {

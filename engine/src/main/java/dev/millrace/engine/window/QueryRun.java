@@ -2,7 +2,6 @@ package dev.millrace.engine.window;
 
 import dev.millrace.engine.group.Groups;
 import dev.millrace.engine.sharing.PartialEntry;
-import dev.millrace.records.Invariants;
 import dev.millrace.records.wire.ByteReader;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
@@ -26,8 +25,8 @@ final class QueryRun {
     private final int[] foundTallies = new int[CAPACITY];
 
     /**
-     * Reads entries of a partial, and adds to the tallies those that have one. Keeps the others, with the queries that
-     * they name, and returns how many those are.
+     * Reads entries of a partial, and adds to the tallies those that have one. Keeps the others that name a known
+     * query, with that query, and returns how many those are.
      */
     int read(ByteReader partial, Long2ObjectOpenHashMap<StandingQuery> known, Tallies tallies, long epochStart) {
         int read = 0;
@@ -47,9 +46,12 @@ final class QueryRun {
                 entries[count++] = entries[i];
             }
         }
-        for (int i = 0; i < count; i++) {
-            queries[i] = known.get(entries[i].queryId());
-            Invariants.check(queries[i] != null, "a partial names a query that its shard knows");
+        int untallied = count;
+        count = 0;
+        for (int i = 0; i < untallied; i++) {
+            entries[count] = entries[i];
+            queries[count] = known.get(entries[i].queryId());
+            count += queries[count] == null ? 0 : 1;
         }
         for (int i = 0; i < count; i++) {
             warmed[i] = queries[i].startsAt;

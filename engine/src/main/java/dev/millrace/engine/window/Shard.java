@@ -1,6 +1,8 @@
 package dev.millrace.engine.window;
 
+import dev.millrace.engine.FoldCost;
 import dev.millrace.engine.FollowedTable;
+import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.RaisedNow;
@@ -8,6 +10,7 @@ import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.ResultBlock;
 import dev.millrace.engine.WindowShard;
 import dev.millrace.engine.alarm.CloseTimes;
+import dev.millrace.engine.group.KeyBounds;
 import dev.millrace.engine.sharing.FoldIdentity;
 import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.engine.sharing.PartialEntry;
@@ -18,7 +21,9 @@ import dev.millrace.records.Invariants;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.QueryPlan;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -30,9 +35,11 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link WindowShard} for rows that come in order of time. It takes no notice of watermarks. */
-public final class Shard implements WindowShard {
+/** The window operator, for rows that come in order of time. Its methods keep the contracts of {@link WindowShard}. */
+public final class Shard {
     private final Lane lane;
+    private final KeyRange keys;
+    private final Room room;
     private final Results results;
     private final WindowWriter writer = new WindowWriter();
     private final Schedule schedule = new Schedule();
@@ -56,12 +63,13 @@ public final class Shard implements WindowShard {
 
     private int lastCheckpointBytes;
 
-    public Shard(Lane lane, WindowLimits limits) {
+    public Shard(Lane lane, ShardScope scope) {
         this.lane = lane;
-        results = new Results(limits);
+        keys = scope.keys();
+        room = scope.room();
+        results = new Results(scope.limits(), room);
     }
 
-    @Override
     public void changeRulesAt(long time) {
         results.rules.setTime(time);
         results.alarms.resetTimers();
@@ -72,17 +80,10 @@ public final class Shard implements WindowShard {
         return results.closeTimes;
     }
 
-    @Override
     public List<Long> holdingBack() {
         return results.alarms.holdingBack();
     }
 
-    @Override
-    public void add(RegisteredQuery registered) {
-        add(registered, registered.wholePlan());
-    }
-
-    /** For a caller that has decoded the plan already. */
     public void add(RegisteredQuery registered, QueryPlan whole) {
         QueryPlan plan = whole.source();
         FoldShape shape = FoldShape.of(plan);
@@ -101,7 +102,6 @@ public final class Shard implements WindowShard {
         }
     }
 
-    @Override
     public void end(long queryId, long endsAt) {
         StandingQuery query = queries.get(queryId);
         if (query != null && query.endsAt == Long.MAX_VALUE) {
@@ -110,13 +110,24 @@ public final class Shard implements WindowShard {
         }
     }
 
-    @Override
+    /** It passes over the ids that are not its own. */
+    public void shed(LongSet queryIds) {
+        results.dropWindows(queryIds);
+        for (long queryId : queryIds.toLongArray()) {
+            StandingQuery query = queries.get(queryId);
+            if (query != null) {
+                query.stopped = true;
+                query.shed = true;
+                release(query);
+            }
+        }
+    }
+
     public void gap(Gap gap) {
         results.gaps.add(gap);
         results.alarms.outages.add(gap);
     }
 
-    @Override
     public void markLoss(int streamId, long acceptedAt) {
         markWindows(new Gap(acceptedAt, acceptedAt + 1));
         for (StandingQuery query : queries.values()) {
@@ -139,31 +150,22 @@ public final class Shard implements WindowShard {
         results.losses.joinWindows();
     }
 
-    @Override
     public void markWindows(Gap span) {
         results.gaps.add(span);
     }
 
-    @Override
     public void moveWatermark(int streamId, long time, long watermark) {
         results.alarms.moveWatermark(streamId, time, watermark, closedThrough);
     }
 
-    @Override
     public void hold(int streamId, Holds.Hold hold) {
         results.alarms.hold(streamId, hold, closedThrough);
     }
 
-    /** None of its windows is on measured time. */
-    @Override
-    public void markOpenWindows(int streamId, long time, long startsBefore) {}
-
-    @Override
     public void useTable(FollowedTable table) {
         results.alarms.useTable(table);
     }
 
-    @Override
     public void merge(long epochEnd, Bytes partial) {
         Invariants.check(epochEnd > closedThrough, "a partial comes before its windows close");
         long epochStart = lane.epochStart(epochEnd - 1);
@@ -174,24 +176,26 @@ public final class Shard implements WindowShard {
         for (ByteReader in = new ByteReader(partial); in.remaining() > 0; ) {
             int count = run.read(in, queries, writer.tallies, epochStart);
             for (int i = 0; i < count; i++) {
-                merge(run.entries[i], run.queries[i].fold, Math.max(epochStart, run.queries[i].startsAt));
+                merge(run.entries[i].within(keys), run.queries[i].fold, Math.max(epochStart, run.queries[i].startsAt));
             }
         }
     }
 
-    @Override
     public void prepare(long epochEnd) {
         if (!merging && schedule.firstEnd() == epochEnd) {
             long epochStart = lane.epochStart(epochEnd - 1);
             List<StandingQuery> sliding = schedule.first().stream()
                     .filter(query -> query.grid.sizeMs() > query.grid.slideMs())
                     .toList();
-            QueryRun.forEachWarmed(sliding, query -> query.fold.prepareWindow(query, epochStart));
+            QueryRun.forEachWarmed(sliding, query -> {
+                query.fold.prepareWindow(query, epochStart);
+                query.fold.recount(room);
+            });
         }
     }
 
-    @Override
-    public ResultBlock advanceTo(long time) {
+    /** The windows wait for {@link #takeWindows}. */
+    public void advanceTo(long time) {
         for (FoldState fold : crowded) {
             fold.enforceLimits(results);
             fold.queries.stream().filter(query -> query.stopped).forEach(this::unschedule);
@@ -200,10 +204,12 @@ public final class Shard implements WindowShard {
         closeThrough(time);
         merging = false;
         results.gaps.passTime(time);
+    }
+
+    public ResultBlock takeWindows() {
         return results.takeWindows();
     }
 
-    @Override
     public long nextWindowEnd() {
         if (results.hasWindows() || !crowded.isEmpty()) {
             return closedThrough;
@@ -213,34 +219,55 @@ public final class Shard implements WindowShard {
                 ending.isEmpty() ? Long.MAX_VALUE : ending.element().endsAt);
     }
 
-    @Override
     public @Nullable RaisedNow raised(long queryId) {
         return results.alarms.raised(queryId);
     }
 
-    @Override
     public List<QueryStop> stops() {
         return endedStops.isEmpty()
                 ? results.stops()
                 : Stream.concat(endedStops.stream(), results.stops().stream()).toList();
     }
 
-    @Override
     public Map<Long, Long> arithmeticFaults() {
         return results.faults();
     }
 
-    @Override
     public void countWorkFrom(long leastUnits) {
         results.work.countFrom(leastUnits);
     }
 
-    @Override
     public Map<Long, Long> takeWork() {
         return results.work.take();
     }
 
-    @Override
+    public List<FoldCost> costs() {
+        return folds.values().stream()
+                .filter(FoldState::hasCost)
+                .map(FoldState::cost)
+                .filter(cost -> cost.queryIds().length > 0)
+                .toList();
+    }
+
+    public void restartCosts() {
+        folds.values().forEach(FoldState::restartCost);
+    }
+
+    /** Adds the bytes of each query's windows that wait for the next advance. */
+    public void countOutput(Long2LongOpenHashMap byQuery) {
+        results.countOutput(byQuery);
+    }
+
+    /** The bounds may have been given more of its groups already. */
+    public List<Bytes> splitKeys(long queryId, int parts, KeyBounds bounds) {
+        StandingQuery query = queries.get(queryId);
+        if (query == null || query.projection == null) {
+            return List.of();
+        }
+        query.fold.sampleKeys(bounds);
+        return bounds.cut(query.projection.groupRows().keyCount(), parts);
+    }
+
     public Bytes checkpoint() {
         Invariants.check(!results.hasWindows(), "a checkpoint follows an advance");
         endedStops.clear();
@@ -251,13 +278,13 @@ public final class Shard implements WindowShard {
         return ShardCheckpoint.CODEC.encode(ShardCheckpoint.of(closedThrough, results, states));
     }
 
-    @Override
     public void restore(Bytes bytes) {
         ShardCheckpoint checkpoint = ShardCheckpoint.CODEC.decode(bytes);
-        checkpoint.restoreMishaps(results, queries);
+        checkpoint.restoreMishaps(results, queries, keys);
         checkpoint.forEachFold(queries, results.losses, (fold, state) -> {
             if (wake(fold, checkpoint.time())) {
-                fold.read(new ByteReader(state));
+                fold.read(new ByteReader(state), keys);
+                fold.recount(room);
             }
         });
         results.alarms.restore(checkpoint.alarms(), checkpoint.time());
@@ -265,7 +292,7 @@ public final class Shard implements WindowShard {
     }
 
     private void merge(PartialEntry entry, FoldState fold, long time) {
-        if (entry.faults() > 0) {
+        if (entry.faults() > 0 && keys.isFirst()) {
             for (StandingQuery query : fold.queries) {
                 results.addFaults(query, query.startsAt <= time ? entry.faults() : 0);
             }
@@ -273,7 +300,7 @@ public final class Shard implements WindowShard {
         if (entry.body().length() == 0) {
             return;
         }
-        results.work.share(fold, entry.body().length() / MERGED_BYTES_PER_UNIT);
+        results.work.share(fold, entry.body().length() / WindowShard.MERGED_BYTES_PER_UNIT);
         if (fold.wokenFor != time) {
             fold.wokenFor = time;
             wake(fold, time);
@@ -281,6 +308,8 @@ public final class Shard implements WindowShard {
         if (fold.scheduledCount > 0 && fold.merge(entry, time)) {
             crowded.add(fold);
         }
+        fold.recount(room);
+        room.check();
     }
 
     /** Schedules the fold's idle queries that see rows of this time. Returns whether any query wants rows. */
@@ -308,6 +337,7 @@ public final class Shard implements WindowShard {
             results.alarms.close(end, this::unschedule);
         }
         results.losses.tellThrough(time);
+        room.check();
         while (!ending.isEmpty() && ending.element().endsAt <= time) {
             free(ending.remove());
         }
@@ -315,8 +345,12 @@ public final class Shard implements WindowShard {
     }
 
     private void closeWindow(StandingQuery query) {
-        if (query.nextEnd <= query.endsAt && query.fold.closeWindow(query, results) && !query.stopped) {
+        boolean staysOpen = !query.shed && query.nextEnd <= query.endsAt && query.fold.closeWindow(query, results);
+        // A close that was broken off has left its fold over a limit, so this comes before anything is freed.
+        room.check();
+        if (staysOpen && !query.stopped) {
             schedule.add(query, query.grid.firstEndAfter(query.nextEnd));
+            query.fold.recount(room);
         } else {
             unschedule(query);
         }
@@ -328,17 +362,22 @@ public final class Shard implements WindowShard {
             if (--query.fold.scheduledCount == 0) {
                 query.fold.clear();
             }
+            query.fold.recount(room);
         }
     }
 
-    private void free(StandingQuery query) {
+    private void release(StandingQuery query) {
         unschedule(query);
+        results.forget(query);
+        results.alarms.remove(query);
+    }
+
+    private void free(StandingQuery query) {
         queries.remove(query.id);
         if (query.stopped) {
             results.stops().stream().filter(stop -> stop.queryId() == query.id).forEach(endedStops::add);
         }
-        results.forget(query);
-        results.alarms.remove(query);
+        release(query);
         query.fold.queries.remove(query);
         if (query.fold.queries.isEmpty()) {
             folds.remove(query.fold.identity);

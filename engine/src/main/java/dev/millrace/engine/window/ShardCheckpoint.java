@@ -1,5 +1,6 @@
 package dev.millrace.engine.window;
 
+import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.records.wire.ByteReader;
@@ -60,7 +61,7 @@ record ShardCheckpoint(
     }
 
     /** Restores the gaps, and the stops and faults of the queries that the shard still has. */
-    void restoreMishaps(Results results, Long2ObjectMap<StandingQuery> queries) {
+    void restoreMishaps(Results results, Long2ObjectMap<StandingQuery> queries, KeyRange keys) {
         gaps.forEach(results.gaps::add);
         for (QueryStop stop : stops) {
             StandingQuery query = queries.get(stop.queryId());
@@ -68,7 +69,7 @@ record ShardCheckpoint(
                 results.stop(query, stop.at(), stop.message());
             }
         }
-        for (int i = 0; i < faults.length; i++) {
+        for (int i = 0; keys.isFirst() && i < faults.length; i++) {
             StandingQuery query = queries.get(faultedQueryIds[i]);
             if (query != null) {
                 results.addFaults(query, faults[i]);

@@ -22,6 +22,9 @@ final class StandingAlarm {
 
     boolean awaitsClose;
 
+    /** What its fold has been charged for it. */
+    long bytes;
+
     StandingAlarm(StandingQuery query, Alarm keys, Readings readings, @Nullable KeyFilter filter, AlarmRule rule) {
         this.query = query;
         this.keys = keys;

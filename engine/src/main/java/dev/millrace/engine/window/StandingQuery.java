@@ -25,6 +25,9 @@ final class StandingQuery {
     long endsAt = Long.MAX_VALUE;
     boolean stopped;
 
+    /** It has stopped without a word, and only names its fold. */
+    boolean shed;
+
     /** The end of its oldest open window, and its place among the queries due then. The {@link Schedule} sets both. */
     long nextEnd = IDLE;
 

@@ -101,12 +101,12 @@ final class WindowWriter {
         ColumnVector[] columns = new ColumnVector[outputs.size()];
         ByteWriter out = results.rows();
         int written = 0;
-        for (int next = 0; next < countOf(groups, chosen); written += rowCount) {
+        for (int next = 0; next < countOf(groups, chosen) && !results.isOverflowing(); written += rowCount) {
             next = fill(projection.groupRows(), query, groups, chosen, next);
             for (int i = 0; i < columns.length; i++) {
                 columns[i] = evaluator.evaluate(outputs.get(i), projection.groupRows().batch, everyRow, rowCount);
             }
-            for (int row = 0; row < rowCount; row++) {
+            for (int row = 0; row < rowCount && !results.isOverflowing(); row++) {
                 for (ColumnVector column : columns) {
                     ResultValues.write(column, row, out);
                 }

@@ -15,12 +15,14 @@ final class WorkMeter {
 
     /** An alarm is not counted, so that it never moves: no understudy could rebuild its keys. */
     void charge(StandingQuery query, long units) {
+        query.fold.work += units;
         if (units >= leastUnits && query.alarm == null) {
             unitsByQuery.addTo(query.id, units);
         }
     }
 
     void share(FoldState fold, long units) {
+        fold.work += units;
         if (units >= leastUnits) {
             fold.queries.stream()
                     .filter(query -> query.alarm == null)

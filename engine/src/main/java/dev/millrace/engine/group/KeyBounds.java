@@ -1,0 +1,55 @@
+package dev.millrace.engine.group;
+
+import dev.millrace.engine.KeyRange;
+import dev.millrace.records.wire.Bytes;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Finds keys that cut a fold's groups into equal parts, from a sample of them. */
+public final class KeyBounds {
+    private static final int SAMPLED = 4096;
+
+    private final List<GroupRecords> sources = new ArrayList<>();
+
+    public void add(Groups groups) {
+        sources.add(groups);
+    }
+
+    public void add(PaneGroups groups) {
+        sources.add(groups);
+    }
+
+    /** The groups' first {@code keyCount} keys are the query's own. */
+    public List<Bytes> cut(int keyCount, int parts) {
+        long step = 1 + sources.stream().mapToLong(GroupRecords::size).sum() / SAMPLED;
+        List<Bytes> sample = new ArrayList<>();
+        long next = 0;
+        for (GroupRecords groups : sources) {
+            for (; next < groups.size(); next += step) {
+                sample.add(GroupKeys.values(groups.key((int) next, new byte[Long.BYTES]), 0, keyCount));
+            }
+            next -= groups.size();
+        }
+        return of(sample, parts);
+    }
+
+    /** Up to {@code parts - 1} rising bounds, each as short as can be, with some of the sample on either side. */
+    public static List<Bytes> of(List<Bytes> ownKeys, int parts) {
+        List<Bytes> sorted = ownKeys.stream()
+                .map(GroupKeys::withoutLastZeros)
+                .sorted(KeyRange::compare)
+                .toList();
+        List<Bytes> bounds = new ArrayList<>();
+        for (int at = 1; at < sorted.size() && bounds.size() < parts - 1; at++) {
+            Bytes key = sorted.get(at);
+            int differsAt = sorted.get(at - 1).asBuffer().mismatch(key.asBuffer());
+            if (differsAt >= 0 && (at + 1L) * parts > (bounds.size() + 1L) * sorted.size()) {
+                while (key.array()[key.offset() + differsAt] == 0) {
+                    differsAt++;
+                }
+                bounds.add(Bytes.of(key.slice(0, differsAt + 1).toArray()));
+            }
+        }
+        return bounds;
+    }
+}

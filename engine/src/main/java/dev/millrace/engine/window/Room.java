@@ -1,0 +1,105 @@
+package dev.millrace.engine.window;
+
+import dev.millrace.engine.FoldCost;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/**
+ * What all the parts of one shard hold, and may hold. The parts keep the totals up to date, and {@link #check} them between any two
+ * merges of an entry or closes of a window. So no step adds more than one of those before something is given up.
+ */
+public final class Room {
+    private final Runnable onFull;
+    private long mostStateBytes = Long.MAX_VALUE;
+    private long mostOutputBytes = Long.MAX_VALUE;
+    private long stateBytes;
+
+    /** Since the last advance. */
+    private long outputBytes;
+
+    /** The action sheds queries until there is room again. */
+    public Room(Runnable onFull) {
+        this.onFull = onFull;
+    }
+
+    public void limitTo(long newStateBytes, long newOutputBytes) {
+        mostStateBytes = newStateBytes;
+        mostOutputBytes = newOutputBytes;
+    }
+
+    long mostStateBytes() {
+        return mostStateBytes;
+    }
+
+    long mostOutputBytes() {
+        return mostOutputBytes;
+    }
+
+    public long stateBytes() {
+        return stateBytes;
+    }
+
+    public void addState(long bytes) {
+        stateBytes += bytes;
+    }
+
+    void addOutput(long bytes) {
+        outputBytes += bytes;
+    }
+
+    public void clearOutput() {
+        outputBytes = 0;
+    }
+
+    public void check() {
+        if (stateBytes > mostStateBytes || outputBytes > mostOutputBytes) {
+            onFull.run();
+        }
+    }
+
+    /**
+     * The costliest folds, without which a quarter of each limit that was passed is free again. The caller sheds them.
+     *
+     * @param output the bytes of each query's windows since the last advance
+     */
+    public List<FoldCost> chooseToShed(List<FoldCost> folds, Long2LongMap output) {
+        ToLongFunction<FoldCost> outputOf =
+                fold -> Arrays.stream(fold.queryIds()).map(output::get).sum();
+        outputBytes = output.values().longStream().sum();
+        List<FoldCost> kept = new ArrayList<>(folds);
+        List<FoldCost> chosen = takeCostliest(kept, FoldCost::stateBytes, stateBytes, mostStateBytes);
+        outputBytes -= chosen.stream().mapToLong(outputOf).sum();
+        List<FoldCost> forOutput = takeCostliest(kept, outputOf, outputBytes, mostOutputBytes);
+        outputBytes -= forOutput.stream().mapToLong(outputOf).sum();
+        chosen.addAll(forOutput);
+        chosen.replaceAll(fold -> {
+            // The queries that have yet to close are taken to be like those that have.
+            long closed = Math.max(
+                    1,
+                    Arrays.stream(fold.queryIds()).filter(output::containsKey).count());
+            return new FoldCost(
+                    fold.queryIds(),
+                    fold.stateBytes(),
+                    fold.work(),
+                    outputOf.applyAsLong(fold) * fold.queryIds().length / closed);
+        });
+        return chosen;
+    }
+
+    private static List<FoldCost> takeCostliest(
+            List<FoldCost> folds, ToLongFunction<FoldCost> bytesOf, long total, long limit) {
+        List<FoldCost> taken = new ArrayList<>();
+        if (total > limit) {
+            folds.sort(Comparator.comparingLong(bytesOf));
+            for (long left = total; left > limit - limit / 4 && !folds.isEmpty(); ) {
+                taken.add(folds.remove(folds.size() - 1));
+                left -= bytesOf.applyAsLong(taken.get(taken.size() - 1));
+            }
+        }
+        return taken;
+    }
+}
