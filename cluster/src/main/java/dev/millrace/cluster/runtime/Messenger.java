@@ -33,6 +33,7 @@ public final class Messenger {
     private static final Logger LOG = LoggerFactory.getLogger(Messenger.class);
     private static final int REPLY = 0;
     private static final long NO_CALL = 0;
+    private static final long PROBE_WITHIN_MS = 1000;
     private static final long RECENT_MS = 30_000;
     private static final ClassValue<Integer> KINDS = new ClassValue<>() {
         @Override
@@ -53,12 +54,13 @@ public final class Messenger {
 
     record SignOfLife() {}
 
-    private record Call<R>(Class<R> replyType, Consumer<R> onReply, Loop.Timer timeout) {}
+    private record Call<R>(String to, Class<R> replyType, Consumer<R> onReply, Loop.Timer timeout) {}
 
     private final Environment environment;
     private final Map<Integer, Route<?, ?>> routes = new HashMap<>();
     private final Map<Long, Call<?>> calls = new HashMap<>();
     private final Map<String, Long> heardAtMs = new HashMap<>();
+    private final PeerHealth health;
     private long lastCallId;
     private long framesSent;
     private long clusterId;
@@ -67,6 +69,7 @@ public final class Messenger {
 
     public Messenger(Environment environment) {
         this.environment = environment;
+        health = new PeerHealth(environment.clock(), this::probeForHealth);
         // A reply meant for this node's previous start must not match a new call.
         lastCallId = environment.random().nextLong(1L << 62);
         environment.network().listen(this::onFrame);
@@ -75,6 +78,10 @@ public final class Messenger {
 
     public String address() {
         return environment.address();
+    }
+
+    public PeerHealth health() {
+        return health;
     }
 
     public void joinCluster(long id) {
@@ -111,9 +118,13 @@ public final class Messenger {
         long callId = ++lastCallId;
         Loop.Timer timeout = environment.loop().schedule(timeoutMs, () -> {
             calls.remove(callId);
+            health.onNoReply(to, callId);
             onSilence.run();
         });
-        calls.put(callId, new Call<>(replyType, onReply, timeout));
+        calls.put(callId, new Call<>(to, replyType, onReply, timeout));
+        if (request instanceof Timed && !to.equals(address())) {
+            health.onAsked(to, callId);
+        }
         transmit(List.of(to), request, callId);
     }
 
@@ -139,6 +150,15 @@ public final class Messenger {
 
     public long framesSent() {
         return framesSent;
+    }
+
+    private void probeForHealth(String to) {
+        long askedAtMs = environment.clock().steadyMs();
+        probe(
+                to,
+                PROBE_WITHIN_MS,
+                () -> health.onProbeAnswered(to, environment.clock().steadyMs() - askedAtMs),
+                () -> {});
     }
 
     private void register(Route<?, ?> route) {
@@ -222,6 +242,7 @@ public final class Messenger {
         Call<?> call = calls.remove(callId);
         if (call != null) {
             call.timeout().cancel();
+            health.onReply(call.to(), callId);
             accept(call, reply);
         }
     }

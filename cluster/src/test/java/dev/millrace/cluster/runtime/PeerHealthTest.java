@@ -1,0 +1,87 @@
+package dev.millrace.cluster.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PeerHealthTest {
+    private final List<String> probed = new ArrayList<>();
+    private long nowMs;
+    private long calls;
+    private final PeerHealth health = new PeerHealth(
+            new Clock() {
+                @Override
+                public long wallMs() {
+                    return nowMs;
+                }
+
+                @Override
+                public long steadyNanos() {
+                    return nowMs * 1_000_000;
+                }
+            },
+            probed::add);
+
+    @Test
+    void aPeerIsSlowWhileItOwesAnAnswerAndOnePauseIsForgiven() {
+        health.onAsked("a", 1);
+        nowMs += 60;
+        assertThat(health.isPrompt("a")).isFalse();
+        assertThat(health.isPrompt("never asked")).isTrue();
+
+        health.onReply("a", 1);
+        assertThat(health.isPrompt("a")).isTrue();
+    }
+
+    @Test
+    void aPeerThatAnswersSlowlyIsPassedOverAndLaterTriedAgain() {
+        for (int round = 0; round < 50; round++) {
+            answer("quick", 2);
+            answer("slow", 150);
+        }
+        assertThat(health.isPrompt("quick")).isTrue();
+        assertThat(health.isPrompt("slow")).isFalse();
+
+        nowMs += 5000;
+        assertThat(health.isPrompt("slow")).isTrue();
+    }
+
+    @Test
+    void whereEveryPeerIsFarAwayNoneIsSlow() {
+        for (int round = 0; round < 300; round++) {
+            answer("a", 80);
+        }
+        assertThat(health.isPrompt("a")).isTrue();
+    }
+
+    @Test
+    void aSilentPeerIsProbedNowAndThenUntilItAnswers() {
+        health.onAsked("a", 1);
+        nowMs += 100;
+        health.onNoReply("a", 1);
+        nowMs += 60_000;
+        assertThat(health.isPrompt("a")).isFalse();
+        assertThat(health.isPrompt("a")).isFalse();
+        assertThat(probed).containsExactly("a");
+
+        health.onProbeAnswered("a", 2);
+        assertThat(health.isPrompt("a")).isTrue();
+    }
+
+    @Test
+    void aSuspectStaysSlowIfItsProbeWas() {
+        health.suspect("a");
+        assertThat(health.isPrompt("a")).isFalse();
+
+        health.onProbeAnswered("a", 150);
+        assertThat(health.expectedDelayMs("a")).isEqualTo(150);
+    }
+
+    private void answer(String peer, long tookMs) {
+        health.onAsked(peer, ++calls);
+        nowMs += tookMs;
+        health.onReply(peer, calls);
+    }
+}
