@@ -75,6 +75,8 @@ public final class NodeProcess {
         FileDisk disk = FileDisk.lock(config.dataDir());
         checkFormat(disk, config);
         NettyLoop loop = new NettyLoop(Sockets.newLoops("loop", 1).next(), NodeProcess::halt);
+        NettyLoop bulkLoop =
+                cores == 1 ? loop : new NettyLoop(Sockets.newLoops("bulk", 1).next(), NodeProcess::halt);
         EventLoopGroup httpLoops = cores == 1 ? loop.thread() : Sockets.newLoops("http", Math.min((cores + 1) / 2, 8));
         HttpServer http = new HttpServer(config.address(), httpLoops, HttpLimits.within(memory), tls);
         Environment environment = new Environment(
@@ -82,7 +84,7 @@ public final class NodeProcess {
                 clock,
                 loop,
                 new SplittableRandom(new SecureRandom().nextLong()),
-                new PeerNetwork(config.address(), loop, memory, tls),
+                new PeerNetwork(config.address(), loop, bulkLoop, memory, tls),
                 disk,
                 memory,
                 // Spare threads keep a short fold from queueing behind the shards that close at a whole second.

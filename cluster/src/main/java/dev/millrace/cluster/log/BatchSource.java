@@ -1,5 +1,6 @@
 package dev.millrace.cluster.log;
 
+import dev.millrace.cluster.runtime.Bulk;
 import dev.millrace.cluster.view.BatchId;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.TickBatch;
@@ -21,7 +22,7 @@ public interface BatchSource {
     List<Member> holdersOf(TickBatch batch);
 
     sealed interface Fetched permits Fetched.Found, Fetched.Unreachable, Fetched.Gone {
-        record Found(Bytes rows) implements Fetched {}
+        record Found(Bytes rows) implements Fetched, Bulk {}
 
         /** Some holder did not answer, so try again later. */
         record Unreachable() implements Fetched {}

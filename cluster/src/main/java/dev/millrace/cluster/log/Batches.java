@@ -38,6 +38,11 @@ final class Batches implements BatchSource {
         this.cache = cache;
         this.canvass = new Canvass(messenger, view);
         messenger.on(Copy.class, this::onCopy);
+        messenger.on(Copy.CopyInquiry.class, (from, inquiry) -> {
+            if (!beingWritten.contains(inquiry.id())) {
+                messenger.send(from, new Copy.CopyWanted(inquiry.id()));
+            }
+        });
         messenger.answer(FetchBatch.class, Fetched.class, (from, request, reply) -> serve(request, reply));
     }
 
@@ -88,7 +93,6 @@ final class Batches implements BatchSource {
         }
     }
 
-    /** A copy that is sent again because this disk is slow must not make it slower. */
     private void onCopy(String from, Copy copy) {
         BatchId id = copy.id();
         if (beingWritten.add(id)) {

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 /** Makes this node's batches durable. No tick knows of a batch yet, so giving up on one is always safe. */
 final class Copier {
     private static final long GIVE_UP_MS = 4_000;
-    private static final long RESEND_AFTER_MS = 300;
+
     private static final int MAX_TRIED = ClusterView.COPIES + 3;
     private static final long REMEMBER_FULL_MS = 1_000;
 
@@ -41,6 +41,12 @@ final class Copier {
         this.clock = environment.clock();
         this.messenger = messenger;
         this.neighbours = new Neighbours(view, clock);
+        messenger.on(Copy.CopyWanted.class, (from, wanted) -> {
+            Attempt attempt = attempts.get(wanted.id());
+            if (attempt != null) {
+                attempt.onWanted(from);
+            }
+        });
         messenger.on(Copy.CopyReceipt.class, (from, receipt) -> {
             Member holder = view.member(from);
             Attempt attempt = attempts.get(receipt.id());
@@ -81,6 +87,7 @@ final class Copier {
         private final List<Member> tried = new ArrayList<>();
         private final List<Member> synced = new ArrayList<>();
         private final Map<Member, Copy.Verdict> refusals = new HashMap<>();
+        private final List<String> inquired = new ArrayList<>(0);
         private Loop.Timer timer = () -> {};
 
         Attempt(Member self, Copy copy, Consumer<int[]> onDurable, Consumer<MillraceException> onFailure) {
@@ -106,7 +113,15 @@ final class Copier {
             waitFor(Pace.holderPatienceMs(view) + copy.rows().length() / BYTES_PER_EXTRA_MS);
         }
 
+        /** A copy is sent again only when it is known to be lost, since a slow link would only get slower. */
+        void onWanted(String from) {
+            if (inquired.remove(from)) {
+                messenger.send(from, copy);
+            }
+        }
+
         void onVerdict(String from, Copy.Verdict verdict) {
+            inquired.remove(from);
             for (Member holder : List.copyOf(tried)) {
                 if (holder.address().equals(from) && holder.isActive() && !synced.contains(holder)) {
                     if (verdict == Copy.Verdict.SYNCED) {
@@ -152,11 +167,12 @@ final class Copier {
                             ErrorCode.UNAVAILABLE, "too few nodes could store the records; nothing was applied"));
                     return;
                 }
-                if (!recruit() && waitedMs >= RESEND_AFTER_MS) {
-                    send(tried.stream()
-                            .filter(holder -> !synced.contains(holder) && holder.id() != self.id())
-                            .toList());
-                }
+                inquired.clear();
+                tried.stream()
+                        .filter(holder -> !synced.contains(holder) && holder.id() != self.id())
+                        .forEach(holder -> inquired.add(holder.address()));
+                messenger.sendAll(inquired, new Copy.CopyInquiry(copy.id()));
+                recruit();
                 waitFor(Math.min(2 * delayMs, GIVE_UP_MS - waitedMs));
             });
         }

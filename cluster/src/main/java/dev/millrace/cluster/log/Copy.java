@@ -1,5 +1,6 @@
 package dev.millrace.cluster.log;
 
+import dev.millrace.cluster.runtime.Bulk;
 import dev.millrace.cluster.view.BatchId;
 import dev.millrace.records.wire.Bytes;
 
@@ -8,7 +9,7 @@ import dev.millrace.records.wire.Bytes;
  *
  * @param latestTime its tick's time or, if it has no tick yet, the deadline for getting one
  */
-record Copy(BatchId id, long retentionMs, long latestTime, Bytes rows) {
+record Copy(BatchId id, long retentionMs, long latestTime, Bytes rows) implements Bulk {
     enum Verdict {
         SYNCED,
         BUSY,
@@ -16,4 +17,10 @@ record Copy(BatchId id, long retentionMs, long latestTime, Bytes rows) {
     }
 
     record CopyReceipt(BatchId id, Verdict verdict) {}
+
+    /** Follows an unanswered copy down the same connection, so it arrives first only if the copy was lost. */
+    record CopyInquiry(BatchId id) implements Bulk {}
+
+    /** The answer to an inquiry from a holder that is not writing the copy. Any receipt for it has gone before. */
+    record CopyWanted(BatchId id) {}
 }

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.log;
 
+import dev.millrace.cluster.runtime.Bulk;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.runtime.WorkQueue;
@@ -28,7 +29,7 @@ final class History implements TickHistory {
     record FetchTicks(long fromIndex) {}
 
     /** A {@link TickPage}, or no bytes for an empty one. It may hold thousands of queries, so neither loop touches it. */
-    record FetchedTicks(Bytes page) {}
+    record FetchedTicks(Bytes page) implements Bulk {}
 
     private final Environment environment;
     private final Messenger messenger;

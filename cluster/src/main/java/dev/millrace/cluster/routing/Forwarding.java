@@ -1,6 +1,7 @@
 package dev.millrace.cluster.routing;
 
 import dev.millrace.cluster.log.Log;
+import dev.millrace.cluster.runtime.Bulk;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.records.Ack;
 import dev.millrace.records.ErrorCode;
@@ -29,7 +30,8 @@ final class Forwarding {
     private static final int WORK_DISCOUNT = 3;
 
     /** It is meant for one start of one node, and serials rise within one start of its sender. */
-    record ForwardedIngest(int toIncarnation, int fromIncarnation, long serial, boolean fromReserve, Ingest request) {}
+    record ForwardedIngest(int toIncarnation, int fromIncarnation, long serial, boolean fromReserve, Ingest request)
+            implements Bulk {}
 
     record Declined(ErrorCode code, String message, long retryAfterMs) {}
 

@@ -178,13 +178,17 @@ public final class Messenger {
             if (frame == null) {
                 frame = encode(kind, callId, message.getClass(), message);
             }
-            sendFrame(to, frame);
+            sendFrame(to, frame, message);
         }
     }
 
-    private void sendFrame(String to, Bytes frame) {
+    private void sendFrame(String to, Bytes frame, Object message) {
         framesSent++;
-        environment.network().send(to, frame);
+        if (message instanceof Bulk) {
+            environment.network().sendBulk(to, frame);
+        } else {
+            environment.network().send(to, frame);
+        }
     }
 
     private <T> Bytes encode(int kind, long callId, Class<T> type, Object message) {
@@ -233,7 +237,7 @@ public final class Messenger {
             if (from.equals(address())) {
                 environment.loop().execute(() -> complete(callId, reply));
             } else {
-                sendFrame(from, encode(REPLY, callId, Objects.requireNonNull(route.replyType()), reply));
+                sendFrame(from, encode(REPLY, callId, Objects.requireNonNull(route.replyType()), reply), reply);
             }
         });
     }

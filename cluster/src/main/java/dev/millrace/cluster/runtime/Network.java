@@ -10,6 +10,9 @@ public interface Network {
     /** Never blocks. Drops the frame if the peer cannot be reached, or if too much is already waiting for it. */
     void send(String to, Bytes frame);
 
+    /** As {@link #send}, for a frame that others never have to wait behind. */
+    void sendBulk(String to, Bytes frame);
+
     /** The receiver is called on the loop with the sender's address, and may keep the frame. */
     void listen(BiConsumer<String, Bytes> receiver);
 }

@@ -19,7 +19,7 @@ public final class Transfers {
     record ChunkRequest(long offerId, int offset) {}
 
     sealed interface ChunkReply permits ChunkReply.Chunk, ChunkReply.None {
-        record Chunk(long offerId, int totalBytes, Bytes bytes) implements ChunkReply {}
+        record Chunk(long offerId, int totalBytes, Bytes bytes) implements ChunkReply, Bulk {}
 
         record None() implements ChunkReply {}
     }

@@ -145,6 +145,11 @@ class MessengerTest {
         }
 
         @Override
+        public void sendBulk(String to, Bytes frame) {
+            send(to, frame);
+        }
+
+        @Override
         public void send(String to, Bytes frame) {
             tasks.add(() -> receivers.get(to).accept(address, frame));
         }

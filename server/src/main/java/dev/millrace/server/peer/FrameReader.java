@@ -22,9 +22,15 @@ final class FrameReader {
     private byte @Nullable [] payload;
     private int length;
     private int filled;
+    private boolean bulk;
 
     FrameReader(BiConsumer<String, Bytes> receiver) {
         this.receiver = receiver;
+    }
+
+    /** Known once the greeting has begun. */
+    boolean isBulk() {
+        return bulk;
     }
 
     void read(ByteBuf in) throws ProtocolException {
@@ -50,7 +56,8 @@ final class FrameReader {
     }
 
     private int addressLength() throws ProtocolException {
-        require(header.getInt(0) == Wire.MAGIC, "it is not a Millrace node, and this is not the HTTP port");
+        bulk = header.getInt(0) == Wire.BULK_MAGIC;
+        require(bulk || header.getInt(0) == Wire.MAGIC, "it is not a Millrace node, and this is not the HTTP port");
         int version = header.getChar(4);
         require(version == Wire.VERSION, "it speaks protocol " + version + ", and this node speaks " + Wire.VERSION);
         int addressLength = header.getChar(6);

@@ -8,14 +8,19 @@ final class SendBudget {
     private static final long ALWAYS_ALLOWED_BYTES = 64 << 10;
 
     private final MemoryAccount.Share memory;
+    private final double portion;
 
-    SendBudget(MemoryAccount.Share memory) {
+    /** It admits frames while less than this portion of the memory is in use. */
+    SendBudget(MemoryAccount.Share memory, double portion) {
         this.memory = memory;
+        this.portion = portion;
     }
 
     /** Looks only at what already waits, so that a frame larger than the limit can still pass. */
     boolean admitsMore(long waitingForPeer) {
-        return waitingForPeer < ALWAYS_ALLOWED_BYTES || (waitingForPeer < memory.limitBytes() / 2 && !memory.isFull());
+        double limitBytes = portion * memory.limitBytes();
+        return waitingForPeer < ALWAYS_ALLOWED_BYTES
+                || (waitingForPeer < limitBytes / 2 && memory.usedBytes() <= limitBytes);
     }
 
     void add(long bytes) {

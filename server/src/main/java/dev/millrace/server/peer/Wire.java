@@ -19,6 +19,9 @@ final class Wire {
     /** "MLRC". */
     static final int MAGIC = 0x4D4C5243;
 
+    /** "MLRB", for a connection that carries bulk frames. */
+    static final int BULK_MAGIC = 0x4D4C5242;
+
     /** Raise this with any change to the layout above, or to a message. */
     static final int VERSION = 2;
 
@@ -30,9 +33,13 @@ final class Wire {
     private Wire() {}
 
     static ByteBuf greeting(Address sender) {
+        return greeting(sender, MAGIC);
+    }
+
+    static ByteBuf greeting(Address sender, int magic) {
         byte[] address = sender.toString().getBytes(StandardCharsets.US_ASCII);
         return Unpooled.buffer(HEADER_BYTES + address.length)
-                .writeInt(MAGIC)
+                .writeInt(magic)
                 .writeShort(VERSION)
                 .writeShort(address.length)
                 .writeBytes(address);

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 
 class FrameCodingTest {
     private static SendBudget budgetOf(long bytes) {
-        return new SendBudget(new MemoryAccount(bytes * 100 / 3 + 1).share(MemoryUse.FRAMES));
+        return new SendBudget(new MemoryAccount(bytes * 100 / 3 + 1).share(MemoryUse.FRAMES), 1);
     }
 
     private static final Address SENDER = Address.parse("127.0.0.1:7400");

@@ -38,8 +38,9 @@ class PeerNetworkTest {
     private record Arrival(String from, Bytes frame) {}
 
     private final class Peer {
-        final EventLoopGroup threads = Sockets.newLoops("peer", 1);
+        final EventLoopGroup threads = Sockets.newLoops("peer", 2);
         final NettyLoop loop = new NettyLoop(threads.next(), failures::add);
+        final NettyLoop bulkLoop = new NettyLoop(threads.next(), failures::add);
         final BlockingQueue<Arrival> arrivals = new LinkedBlockingQueue<>();
         final Address address;
         final PeerNetwork network;
@@ -47,7 +48,7 @@ class PeerNetworkTest {
         Peer(Address address) {
             this.address = address;
             peers.add(this);
-            network = new PeerNetwork(address, loop, new MemoryAccount(512 << 20), null);
+            network = new PeerNetwork(address, loop, bulkLoop, new MemoryAccount(512 << 20), null);
             loop.execute(() -> network.listen((from, frame) -> arrivals.add(new Arrival(from, frame))));
         }
 
@@ -82,6 +83,26 @@ class PeerNetworkTest {
         frames.forEach(frame -> sender.send(receiver.address, frame));
         for (Bytes frame : frames) {
             assertThat(receiver.arrivals.take()).isEqualTo(new Arrival(sender.address.toString(), frame));
+        }
+    }
+
+    @Test
+    void bulkFramesKeepTheirOrderAndHoldUpNoOthers() throws Exception {
+        Peer sender = new Peer(FreePorts.address());
+        Peer receiver = new Peer(FreePorts.address());
+        List<Bytes> frames = IntStream.range(0, 60)
+                .mapToObj(seed -> frame(seed, seed % 6 == 5 ? 500_000 : seed))
+                .toList();
+        CompletableFuture<Void> resume = new CompletableFuture<>();
+        sender.bulkLoop.execute(resume::join);
+        frames.forEach(frame -> sender.loop.execute(() -> sender.network.sendBulk(receiver.address.toString(), frame)));
+
+        sender.send(receiver.address, frame(99, 10));
+
+        assertThat(receiver.arrivals.take().frame()).isEqualTo(frame(99, 10));
+        resume.complete(null);
+        for (Bytes frame : frames) {
+            assertThat(receiver.arrivals.take().frame()).isEqualTo(frame);
         }
     }
 

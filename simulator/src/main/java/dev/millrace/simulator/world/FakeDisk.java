@@ -33,6 +33,7 @@ public final class FakeDisk {
     private long capacityBytes = 1L << 40;
     private long callNanos = 20_000;
     private long syncNanos = 500_000;
+    private double nanosPerByte;
     private boolean ignoresSyncs;
     private boolean broken;
 
@@ -44,6 +45,11 @@ public final class FakeDisk {
     public void setLatencyMicros(long syncMicros, long callMicros) {
         syncNanos = syncMicros * 1_000;
         callNanos = callMicros * 1_000;
+    }
+
+    /** How fast each writer can append. At first there is no limit. */
+    public void setBandwidth(long bytesPerSecond) {
+        nanosPerByte = 1e9 / bytesPerSecond;
     }
 
     /** An append that does not fit writes what it can, and fails. */
@@ -123,6 +129,10 @@ public final class FakeDisk {
 
     long callNanos() {
         return callNanos;
+    }
+
+    long appendNanos(Bytes bytes) {
+        return (long) (nanosPerByte * bytes.length());
     }
 
     long syncNanos() {

@@ -12,14 +12,24 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.random.RandomGenerator;
 
-/** The wires between machines. At first they lose nothing, and keep each sender's frames to a peer in order. */
+/** The wires between machines. At first they lose nothing, and have no limit on speed, and keep each connection's frames in order. */
 public final class FakeNetwork {
+    /** As much as a real node would keep for one peer. */
+    private static final long MOST_WAITING_BYTES = 32 << 20;
+
     private record Link(String from, String to) {}
+
+    private record Connection(Link link, boolean bulk) {}
 
     private final World world;
     private final RandomGenerator random;
     private final Set<Link> cutLinks = new HashSet<>();
-    private final Map<Link, Long> lastArrivalNanos = new HashMap<>();
+    private final Map<Connection, Long> lastArrivalNanos = new HashMap<>();
+    private final Map<Link, Pipe> wires = new HashMap<>();
+    private final Map<String, Pipe> stacks = new HashMap<>();
+    private BiPredicate<String, String> narrowLinks = (from, to) -> false;
+    private double nanosPerByte;
+    private long packetNanos;
     private BiPredicate<String, String> slowLinks = (from, to) -> false;
     private long slowLinkNanos;
     private long minDelayNanos = 50_000;
@@ -45,6 +55,17 @@ public final class FakeNetwork {
     public void setSlowLinks(BiPredicate<String, String> links, long extraMs) {
         slowLinks = links;
         slowLinkNanos = extraMs * World.NANOS_PER_MS;
+    }
+
+    /** Limits each of the links (from, to) that match. It replaces the last such call. */
+    public void setBandwidth(BiPredicate<String, String> links, long bytesPerSecond) {
+        narrowLinks = links;
+        nanosPerByte = 1e9 / bytesPerSecond;
+    }
+
+    /** Each frame takes this long of its sender's time and of its receiver's, and a machine handles one at a time. */
+    public void setPacketMicros(long micros) {
+        packetNanos = micros * 1_000;
     }
 
     public void setLossRate(double rate) {
@@ -99,7 +120,7 @@ public final class FakeNetwork {
         return bytesSent;
     }
 
-    void send(String from, String to, Bytes frame) {
+    void send(String from, String to, Bytes frame, boolean bulk) {
         Invariants.check(frame.length() <= Network.MAX_FRAME_BYTES, "a frame is within the limit");
         framesSent++;
         bytesSent += frame.length();
@@ -107,24 +128,48 @@ public final class FakeNetwork {
         if (cutLinks.contains(link) || happens(lossRate)) {
             return;
         }
-        deliver(link, frame);
+        long sentNanos = throughStack(from);
+        if (narrowLinks.test(from, to)) {
+            Pipe wire = wires.computeIfAbsent(link, unused -> new Pipe());
+            if (wire.freeAtNanos(bulk) - sentNanos > MOST_WAITING_BYTES * nanosPerByte) {
+                return;
+            }
+            sentNanos = wire.pass(sentNanos, (long) (frame.length() * nanosPerByte), bulk);
+        }
+        Connection connection = new Connection(link, bulk);
+        deliver(connection, frame, sentNanos);
         if (happens(repeatRate)) {
-            deliver(link, frame);
+            deliver(connection, frame, sentNanos);
         }
     }
 
     /** A frame goes to whichever start of the node is up when it arrives. */
-    private void deliver(Link link, Bytes frame) {
-        long delayNanos = random.nextLong(minDelayNanos, maxDelayNanos + 1);
+    private void deliver(Connection connection, Bytes frame, long sentNanos) {
+        Link link = connection.link();
+        long delayNanos = sentNanos - world.nowNanos() + random.nextLong(minDelayNanos, maxDelayNanos + 1);
         if (slowLinks.test(link.from(), link.to())) {
             delayNanos += slowLinkNanos;
         }
         if (happens(reorderRate)) {
             delayNanos += random.nextLong(maxReorderNanos + 1);
         } else {
-            delayNanos = lastArrivalNanos.merge(link, world.nowNanos() + delayNanos, Math::max) - world.nowNanos();
+            delayNanos =
+                    lastArrivalNanos.merge(connection, world.nowNanos() + delayNanos, Math::max) - world.nowNanos();
         }
-        world.events().add(delayNanos, () -> world.machine(link.to()).ifUp(node -> node.receive(link.from(), frame)));
+        Runnable receive = () -> world.machine(link.to()).ifUp(node -> node.receive(link.from(), frame));
+        world.events()
+                .add(
+                        delayNanos,
+                        packetNanos == 0
+                                ? receive
+                                : () -> world.events().add(throughStack(link.to()) - world.nowNanos(), receive));
+    }
+
+    /** When the machine will have handled a frame that it is given now. */
+    private long throughStack(String address) {
+        return packetNanos == 0
+                ? world.nowNanos()
+                : stacks.computeIfAbsent(address, unused -> new Pipe()).pass(world.nowNanos(), packetNanos, false);
     }
 
     private boolean happens(double rate) {

@@ -74,6 +74,7 @@ final class MountedDisk implements Disk {
         public void append(Bytes... parts) {
             beginWrite(disk.callNanos());
             for (Bytes part : parts) {
+                process.spend(disk.appendNanos(part));
                 disk.append(file(), part);
             }
         }

@@ -140,7 +140,14 @@ final class NodeProcess implements Loop, Clock, Network {
     @Override
     public void send(String to, Bytes frame) {
         if (alive) {
-            world.network().send(machine.address(), to, frame);
+            world.network().send(machine.address(), to, frame, false);
+        }
+    }
+
+    @Override
+    public void sendBulk(String to, Bytes frame) {
+        if (alive) {
+            world.network().send(machine.address(), to, frame, true);
         }
     }
 
