@@ -120,7 +120,7 @@ public interface WindowShard {
 
     void restartCosts();
 
-    /** Up to {@code parts - 1} rising keys that cut the query's groups, as they now are, into equal parts. */
+    /** Up to {@code parts - 1} rising keys that cut the groups of the query's fold into equal parts. They suit each of its queries. */
     List<Bytes> splitKeys(long queryId, int parts);
 
     /**

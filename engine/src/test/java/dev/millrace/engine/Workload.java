@@ -46,6 +46,7 @@ record Workload(
         return Stream.of(
                         stormsAndProbes(),
                         AggregateWorkloads.all(),
+                        GroupWorkloads.all(),
                         AlarmWorkloads.all(),
                         new FieldWorkloads(1).all(),
                         new FieldWorkloads(10).all())

@@ -123,6 +123,7 @@ final class Replay {
     private void gatherTroubles(Map<Long, QueryStop> stopped, Map<Long, Long> faults) {
         for (LaneRun lane : lanes.values()) {
             lane.shard.stops().forEach(stop -> stopped.put(stop.queryId(), stop));
+            lane.outgrown.forEach(stop -> stopped.put(stop.queryId(), stop));
             faults.putAll(lane.shard.arithmeticFaults());
         }
     }

@@ -17,6 +17,9 @@ import java.util.Objects;
  * </pre>
  */
 public final class Changes {
+    /** They are one array. */
+    public static final int MOST_BYTES = 1 << 30;
+
     private static final Bytes RAISED = text("raised");
     private static final Bytes CLEARED = text("cleared");
     private static final Bytes SHUT_OUT = text("a table change took the key out of the alarm's filter");
@@ -25,11 +28,17 @@ public final class Changes {
 
     private final KeyFormat keys;
     private final boolean givesReasons;
+    private final int mostBytes;
     private final ByteWriter rows = new ByteWriter(0);
     private int count;
     private boolean gap;
 
     Changes(KeyFormat keys, boolean givesReasons) {
+        this(keys, givesReasons, MOST_BYTES);
+    }
+
+    private Changes(KeyFormat keys, boolean givesReasons, int mostBytes) {
+        this.mostBytes = mostBytes;
         this.keys = keys;
         this.givesReasons = givesReasons;
     }
@@ -78,7 +87,7 @@ public final class Changes {
 
     private Bytes add(byte[] key, boolean raised, long at, long since, Bytes report, Bytes reason) {
         int start = rows.size();
-        if (start <= Limits.ALARM_RESULT_BYTES) {
+        if (start <= mostBytes) {
             keys.writeValues(key, rows);
             rows.putRaw(raised ? RAISED : CLEARED);
             rows.putByte(ResultValues.INTEGER).putSigned(at);
@@ -91,7 +100,7 @@ public final class Changes {
 
     /** Adds a row that an earlier {@link #add} returned. */
     void addAgain(Bytes row) {
-        if (rows.size() <= Limits.ALARM_RESULT_BYTES) {
+        if (rows.size() <= mostBytes) {
             rows.putRaw(row);
             count++;
         }
@@ -99,11 +108,12 @@ public final class Changes {
 
     /** What to gather the next result's changes in. */
     Changes next() {
-        return count == 0 ? this : another();
+        return count == 0 ? this : new Changes(keys, givesReasons);
     }
 
-    Changes another() {
-        return new Changes(keys, givesReasons);
+    /** What to list the raised keys in. */
+    Changes forRaised() {
+        return new Changes(keys, givesReasons, Limits.ALARM_RESULT_BYTES);
     }
 
     RaisedNow asRaised() {

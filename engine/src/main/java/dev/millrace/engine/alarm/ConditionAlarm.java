@@ -158,7 +158,7 @@ abstract class ConditionAlarm implements Alarm {
 
     @Override
     public RaisedNow raised() {
-        Changes rows = changes.another();
+        Changes rows = changes.forRaised();
         states.values().stream()
                 .filter(KeyState::isRaised)
                 .sorted(Comparator.comparing(state -> state.key))

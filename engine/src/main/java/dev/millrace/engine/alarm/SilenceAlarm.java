@@ -157,7 +157,7 @@ public final class SilenceAlarm implements Alarm {
     public RaisedNow raised() {
         LongArrayList raised = new LongArrayList(raisedAt.keySet());
         codes.sort(raised);
-        Changes rows = changes.another();
+        Changes rows = changes.forRaised();
         raised.forEach(code -> rows.add(codes.keyOf(code), true, raisedAt.get(code), heardAt.get(code), Bytes.EMPTY));
         return rows.asRaised();
     }

@@ -10,6 +10,7 @@ public final class KeyBounds {
     private static final int SAMPLED = 4096;
 
     private final List<GroupRecords> sources = new ArrayList<>();
+    private int keyCount = Integer.MAX_VALUE;
 
     public void add(Groups groups) {
         sources.add(groups);
@@ -19,8 +20,12 @@ public final class KeyBounds {
         sources.add(groups);
     }
 
-    /** The groups' first {@code keyCount} keys are the query's own. */
-    public List<Bytes> cut(int keyCount, int parts) {
+    /** One of the fold's queries has only so many keys of its own. No bound goes past them. */
+    public void keepTo(int ownKeyCount) {
+        keyCount = Math.min(keyCount, ownKeyCount);
+    }
+
+    public List<Bytes> cut(int parts) {
         long step = 1 + sources.stream().mapToLong(GroupRecords::size).sum() / SAMPLED;
         List<Bytes> sample = new ArrayList<>();
         long next = 0;

@@ -228,10 +228,14 @@ final class MeasuredStream {
         placed.countBytes(byQuery);
     }
 
-    List<Bytes> splitKeys(long queryId, int parts) {
-        KeyBounds bounds = new KeyBounds();
-        queries.get(queryId).cohort.panesByEnd.values().forEach(bounds::add);
-        return inner.splitKeys(queryId, parts, bounds);
+    void sampleKeys(long queryId, KeyBounds into) {
+        for (Cohort cohort : queries.get(queryId).cohort.kin) {
+            cohort.panesByEnd.values().forEach(into::add);
+            cohort.queries.stream()
+                    .filter(query -> query.lastEnd > 0)
+                    .findFirst()
+                    .ifPresent(query -> inner.sampleKeys(query.id, into));
+        }
     }
 
     boolean hasWindows() {
@@ -339,7 +343,7 @@ final class MeasuredStream {
         if (body.length() > 0 && cohort.readerOf(1) != null) {
             panes.add(cohort, body);
             cohort.work += body.length() / WindowShard.MERGED_BYTES_PER_UNIT;
-            if (cohort.waitingGroups > limits.groupSlides()) {
+            if (isCrowded(cohort)) {
                 crowded.add(cohort);
             }
         }
@@ -407,7 +411,8 @@ final class MeasuredStream {
             if (note.end() > query.lastEnd) {
                 continue;
             }
-            if (query.countRows(place, block.rowCounts()[window]) > limits.groups()) {
+            if (query.countRows(place, block.rowCounts()[window])
+                    > limits.at(place, rules, room).groups()) {
                 stop(query, place + 1, limits.tooManyRowsAtOnce());
             } else {
                 placed.add(query.id, place, note, block.rowCounts()[window], block.rowsOf(window));
@@ -419,7 +424,13 @@ final class MeasuredStream {
         }
     }
 
+    private boolean isCrowded(Cohort cohort) {
+        return cohort.waitingGroups > limits.at(mergedEpochEnd, rules, room).groupSlides();
+    }
+
     private void stopCrowded() {
+        // The rules may have changed since the merge.
+        crowded.removeIf(cohort -> !isCrowded(cohort));
         for (Cohort cohort : crowded) {
             cohort.queries.forEach(query -> stop(query, mergedEpochEnd + 1, limits.tooManyWaiting()));
             panes.drop(cohort);

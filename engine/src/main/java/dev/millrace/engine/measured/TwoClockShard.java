@@ -262,7 +262,13 @@ public final class TwoClockShard implements WindowShard {
     @Override
     public List<Bytes> splitKeys(long queryId, int parts) {
         MeasuredStream stream = streamsByQuery.get(queryId);
-        return stream == null ? onArrival.splitKeys(queryId, parts, new KeyBounds()) : stream.splitKeys(queryId, parts);
+        KeyBounds bounds = new KeyBounds();
+        if (stream == null) {
+            onArrival.sampleKeys(queryId, bounds);
+        } else {
+            stream.sampleKeys(queryId, bounds);
+        }
+        return bounds.cut(parts);
     }
 
     @Override

@@ -14,7 +14,6 @@ import dev.millrace.engine.alarm.Surroundings;
 import dev.millrace.engine.alarm.WatermarkMoves;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
-import dev.millrace.records.Limits;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
@@ -276,10 +275,11 @@ final class Alarms {
     /** Returns whether the alarm is within its limits. */
     private boolean give(StandingAlarm alarm, long end) {
         Changes changes = alarm.keys.close(end);
-        if (alarm.keys.keyCount() > results.limits.groups()) {
-            results.stop(alarm.query, end, results.limits.tooManyKeys());
-        } else if (changes.rows().length() > Limits.ALARM_RESULT_BYTES) {
-            results.stop(alarm.query, end, WindowLimits.tooManyChanges());
+        WindowLimits limits = results.limitsAt(end);
+        if (alarm.keys.keyCount() > limits.groups()) {
+            results.stop(alarm.query, end, limits.tooManyKeys());
+        } else if (changes.rows().length() > limits.alarmBytes()) {
+            results.stop(alarm.query, end, limits.tooManyChanges());
         } else {
             results.addChanges(alarm.query, end, changes);
             noteState(alarm);

@@ -47,8 +47,7 @@ final class AlertState extends FoldState {
             fedAlarms = true;
             results.alarms.takeRecords(queries, query.nextEnd, rows);
         } else {
-            // With too many rows the query stops, and none is needed.
-            for (int row = 0; row < rows.count() && rows.count() <= results.limits.rows(); row++) {
+            for (int row = 0; row < rows.count() && !results.isOverflowing(); row++) {
                 results.rows().putRaw(rows.valuesOf(row));
             }
             results.endWindow(query, rows.count());

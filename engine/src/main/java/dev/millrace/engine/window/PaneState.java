@@ -8,6 +8,7 @@ import dev.millrace.engine.sharing.FoldIdentity;
 import dev.millrace.engine.sharing.PartialEntry;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The groups of a windowed fold, each with a pane wherever one of the fold's queries starts a window. */
@@ -64,6 +65,10 @@ final class PaneState extends FoldState {
         if (groups != null) {
             into.add(groups);
         }
+        queries.stream()
+                .filter(query -> !query.shed)
+                .forEach(query -> into.keepTo(
+                        Objects.requireNonNull(query.projection).groupRows().keyCount()));
     }
 
     @Override

@@ -37,6 +37,11 @@ final class Results {
         this.limits = limits;
     }
 
+    /** What a result that closes at this time may hold. */
+    WindowLimits limitsAt(long end) {
+        return limits.at(end, rules, room);
+    }
+
     /** Where a window's rows are written before {@link #endWindow}. */
     ByteWriter rows() {
         return windows.rows();
@@ -57,7 +62,7 @@ final class Results {
                 alarms.takeWindow(query.alarm, rows().view().slice(windowStart(), rows().size() - windowStart()));
             }
             rows().truncate(windowStart());
-        } else if (rowCount > limits.rows()) {
+        } else if (rowCount > limitsAt(query.nextEnd).rows()) {
             rows().truncate(windowStart());
             stop(query, query.nextEnd, limits.tooManyRows());
         } else if (rowCount > 0) {

@@ -31,6 +31,10 @@ public final class Room {
         mostOutputBytes = newOutputBytes;
     }
 
+    boolean hasLimits() {
+        return mostOutputBytes != Long.MAX_VALUE;
+    }
+
     long mostStateBytes() {
         return mostStateBytes;
     }

@@ -61,6 +61,8 @@ public final class Shard {
     /** Whether a partial has come since the last advance. */
     private boolean merging;
 
+    private long mergedEpochEnd;
+
     private int lastCheckpointBytes;
 
     public Shard(Lane lane, ShardScope scope) {
@@ -172,6 +174,7 @@ public final class Shard {
         // Windows that ended in the empty epochs since the last advance must not see these rows.
         closeThrough(epochStart);
         merging = true;
+        mergedEpochEnd = epochEnd;
         QueryRun run = new QueryRun();
         for (ByteReader in = new ByteReader(partial); in.remaining() > 0; ) {
             int count = run.read(in, queries, writer.tallies, epochStart);
@@ -196,7 +199,7 @@ public final class Shard {
 
     /** The windows wait for {@link #takeWindows}. */
     public void advanceTo(long time) {
-        for (FoldState fold : crowded) {
+        for (FoldState fold : hasFixedLimits() ? crowded : Set.<FoldState>of()) {
             fold.enforceLimits(results);
             fold.queries.stream().filter(query -> query.stopped).forEach(this::unschedule);
         }
@@ -258,14 +261,12 @@ public final class Shard {
         results.countOutput(byQuery);
     }
 
-    /** The bounds may have been given more of its groups already. */
-    public List<Bytes> splitKeys(long queryId, int parts, KeyBounds bounds) {
+    /** Shows the groups of the query's fold. */
+    public void sampleKeys(long queryId, KeyBounds into) {
         StandingQuery query = queries.get(queryId);
-        if (query == null || query.projection == null) {
-            return List.of();
+        if (query != null) {
+            query.fold.sampleKeys(into);
         }
-        query.fold.sampleKeys(bounds);
-        return bounds.cut(query.projection.groupRows().keyCount(), parts);
     }
 
     public Bytes checkpoint() {
@@ -305,7 +306,7 @@ public final class Shard {
             fold.wokenFor = time;
             wake(fold, time);
         }
-        if (fold.scheduledCount > 0 && fold.merge(entry, time)) {
+        if (fold.scheduledCount > 0 && fold.merge(entry, time) && hasFixedLimits()) {
             crowded.add(fold);
         }
         fold.recount(room);
@@ -322,6 +323,10 @@ public final class Shard {
             }
         }
         return fold.scheduledCount > 0;
+    }
+
+    private boolean hasFixedLimits() {
+        return !results.limitsAt(mergedEpochEnd).equals(WindowLimits.NONE);
     }
 
     private long nextDue() {

@@ -1,18 +1,33 @@
 package dev.millrace.engine.window;
 
+import dev.millrace.engine.alarm.Changes;
+import dev.millrace.engine.time.RuleChange;
 import dev.millrace.records.Limits;
 
 /**
- * What one window of one query may hold. Each is judged from that query's records alone, so every replica stops the
+ * What one window of one query may hold under the rules of release 0.1.0. Today only memory limits it. Each is judged from that query's records alone, so every replica stops the
  * query at the same window.
  *
  * @param rows result rows
  * @param groups groups, before HAVING
  * @param groupSlides pairs of a group and a slide in which it has records
+ * @param alarmBytes of an alarm's changes in one result
  */
-public record WindowLimits(int rows, int groups, int groupSlides) {
+public record WindowLimits(int rows, int groups, int groupSlides, int alarmBytes) {
     public static final WindowLimits DEFAULT =
             new WindowLimits(Limits.WINDOW_ROWS, Limits.WINDOW_GROUPS, Limits.WINDOW_GROUP_SLIDES);
+
+    static final WindowLimits NONE =
+            new WindowLimits(Integer.MAX_VALUE, Integer.MAX_VALUE, Integer.MAX_VALUE, Changes.MOST_BYTES);
+
+    public WindowLimits(int rows, int groups, int groupSlides) {
+        this(rows, groups, groupSlides, Limits.ALARM_RESULT_BYTES);
+    }
+
+    /** Those that hold for what closes at this time. */
+    public WindowLimits at(long closedAt, RuleChange rules, Room room) {
+        return rules.appliesToClose(closedAt) && room.hasLimits() ? NONE : this;
+    }
 
     String tooManyRows() {
         return "a window has more than the limit of " + rows + " rows";
@@ -22,8 +37,8 @@ public record WindowLimits(int rows, int groups, int groupSlides) {
         return "an alarm has more than the limit of " + groups + " keys";
     }
 
-    static String tooManyChanges() {
-        return "an alarm's changes at one instant are over the limit of " + Limits.ALARM_RESULT_BYTES + " bytes";
+    String tooManyChanges() {
+        return "an alarm's changes at one instant are over the limit of " + alarmBytes + " bytes";
     }
 
     String tooManyGroups() {
