@@ -55,3 +55,11 @@ every hold going to the bound. One that is always much later still does.
 Nobody can tell a dead node from a paused one with rows in its sockets, or know which streams those are for. So a death delays all results
 on measured time by about 23 s and marks them. Results on `accepted_at` do not wait. Marking for as long as a node is away was rejected: three nodes
 with one down would mark everything, and blind every alarm on a low sum.
+
+## Timers that no hold covers
+
+The first form left two ways to a false alarm with no mark: a silence on `accepted_at` while the stream was refused, and a silence on measured time
+past the bound. Stopping those timers would let one greedy producer blind a silence alarm, so their lines are marked instead. A held-up row lands
+once the spell is over, so only a timer that runs out inside the spell can be wrong, and no history is needed beyond the log's cut. The mark goes on
+every line of such an alarm in the spell. Marking only the lines that a timer caused was rejected: a restored shard sets its timers afresh, so
+replicas would disagree.

@@ -67,6 +67,12 @@ public interface WindowShard {
     void markOpenWindows(int streamId, long time, long startsBefore);
 
     /**
+     * Through this spell the stream's rows were held up, and no clock waited for them. The changes that alarms with timers give
+     * in it are marked. It comes, and is lengthened, as a {@linkplain #hold hold} does.
+     */
+    void markTimers(int streamId, Holds.Hold spell);
+
+    /**
      * Gives alarms, after their {@link #add}, a table that their keys depend on. Before any merge or advance, they must have
      * a value that answers for every instant from the last advance through that time.
      */

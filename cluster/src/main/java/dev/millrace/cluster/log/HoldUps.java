@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells the sequencer when this node holds up rows of a stream with a watermark, so that they do not become late. It goes by
+ * Tells the sequencer when this node holds up rows of a stream, so that they do not become late or raise an alarm unmarked. It goes by
  * each request's outcome, and knows nothing of the rules that refuse one.
  */
 public final class HoldUps {
@@ -59,7 +59,7 @@ public final class HoldUps {
     @SuppressWarnings("FutureReturnValueIgnored") // A failure goes to whoever holds the reply.
     public void watch(String streamName, CompletableFuture<Ack> reply) {
         StreamInfo stream = ticks.view().catalog().findStream(streamName);
-        if (!mayHaveWatermark(stream)) {
+        if (!mayExist(stream)) {
             return;
         }
         Unanswered request = new Unanswered(stream == null ? null : stream.id(), clock.steadyMs());
@@ -76,7 +76,7 @@ public final class HoldUps {
     /** For a request that was refused before it could be watched. Without a name, it may have been for any stream. */
     public void onRefusal(@Nullable String streamName, MillraceException refusal) {
         StreamInfo stream = streamName == null ? null : ticks.view().catalog().findStream(streamName);
-        if (isOurDoing(refusal.code()) && (streamName == null || mayHaveWatermark(stream))) {
+        if (isOurDoing(refusal.code()) && (streamName == null || mayExist(stream))) {
             tell(stream == null ? null : stream.id(), refusal.retryAfterMs());
         }
     }
@@ -87,8 +87,8 @@ public final class HoldUps {
     }
 
     /** A node that has yet to join cannot tell which stream a name means. */
-    private boolean mayHaveWatermark(@Nullable StreamInfo stream) {
-        return stream == null ? ticks.self() == null : stream.schema().watermark() != null;
+    private boolean mayExist(@Nullable StreamInfo stream) {
+        return stream != null || ticks.self() == null;
     }
 
     private static boolean isOurDoing(ErrorCode code) {

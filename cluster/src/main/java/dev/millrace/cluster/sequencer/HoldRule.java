@@ -54,7 +54,7 @@ final class HoldRule {
 
     private void cover(StreamInfo stream, long time, long waitMs, boolean pastBound) {
         Watermark rule = stream.schema().watermark();
-        if (rule == null || !view.catalog().isLive(stream)) {
+        if (!view.catalog().isLive(stream)) {
             return;
         }
         Spells spells = view.spells(stream.id());
@@ -62,6 +62,13 @@ final class HoldRule {
         long before = view.time();
         long from = holds.clockAt(before);
         long until = Lane.WHOLE_SECONDS.epochEnd(time + waitMs + GRACE_MS - 1);
+        if (rule == null) {
+            // It has no clock to stop, so its alarms are marked from the first sign.
+            if (until > spells.markedBefore()) {
+                make.accept(new Change.WindowsMarked(stream.id(), before, until));
+            }
+            return;
+        }
         boolean holding = holds.lastUntil() > before;
         boolean marking = spells.markedBefore() > before;
         if (until > holds.lastUntil() && (holding ? before - from <= BOUND_MS : !marking)) {

@@ -85,6 +85,7 @@ final class ShardRun {
             ticks.view().spells(stream.id()).holds().all().stream()
                     .filter(hold -> hold.until() >= start.time())
                     .forEach(hold -> windows.hold(stream.id(), hold));
+            ticks.view().spells(stream.id()).marks().all().forEach(spell -> windows.markTimers(stream.id(), spell));
         }
         for (QueryInfo query : ticks.view().catalog().queries()) {
             if (isOurs(query.registration())

@@ -105,6 +105,11 @@ final class Windows {
 
     void markOpenWindows(Change.WindowsMarked marked) {
         step(() -> shard.markOpenWindows(marked.streamId(), marked.time(), marked.startsBefore()));
+        markTimers(marked.streamId(), marked.spell());
+    }
+
+    void markTimers(int streamId, Holds.Hold spell) {
+        step(() -> shard.markTimers(streamId, spell));
     }
 
     void useTable(FollowedTable table) {

@@ -116,8 +116,15 @@ public sealed interface Change
     /** Begins or lengthens a hold of the stream's clock. It comes before the tick's batches are judged. */
     record WatermarkHeld(int streamId, Holds.Hold hold) implements Change {}
 
-    /** Rows were held up past the bound, so the stream's windows on measured time that are open at {@code time} and start before the other may lack some. */
-    record WindowsMarked(int streamId, long time, long startsBefore) implements Change {}
+    /**
+     * Rows are held up, and no clock waits for them. So the stream's windows on measured time that are open at {@code time} and start
+     * before the other may lack some, and its alarms' timers may run out wrongly between the two.
+     */
+    record WindowsMarked(int streamId, long time, long startsBefore) implements Change {
+        public Holds.Hold spell() {
+            return new Holds.Hold(time, startsBefore);
+        }
+    }
 
     /**
      * The registration has stopped, and keeps its name. Folds and shards treat it as dropped at {@code time}, which is this

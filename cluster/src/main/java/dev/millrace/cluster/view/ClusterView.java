@@ -223,7 +223,7 @@ public final class ClusterView {
         } else if (change instanceof Change.WatermarkHeld held) {
             spells.computeIfAbsent(held.streamId(), id -> new Spells()).apply(held, cut.time());
         } else if (change instanceof Change.WindowsMarked marked) {
-            spells.computeIfAbsent(marked.streamId(), id -> new Spells()).apply(marked);
+            spells.computeIfAbsent(marked.streamId(), id -> new Spells()).apply(marked, cut.time());
         } else if (change instanceof Change.LivesForgotten forgotten) {
             catalog.forgotten().restore(forgotten);
         } else if (change instanceof Change.HeavyLaneChanged changed) {

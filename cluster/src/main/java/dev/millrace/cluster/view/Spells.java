@@ -13,16 +13,21 @@ public final class Spells {
     private static final int KEPT_HOLDS = 256;
 
     private final Holds holds = new Holds();
-    private long markedBefore;
+    private final Holds marks = new Holds();
 
     /** To be read only. */
     public Holds holds() {
         return holds;
     }
 
+    /** The stretches of {@link Change.WindowsMarked}. To be read only. */
+    public Holds marks() {
+        return marks;
+    }
+
     /** See {@link Change.WindowsMarked}. It is 0 if none ever were. */
     public long markedBefore() {
-        return markedBefore;
+        return marks.lastUntil();
     }
 
     void apply(Change.WatermarkHeld held, long cutTime) {
@@ -30,14 +35,15 @@ public final class Spells {
         holds.joinOldest(cutTime, KEPT_HOLDS);
     }
 
-    void apply(Change.WindowsMarked marked) {
-        markedBefore = Math.max(markedBefore, marked.startsBefore());
+    void apply(Change.WindowsMarked marked, long cutTime) {
+        marks.add(marked.spell());
+        marks.forgetBefore(cutTime);
     }
 
     List<Change> toChanges(int streamId) {
         List<Change> changes = new ArrayList<>();
         holds.all().forEach(hold -> changes.add(new Change.WatermarkHeld(streamId, hold)));
-        changes.add(new Change.WindowsMarked(streamId, 0, markedBefore));
+        marks.all().forEach(spell -> changes.add(new Change.WindowsMarked(streamId, spell.from(), spell.until())));
         return changes;
     }
 }

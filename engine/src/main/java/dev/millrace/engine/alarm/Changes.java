@@ -51,12 +51,12 @@ public final class Changes {
         return rows.view().array().length;
     }
 
-    /** Whether any of them rests on a window with a gap. */
+    /** Whether any of them rests on a window with a gap, or on a timer that ran while rows were held up. */
     public boolean hasGap() {
         return gap;
     }
 
-    void markGap() {
+    public void markGap() {
         gap = true;
     }
 

@@ -14,7 +14,7 @@ public final class WatermarkMoves {
     private final NavigableMap<Long, Long> byWatermark = new TreeMap<>();
 
     /** Where the clock stands still that the other kind of watermark trails. */
-    final Holds holds = new Holds();
+    public final Holds holds = new Holds();
 
     public void hold(Holds.Hold hold, long closedThrough) {
         holds.forgetBefore(closedThrough);

@@ -146,6 +146,11 @@ public final class TwoClockShard implements WindowShard {
     }
 
     @Override
+    public void markTimers(int streamId, Holds.Hold spell) {
+        onArrival.markTimers(streamId, spell);
+    }
+
+    @Override
     public void markOpenWindows(int streamId, long time, long startsBefore) {
         MeasuredStream stream = streams.get(streamId);
         if (stream != null) {

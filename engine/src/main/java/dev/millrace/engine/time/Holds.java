@@ -26,6 +26,11 @@ public final class Holds {
         return hold != null && time < hold.getValue() ? hold.getKey() : time;
     }
 
+    /** A hold that begins at this very time does not count, since it may not have been heard of yet. */
+    public boolean isHeldAt(long time) {
+        return timeThatReaches(time) > time;
+    }
+
     /** The first time of the log at which the clock shows this instant or a later one. */
     public long timeThatReaches(long instant) {
         Map.Entry<Long, Long> hold = untilByFrom.lowerEntry(instant);

@@ -36,8 +36,8 @@ final class Alarms {
     /** The states are, for each alarm that has keys: its id, then the length and bytes of its state */
     record Saved(List<Gap> outages, Bytes states) {}
 
-    /** A stream's watermark, and the alarms whose timers wait for it to move. */
-    private record Measured(WatermarkMoves moves, Set<StandingAlarm> alarms) {}
+    /** A stream's watermark, the alarms whose timers wait for it to move, and the spells that no timer waited for. */
+    private record Measured(WatermarkMoves moves, Set<StandingAlarm> alarms, Holds unawaited) {}
 
     final Outages outages = new Outages();
     final Rosters rosters = new Rosters();
@@ -66,7 +66,8 @@ final class Alarms {
                 maker().make(plan, registered, filter, stream.moves),
                 maker().readingsFor(plan),
                 filter,
-                plan.rule());
+                plan,
+                registered.streamId());
         query.alarm = alarm;
         byId.put(query.id, alarm);
         if (plan.rule().measured() != null) {
@@ -97,8 +98,23 @@ final class Alarms {
         measuredOf(streamId).moves.hold(hold, closedThrough);
     }
 
+    void markTimers(int streamId, Holds.Hold spell, long closedThrough) {
+        Holds unawaited = measuredOf(streamId).unawaited;
+        unawaited.forgetBefore(closedThrough);
+        unawaited.add(spell);
+    }
+
+    /** Whether a timer may have run out only because the cluster held up the record that would have stopped it. */
+    private boolean isInDoubt(StandingAlarm alarm, long end) {
+        Measured stream = measuredOf(alarm.streamId);
+        return alarm.timesRecords
+                && (stream.unawaited.isHeldAt(end)
+                        || (alarm.stampColumn.isEmpty() && stream.moves.holds.isHeldAt(end)));
+    }
+
     private Measured measuredOf(int streamId) {
-        return byStream.computeIfAbsent(streamId, id -> new Measured(new WatermarkMoves(), new LinkedHashSet<>()));
+        return byStream.computeIfAbsent(
+                streamId, id -> new Measured(new WatermarkMoves(), new LinkedHashSet<>(), new Holds()));
     }
 
     /** It passes over the ids that are not this shard's. */
@@ -281,6 +297,9 @@ final class Alarms {
         } else if (changes.rows().length() > limits.alarmBytes()) {
             results.stop(alarm.query, end, limits.tooManyChanges());
         } else {
+            if (isInDoubt(alarm, end)) {
+                changes.markGap();
+            }
             results.addChanges(alarm.query, end, changes);
             noteState(alarm);
         }

@@ -160,6 +160,10 @@ public final class Shard {
         results.alarms.moveWatermark(streamId, time, watermark, closedThrough);
     }
 
+    public void markTimers(int streamId, Holds.Hold spell) {
+        results.alarms.markTimers(streamId, spell, closedThrough);
+    }
+
     public void hold(int streamId, Holds.Hold hold) {
         results.alarms.hold(streamId, hold, closedThrough);
     }

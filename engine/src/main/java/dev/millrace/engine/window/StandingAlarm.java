@@ -4,6 +4,7 @@ import dev.millrace.engine.alarm.Alarm;
 import dev.millrace.engine.alarm.KeyFilter;
 import dev.millrace.engine.alarm.Readings;
 import dev.millrace.sql.plan.AlarmRule;
+import dev.millrace.sql.plan.QueryPlan;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,11 @@ final class StandingAlarm {
     /** The column of its readings that has their measured time. */
     final OptionalInt stampColumn;
 
+    final int streamId;
+
+    /** It has timers, which records stop. */
+    final boolean timesRecords;
+
     /** The next result time at which it must be closed. {@link Alarms} sets both. */
     long timerEnd = Alarm.NEVER;
 
@@ -25,12 +31,23 @@ final class StandingAlarm {
     /** What its fold has been charged for it. */
     long bytes;
 
-    StandingAlarm(StandingQuery query, Alarm keys, Readings readings, @Nullable KeyFilter filter, AlarmRule rule) {
+    StandingAlarm(
+            StandingQuery query,
+            Alarm keys,
+            Readings readings,
+            @Nullable KeyFilter filter,
+            QueryPlan.Alarm plan,
+            int streamId) {
+        this.streamId = streamId;
         this.query = query;
         this.keys = keys;
         this.readings = readings;
         this.filter = filter;
-        AlarmRule.Measured measured = rule.measured();
+        timesRecords = !(plan.source() instanceof QueryPlan.Windowed)
+                && (!(plan.rule() instanceof AlarmRule.OnCondition rule)
+                        || rule.raise().holdMs() > 0
+                        || rule.clear().holdMs() > 0);
+        AlarmRule.Measured measured = plan.rule().measured();
         stampColumn = measured == null ? OptionalInt.empty() : OptionalInt.of(measured.column());
     }
 }

@@ -13,6 +13,7 @@ import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.world.Machine;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -60,6 +61,21 @@ final class HeldUpRowsTest {
         assertThat(windows("quiet")).isEmpty();
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"ENTRY_PAUSED", "ENTRY_CUT_OFF", "REFUSALS"})
+    void silenceByArrivalThatTheClusterCausedIsMarked(Trouble trouble) {
+        begin(
+                "CREATE STREAM s (ts TIMESTAMP, kw DOUBLE); CREATE ALARM quiet ON s PER kw RAISE WHEN SILENT FOR 3 SECOND",
+                Integer.MAX_VALUE);
+        suffer(trouble, 8_000);
+        desk.world.runFor(12_000);
+        assertThat(windows("quiet")).hasSize(2).allMatch(ResultLine.Window::gap);
+
+        nextStamp += 3_600_000;
+        desk.world.runFor(5_000);
+        assertThat(windows("quiet")).hasSize(3).last().matches(realSilence -> !realSilence.gap());
+    }
+
     @Test
     void aProducerThatSendsOneRowAtATimeHasTimeToCatchUp() {
         begin(ReportedTimeFaultsTest.ON_CLOCK + RULES, 1);
@@ -101,6 +117,7 @@ final class HeldUpRowsTest {
         List<ResultLine.Window> windows = windows("q");
         assertThat(windows).allMatch(window -> isWhole(window) || window.gap()).anyMatch(ResultLine.Window::gap);
         assertThat(windows.subList(windows.size() - 2, windows.size())).noneMatch(ResultLine.Window::gap);
+        assertThat(windows("quiet")).allMatch(ResultLine.Window::gap);
     }
 
     @Test
@@ -203,7 +220,7 @@ final class HeldUpRowsTest {
                 desk.fleet.hosts().get(host),
                 node -> node.ingest("s", RecordFormat.NDJSON, body, new ProducerNumber("meter" + host, number)),
                 ack -> {
-                    lateRows += ack.late();
+                    lateRows += Objects.requireNonNullElse(ack.late(), 0);
                     then.run();
                 },
                 error -> desk.world.after(
