@@ -26,9 +26,13 @@ public final class Holds {
         return hold != null && time < hold.getValue() ? hold.getKey() : time;
     }
 
-    /** A hold that begins at this very time does not count, since it may not have been heard of yet. */
+    /**
+     * A hold that begins at this very time does not count, since it may not have been heard of yet. One that ends at it does, since
+     * that is when the timers which it kept waiting run out.
+     */
     public boolean isHeldAt(long time) {
-        return timeThatReaches(time) > time;
+        Map.Entry<Long, Long> hold = untilByFrom.lowerEntry(time);
+        return hold != null && time <= hold.getValue();
     }
 
     /** The first time of the log at which the clock shows this instant or a later one. */

@@ -297,7 +297,7 @@ final class Alarms {
         } else if (changes.rows().length() > limits.alarmBytes()) {
             results.stop(alarm.query, end, limits.tooManyChanges());
         } else {
-            if (isInDoubt(alarm, end)) {
+            if (changes.count() > 0 && isInDoubt(alarm, end)) {
                 changes.markGap();
             }
             results.addChanges(alarm.query, end, changes);

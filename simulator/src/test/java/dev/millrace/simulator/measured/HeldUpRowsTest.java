@@ -7,7 +7,9 @@ import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.status.Vitals;
 import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.ResultValues;
 import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.world.Machine;
@@ -117,7 +119,10 @@ final class HeldUpRowsTest {
         List<ResultLine.Window> windows = windows("q");
         assertThat(windows).allMatch(window -> isWhole(window) || window.gap()).anyMatch(ResultLine.Window::gap);
         assertThat(windows.subList(windows.size() - 2, windows.size())).noneMatch(ResultLine.Window::gap);
-        assertThat(windows("quiet")).allMatch(ResultLine.Window::gap);
+        assertThat(windows("quiet"))
+                .filteredOn(HeldUpRowsTest::beginsWithRaise)
+                .as("raises")
+                .allMatch(ResultLine.Window::gap);
     }
 
     @Test
@@ -230,6 +235,14 @@ final class HeldUpRowsTest {
 
     private List<ResultLine.Window> windows(String name) {
         return Desk.only(ResultLine.Window.class, desk.follow(new Cursor(name, 0L)));
+    }
+
+    private static boolean beginsWithRaise(ResultLine.Window changes) {
+        ByteReader values = new ByteReader(changes.rows());
+        ResultValues.read(values);
+        Object change = ResultValues.read(values);
+        assertThat(change).isIn("raised", "cleared");
+        return change.equals("raised");
     }
 
     private static boolean isWhole(ResultLine.Window window) {
