@@ -1,7 +1,7 @@
 package dev.millrace.bench;
 
+import dev.millrace.bench.workload.Query;
 import dev.millrace.bench.workload.Schedule;
-import dev.millrace.bench.workload.StormQuery;
 import dev.millrace.client.Window;
 import java.util.Locale;
 
@@ -35,5 +35,5 @@ public interface Observer {
     void onPulse(Pulse pulse);
 
     /** Called on the subscribers' threads, which are being timed. The window is reused after the call. */
-    default void onWindow(StormQuery query, Window window) {}
+    default void onWindow(Query query, Window window) {}
 }

@@ -14,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A run's outcome. Its JSON form is kept stable so that commits can be compared: add fields, and never change one.
@@ -61,7 +62,9 @@ public record Report(
             int producers,
             int subscribers,
             String format,
-            boolean shuffle) {
+            boolean shuffle,
+            @Nullable String mix,
+            int nearMisses) {
         static Run of(Settings settings, int nodes) {
             Load load = settings.load();
             return new Run(
@@ -75,7 +78,9 @@ public record Report(
                     load.producers(),
                     settings.subscribers(),
                     settings.format().name().toLowerCase(Locale.ROOT),
-                    load.shuffled());
+                    load.shuffled(),
+                    settings.mix(),
+                    settings.nearMisses());
         }
     }
 

@@ -25,7 +25,7 @@ public final class ReportText {
     }
 
     private void delays(Report report) {
-        line("%n%-18s %12s %7s %7s %7s %7s", "delay, ms", "samples", "p50", "p99", "p99.9", "max");
+        line("%n%-22s %12s %7s %7s %7s %7s", "delay, ms", "samples", "p50", "p99", "p99.9", "max");
         report.delayMs().forEach(this::row);
         row("register one", report.registration().singleMs());
         row("driver lag", report.driver().lagMs());
@@ -34,7 +34,7 @@ public final class ReportText {
     private void row(String label, Percentiles spread) {
         if (spread.samples() > 0) {
             line(
-                    "%-18s %,12d %7s %7s %7s %7s",
+                    "%-22s %,12d %7s %7s %7s %7s",
                     label, spread.samples(), ms(spread.p50()), ms(spread.p99()), ms(spread.p999()), ms(spread.max()));
         }
     }

@@ -1,8 +1,13 @@
 package dev.millrace.bench;
 
 import dev.millrace.bench.fault.FaultPlan;
+import dev.millrace.bench.mix.Mixes;
 import dev.millrace.bench.scenario.Scenario;
+import dev.millrace.bench.subject.MixSubject;
+import dev.millrace.bench.subject.StormSubject;
+import dev.millrace.bench.subject.Subject;
 import dev.millrace.bench.workload.Load;
+import dev.millrace.bench.workload.Workload;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.text.RecordFormat;
@@ -15,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param queries how many stand for the whole run
  * @param churnPerSecond how many more are created, and dropped, each second
  * @param plot where to draw the run, as SVG
+ * @param mix the name of the mix that takes the place of the storm's stream and queries
+ * @param nearMisses how many more queries stand, which match nothing
  */
 public record Settings(
         Scenario scenario,
@@ -25,11 +32,36 @@ public record Settings(
         int subscribers,
         RecordFormat format,
         @Nullable FaultPlan faults,
-        @Nullable Path plot) {
+        @Nullable Path plot,
+        @Nullable String mix,
+        int nearMisses) {
     public Settings {
         if (queries < 1 || subscribers < 1 || churnPerSecond < 0 || churnPerSecond > 1000) {
             throw new MillraceException(
                     ErrorCode.BAD_REQUEST, "a run needs a query, a subscriber, and a churn of 0 to 1,000 a second");
         }
+        if (nearMisses < 0 || (nearMisses > 0 && mix == null)) {
+            throw new MillraceException(ErrorCode.BAD_REQUEST, "near misses need a mix, and cannot be negative");
+        }
+        if (mix != null) {
+            Mixes.named(mix, seed);
+            if (scenario.readsMeters()) {
+                throw new MillraceException(
+                        ErrorCode.BAD_REQUEST,
+                        scenario.name() + " has queries on the storm's meters, so it takes no mix");
+            }
+        }
+    }
+
+    Workload workload() {
+        return mix == null
+                ? Workload.of(seed, load)
+                : Workload.of(seed, load, Mixes.named(mix, seed).mostRequestRows());
+    }
+
+    Subject subject(Workload workload) {
+        return mix == null
+                ? new StormSubject(workload)
+                : new MixSubject(Mixes.named(mix, seed), workload.generator(), seed, nearMisses);
     }
 }

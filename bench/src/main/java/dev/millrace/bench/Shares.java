@@ -6,6 +6,8 @@ import dev.millrace.bench.driver.Share;
 import dev.millrace.bench.measure.NodeSamples;
 import dev.millrace.bench.measure.Percentiles;
 import dev.millrace.bench.reference.LiveQuery;
+import dev.millrace.bench.subject.Subject;
+import dev.millrace.bench.workload.Query;
 import dev.millrace.bench.workload.Workload;
 import dev.millrace.client.MillraceClient;
 import dev.millrace.client.Producer;
@@ -20,7 +22,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** A run that several drivers share. They never talk: they agree on a seed and a start, and are merged afterwards. */
@@ -46,9 +50,12 @@ public final class Shares {
             int count,
             long startsAt,
             Drive drive,
-            List<LiveQuery> queries,
+            List<Span> queries,
             List<String> wrong,
             List<NodeSamples.Sample> statuses) {}
+
+    /** When a query stood. The seed gives the rest of it. */
+    record Span(int id, long startsAt, long endsAt) {}
 
     private Shares() {}
 
@@ -78,7 +85,9 @@ public final class Shares {
                 share.count(),
                 share.startsAt(),
                 drive,
-                List.copyOf(ledger.queries()),
+                ledger.queries().stream()
+                        .map(live -> new Span(live.query().id(), live.startsAt(), live.endsAt()))
+                        .toList(),
                 ledger.findings().examples(),
                 statuses.all());
         try {
@@ -90,13 +99,22 @@ public final class Shares {
 
     /** Checks all the shares' folders as one run. The scratch folder must exist, and the caller deletes it. */
     public static Report merge(Settings settings, List<Path> folders, Path scratch) {
-        Workload workload = Workload.of(settings.seed(), settings.load());
+        Workload workload = settings.workload();
+        Subject subject = settings.subject(workload);
+        Map<Integer, Query> planned = new HashMap<>();
+        subject.standing(settings.queries()).forEach(query -> planned.put(query.id(), query));
+        settings.scenario().lateQueries(workload.schedule(), subject).values().stream()
+                .flatMap(List::stream)
+                .forEach(query -> planned.put(query.id(), query));
         Ledger ledger = new Ledger(workload.schedule(), scratch);
         List<Saved> shares = new ArrayList<>();
         for (Path folder : folders) {
             Saved share = load(folder, settings);
             ledger.addAllFrom(folder, share.drive().startedAt() - share.startsAt());
-            share.queries().forEach(ledger::addQuery);
+            for (Span span : share.queries()) {
+                ledger.addQuery(new LiveQuery(
+                        planned.computeIfAbsent(span.id(), subject::passing), span.startsAt(), span.endsAt()));
+            }
             share.wrong().forEach(ledger.findings()::addWrong);
             shares.add(share);
         }
@@ -111,7 +129,12 @@ public final class Shares {
         Drive drive = together(
                 shares.stream().map(Saved::drive).toList(), shares.get(0).startsAt(), ledger);
         return Verdict.of(
-                settings, workload, ledger, drive, NodeSamples.of(shares.get(0).statuses()));
+                settings,
+                workload,
+                subject,
+                ledger,
+                drive,
+                NodeSamples.of(shares.get(0).statuses()));
     }
 
     private static Saved load(Path folder, Settings settings) {

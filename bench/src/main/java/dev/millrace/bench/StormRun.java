@@ -14,8 +14,9 @@ import dev.millrace.bench.fault.FaultPlan;
 import dev.millrace.bench.measure.FleetMeter;
 import dev.millrace.bench.measure.NodeSamples;
 import dev.millrace.bench.measure.ProcessMeter;
+import dev.millrace.bench.subject.Subject;
 import dev.millrace.bench.workload.Load;
-import dev.millrace.bench.workload.StormQuery;
+import dev.millrace.bench.workload.Query;
 import dev.millrace.bench.workload.Workload;
 import dev.millrace.client.MillraceClient;
 import dev.millrace.client.ProducerOptions;
@@ -50,6 +51,7 @@ public final class StormRun {
     private final Cluster cluster;
     private final Observer observer;
     private final Workload workload;
+    private final Subject subject;
     private final Ledger ledger;
     private final MillraceClient client;
     private final Session session;
@@ -72,11 +74,12 @@ public final class StormRun {
         this.cluster = cluster;
         this.observer = observer;
         int cores = Runtime.getRuntime().availableProcessors();
-        workload = Workload.of(settings.seed(), settings.load());
+        workload = settings.workload();
+        subject = settings.subject(workload);
         ledger = new Ledger(workload.schedule(), scratch);
         client = MillraceClient.connect(
                 cluster.urls(), cluster.clientOptions().withThreads(Math.min(cores, MOST_CLIENT_THREADS)));
-        session = new Session(client, workload, ledger, share);
+        session = new Session(client, workload, subject, ledger, share);
         standing = new StandingQueries(session);
         producers = new Producers(session, this::producerOptions, settings.format(), cores);
         stall = new Stall(settings.scenario().stalledSubscribers(), cluster);
@@ -91,7 +94,7 @@ public final class StormRun {
         StormRun run = new StormRun(settings, Share.alone(), cluster, scratch, observer);
         Drive drive = run.drive();
         observer.say("Checking every result against the serial reference");
-        return Verdict.of(settings, run.workload, run.ledger, drive, run.nodeSamples);
+        return Verdict.of(settings, run.workload, run.subject, run.ledger, drive, run.nodeSamples);
     }
 
     /** Drives one share of a run, and leaves what it saw in the folder, for {@link Shares#merge}. */
@@ -118,7 +121,7 @@ public final class StormRun {
                 stall;
                 late;
                 churn) {
-            List<StormQuery> queries = settings.scenario().queries(workload, settings.queries());
+            List<Query> queries = subject.standing(settings.queries());
             long clockErrorMs = share.isAlone() ? 0 : Shares.clockErrorMs(client, share);
             LoadClock agreed = new LoadClock(share.startsAt() + clockErrorMs);
             registerMs = prepare(queries, agreed);
@@ -149,7 +152,7 @@ public final class StormRun {
                 fleetMeter.usage());
     }
 
-    private long prepare(List<StormQuery> queries, LoadClock agreed) throws InterruptedException {
+    private long prepare(List<Query> queries, LoadClock agreed) throws InterruptedException {
         long registerMs = share.definesQueries() ? standing.register(queries) : 0;
         if (share.definesQueries()) {
             observer.say(String.format(Locale.ROOT, "Registered %,d queries in %,d ms", queries.size(), registerMs));
@@ -207,7 +210,7 @@ public final class StormRun {
 
     private void createLateQueries(LoadClock clock) throws InterruptedException {
         if (share.definesQueries()) {
-            late.create(settings.scenario().lateQueries(workload), clock);
+            late.create(settings.scenario().lateQueries(workload.schedule(), subject), clock);
         }
     }
 

@@ -9,6 +9,7 @@ import dev.millrace.bench.measure.Delays;
 import dev.millrace.bench.measure.NodeSamples;
 import dev.millrace.bench.measure.Percentiles;
 import dev.millrace.bench.scenario.Measured;
+import dev.millrace.bench.subject.Subject;
 import dev.millrace.bench.workload.Workload;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -17,9 +18,15 @@ import java.util.Map;
 
 /** Checks a finished run, and makes its report. */
 record Verdict(Settings settings, Workload workload, Ledger ledger, Drive drive) {
-    static Report of(Settings settings, Workload workload, Ledger ledger, Drive drive, NodeSamples nodeSamples) {
+    static Report of(
+            Settings settings,
+            Workload workload,
+            Subject subject,
+            Ledger ledger,
+            Drive drive,
+            NodeSamples nodeSamples) {
         long checkBegan = System.currentTimeMillis();
-        Delays delays = Checker.check(workload, ledger, drive.startedAt(), drive.horizon());
+        Delays delays = Checker.check(workload, subject, ledger, drive.startedAt(), drive.horizon());
         Measured measured = new Measured(settings.load(), delays, ledger.admissions(), nodeSamples);
         Report report = new Verdict(settings, workload, ledger, drive)
                 .report(measured, System.currentTimeMillis() - checkBegan);

@@ -3,6 +3,7 @@ package dev.millrace.bench.check;
 import dev.millrace.bench.measure.Delays;
 import dev.millrace.bench.reference.AcceptedRequest;
 import dev.millrace.bench.reference.LiveQuery;
+import dev.millrace.bench.subject.Subject;
 import dev.millrace.bench.workload.Grid;
 import dev.millrace.bench.workload.Workload;
 import java.util.NavigableSet;
@@ -12,6 +13,7 @@ import java.util.stream.LongStream;
 /** Checks a finished run. Faults go to the ledger's findings. */
 public final class Checker {
     private final Workload workload;
+    private final Subject subject;
     private final Ledger ledger;
     private final long startedAt;
     private final Lateness lateness = new Lateness();
@@ -19,11 +21,12 @@ public final class Checker {
     private long nextOffset;
     private long lastAcceptedAt;
 
-    private Checker(Workload workload, Ledger ledger, long startedAt) {
+    private Checker(Workload workload, Subject subject, Ledger ledger, long startedAt) {
         this.workload = workload;
+        this.subject = subject;
         this.ledger = ledger;
         this.startedAt = startedAt;
-        delays = new Delays(workload.schedule(), startedAt);
+        delays = new Delays(workload.schedule(), subject.labels(), startedAt);
     }
 
     /**
@@ -32,7 +35,7 @@ public final class Checker {
      * @param startedAt the time from which requests' due times count
      * @param horizon where the check stops; each request accepted before then must be in the ledger
      */
-    public static Delays check(Workload workload, Ledger ledger, long startedAt, long horizon) {
+    public static Delays check(Workload workload, Subject subject, Ledger ledger, long startedAt, long horizon) {
         ledger.flush();
         long firstStart =
                 ledger.queries().stream().mapToLong(LiveQuery::startsAt).min().orElse(horizon);
@@ -40,9 +43,11 @@ public final class Checker {
         LongStream.rangeClosed(Spool.epochOf(firstStart), Spool.epochOf(horizon))
                 .forEach(epochs::add);
 
-        Checker checker = new Checker(workload, ledger, startedAt);
+        Checker checker = new Checker(workload, subject, ledger, startedAt);
         epochs.forEach(epoch -> checker.checkAcks(epoch, horizon));
         IntStream.range(0, Grid.REGIONS).parallel().forEach(region -> checker.checkRegion(region, epochs, horizon));
+        subject.falseAssumptions(ledger.queries().stream().map(LiveQuery::query).toList())
+                .forEach(ledger.findings()::addWrong);
         return checker.delays;
     }
 
@@ -64,8 +69,8 @@ public final class Checker {
     }
 
     private void checkRegion(int region, NavigableSet<Long> epochs, long horizon) {
-        Delays inRegion = new Delays(workload.schedule(), startedAt);
-        new RegionCheck(region, workload.generator(), ledger, lateness, inRegion).run(epochs, horizon);
+        Delays inRegion = new Delays(workload.schedule(), subject.labels(), startedAt);
+        new RegionCheck(region, subject, startedAt, ledger, lateness, inRegion).run(epochs, horizon);
         synchronized (delays) {
             delays.addAll(inRegion);
         }

@@ -1,6 +1,7 @@
 package dev.millrace.bench.check;
 
-import dev.millrace.bench.reference.RegionReference;
+import dev.millrace.bench.reference.Reference;
+import dev.millrace.bench.workload.Query;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -9,7 +10,7 @@ import java.util.Map;
  * that refusing records or stamping them late gains nothing.
  */
 final class Lateness {
-    private static final int PANE_MS = RegionReference.PANE_MS;
+    private static final int PANE_MS = Reference.PANE_MS;
 
     private final Map<Long, Integer> byMillisecond = new HashMap<>();
     private final Map<Long, Integer> byPane = new HashMap<>();
@@ -22,7 +23,7 @@ final class Lateness {
 
     /** The longest among all requests, of any region, in a window's newest slide: one millisecond, or whole panes. */
     int longest(long windowEnd, int slideMs) {
-        if (slideMs == 1) {
+        if (slideMs == Query.INSTANT_MS) {
             return byMillisecond.getOrDefault(windowEnd - 1, 0);
         }
         int longest = 0;

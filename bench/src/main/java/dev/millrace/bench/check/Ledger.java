@@ -4,9 +4,9 @@ import dev.millrace.bench.measure.Admissions;
 import dev.millrace.bench.reference.AcceptedRequest;
 import dev.millrace.bench.reference.LiveQuery;
 import dev.millrace.bench.workload.Grid;
+import dev.millrace.bench.workload.Query;
 import dev.millrace.bench.workload.Request;
 import dev.millrace.bench.workload.Schedule;
-import dev.millrace.bench.workload.StormQuery;
 import dev.millrace.records.Ack;
 import java.nio.LongBuffer;
 import java.nio.file.Path;
@@ -72,10 +72,10 @@ public final class Ledger {
         admissions.addRefused(request);
     }
 
-    public void addWindow(StormQuery query, long end, long digest, int rows, long decodedAt) {
+    public void addWindow(Query query, long end, long digest, int rows, long decodedAt) {
         windows.append(query.region(), end, query.id(), digest, rows, decodedAt);
         resultRows.add(rows);
-        slowestResultMs.accumulate(decodedAt - end);
+        slowestResultMs.accumulate(decodedAt - end - query.waitMs());
     }
 
     /** Moves what has been added to disk. Calling it every second or so is what bounds the memory. */

@@ -3,8 +3,8 @@ package dev.millrace.bench.check;
 import dev.millrace.bench.measure.Delays;
 import dev.millrace.bench.reference.ExpectedWindow;
 import dev.millrace.bench.reference.LiveQuery;
-import dev.millrace.bench.reference.RegionReference;
-import dev.millrace.bench.workload.ReadingGenerator;
+import dev.millrace.bench.reference.Reference;
+import dev.millrace.bench.subject.Subject;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,10 +19,10 @@ final class RegionCheck {
     private final Lateness lateness;
     private final Delays delays;
     private final Findings findings;
-    private final RegionReference reference;
+    private final Reference reference;
     private final Map<WindowKey, Ledger.WindowEntry> unmatched = new HashMap<>();
 
-    RegionCheck(int region, ReadingGenerator generator, Ledger ledger, Lateness lateness, Delays delays) {
+    RegionCheck(int region, Subject subject, long startedAt, Ledger ledger, Lateness lateness, Delays delays) {
         this.region = region;
         this.ledger = ledger;
         this.lateness = lateness;
@@ -31,7 +31,7 @@ final class RegionCheck {
         List<LiveQuery> queries = ledger.queries().stream()
                 .filter(live -> live.query().region() == region)
                 .toList();
-        reference = new RegionReference(region, queries, generator, this::compare);
+        reference = subject.reference(region, queries, startedAt, this::compare);
     }
 
     void run(NavigableSet<Long> epochs, long horizon) {
@@ -44,9 +44,9 @@ final class RegionCheck {
             }
             ledger.acks(region, epoch, horizon).forEach(ack -> reference.add(ack.accepted()));
             reference.advanceTo(Math.min(horizon, (epoch + 1) * Spool.EPOCH_MS - 1));
-            unmatched.keySet().forEach(key -> findings.addWrong(describe(key) + " should not exist"));
-            unmatched.clear();
         }
+        reference.finish(horizon);
+        unmatched.keySet().forEach(key -> findings.addWrong(describe(key) + " should not exist"));
     }
 
     private void compare(ExpectedWindow expected) {

@@ -1,6 +1,6 @@
 package dev.millrace.bench.check;
 
-import dev.millrace.bench.workload.StormQuery;
+import dev.millrace.bench.workload.Query;
 
 /** Checks the order of one subscription's lines as they arrive. One thread at a time may report lines to it. */
 public final class SubscriptionCheck {
@@ -8,15 +8,15 @@ public final class SubscriptionCheck {
 
     /** One followed query's place in the subscription. */
     public static final class Position {
-        private final StormQuery query;
+        private final Query query;
         private long lastEnd;
         private volatile long endsAt = NOT_ENDED;
 
-        public Position(StormQuery query) {
+        public Position(Query query) {
             this.query = query;
         }
 
-        public StormQuery query() {
+        public Query query() {
             return query;
         }
 

@@ -5,7 +5,7 @@ import dev.millrace.bench.Observer;
 import dev.millrace.bench.measure.Percentiles;
 import dev.millrace.bench.reference.LiveQuery;
 import dev.millrace.bench.workload.Load;
-import dev.millrace.bench.workload.StormQuery;
+import dev.millrace.bench.workload.Query;
 import dev.millrace.client.Subscription;
 import java.util.List;
 import java.util.Random;
@@ -44,7 +44,7 @@ public final class Churn implements AutoCloseable {
         Random random = new Random(firstId);
         unfinished.set((int) (load.durationMs() * perSecond / 1000));
         for (int index = unfinished.get() - 1; index >= 0; index--) {
-            StormQuery query = session.workload.queries().passing(firstId + index);
+            Query query = session.subject.passing(firstId + index);
             // Off the round times at which windows end, so that starts and ends fall inside panes.
             long dueMs = (index * 1000L + random.nextInt(1000)) / perSecond;
             Executor whenDue = at(dueMs, clock);
@@ -67,7 +67,7 @@ public final class Churn implements AutoCloseable {
         threads.shutdownNow();
     }
 
-    private void create(StormQuery query, long dueMs, LoadClock clock) {
+    private void create(Query query, long dueMs, LoadClock clock) {
         List<LiveQuery> created = catalog.create(List.of(query), catalog.createStatements(List.of(query)));
         if (dueMs >= load.warmupMs()) {
             registrationMs.recordValue(Math.max(0, clock.nowMs() - dueMs));

@@ -4,7 +4,7 @@ import dev.millrace.bench.Cluster;
 import dev.millrace.bench.LoadClock;
 import dev.millrace.bench.Observer;
 import dev.millrace.bench.reference.LiveQuery;
-import dev.millrace.bench.workload.StormQuery;
+import dev.millrace.bench.workload.Query;
 import dev.millrace.client.MillraceClient;
 import dev.millrace.client.Subscription;
 import java.util.List;
@@ -35,14 +35,14 @@ public final class LateQueries implements AutoCloseable {
     }
 
     /** Returns once the last have been created. Each query gets a subscription of its own, unless they are many. */
-    public void create(NavigableMap<Long, List<StormQuery>> byTime, LoadClock clock) throws InterruptedException {
+    public void create(NavigableMap<Long, List<Query>> byTime, LoadClock clock) throws InterruptedException {
         if (byTime.isEmpty()) {
             return;
         }
         MillraceClient own =
                 MillraceClient.connect(cluster.urls(), cluster.clientOptions().withThreads(CLIENT_THREADS));
         client = own;
-        for (Map.Entry<Long, List<StormQuery>> due : byTime.entrySet()) {
+        for (Map.Entry<Long, List<Query>> due : byTime.entrySet()) {
             List<String> statements = catalog.createStatements(due.getValue());
             clock.sleepUntil(due.getKey());
             List<LiveQuery> created = catalog.create(due.getValue(), statements);

@@ -14,6 +14,7 @@ import dev.millrace.records.MillraceException;
 import dev.millrace.records.text.RecordFormat;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -50,7 +51,8 @@ public final class Producers implements AutoCloseable {
         this.format = format;
         schedule = session.workload.schedule();
         threads = Executors.newScheduledThreadPool(threadCount);
-        encoders = ThreadLocal.withInitial(() -> new BodyEncoder(session.workload.generator(), format));
+        encoders =
+                ThreadLocal.withInitial(() -> new BodyEncoder(session.workload.generator(), session.subject, format));
         inFlight = new InFlight(schedule.load());
         producers = new Producer[schedule.load().producers()];
         nextBeats = new AtomicLongArray(producers.length);
@@ -66,10 +68,11 @@ public final class Producers implements AutoCloseable {
 
     /** Has the code for large and small requests compiled, so that the storm's onset does not time the driver's JIT. */
     public void warmUp() {
-        BodyEncoder encoder = new BodyEncoder(session.workload.generator(), format);
+        BodyEncoder encoder = new BodyEncoder(session.workload.generator(), session.subject, format);
         long until = System.currentTimeMillis() + WARM_UP_MS;
         for (int number = 0; System.currentTimeMillis() < until; number++) {
-            encoder.encode(new Request(number % Grid.REGIONS, number, 0, 1 + number % 50, number % 4 == 0 ? 5000 : 0));
+            encoder.encode(
+                    new Request(number % Grid.REGIONS, number, 0, 1 + number % 50, number % 4 == 0 ? 5000 : 0), 0);
         }
     }
 
@@ -127,8 +130,9 @@ public final class Producers implements AutoCloseable {
     }
 
     private CompletableFuture<Ack> send(Request request, long readyMs, LoadClock clock) {
-        CompletableFuture<Ack> ack =
-                producers[request.producer()].send(encoders.get().encode(request), format);
+        CompletableFuture<Ack> ack = producers[request.producer()].send(
+                encoders.get().encode(request, session.share.isAlone() ? clock.startedAt() : session.share.startsAt()),
+                format);
         if (request.dueMs() >= schedule.load().warmupMs()) {
             lagMs.recordValue(Math.max(0, Math.min(Delays.NEVER_MS, clock.nowMs() - readyMs)));
         }
@@ -137,7 +141,10 @@ public final class Producers implements AutoCloseable {
 
     /** Returns the requests that can now be sent. A 429 gets this far only if the producer abandons such requests. */
     private List<Request> onAnswer(Request request, Ack ack, @Nullable Throwable error) {
-        if (error == null) {
+        if (error == null && Objects.requireNonNullElse(ack.late(), 0) > 0) {
+            throw new MillraceException(
+                    ErrorCode.UNAVAILABLE, ack.late() + " records were accepted too late for their windows");
+        } else if (error == null) {
             session.ledger.addAck(request, ack, System.currentTimeMillis());
         } else if (error.getCause() instanceof MillraceException refusal && refusal.code() == ErrorCode.OVERLOADED) {
             session.ledger.addRefusal(request);

@@ -1,7 +1,8 @@
 package dev.millrace.bench.driver;
 
 import dev.millrace.bench.check.Ledger;
-import dev.millrace.bench.workload.StormQuery;
+import dev.millrace.bench.subject.Subject;
+import dev.millrace.bench.workload.Query;
 import dev.millrace.bench.workload.Workload;
 import dev.millrace.client.MillraceClient;
 import dev.millrace.records.MillraceException;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class Session {
     final MillraceClient client;
     final Workload workload;
+    final Subject subject;
     final Ledger ledger;
     final Share share;
 
@@ -23,11 +25,12 @@ public final class Session {
 
     private final AtomicReference<@Nullable String> failure = new AtomicReference<>();
 
-    public Session(MillraceClient client, Workload workload, Ledger ledger, Share share) {
+    public Session(MillraceClient client, Workload workload, Subject subject, Ledger ledger, Share share) {
         this.share = share;
         tag = Long.toString(share.startsAt(), Character.MAX_RADIX);
         this.client = client;
         this.workload = workload;
+        this.subject = subject;
         this.ledger = ledger;
     }
 
@@ -35,7 +38,7 @@ public final class Session {
         return "readings_" + tag;
     }
 
-    String nameOf(StormQuery query) {
+    String nameOf(Query query) {
         return "q" + query.id() + "_" + tag;
     }
 

@@ -2,7 +2,7 @@ package dev.millrace.bench.driver;
 
 import dev.millrace.bench.Observer;
 import dev.millrace.bench.reference.LiveQuery;
-import dev.millrace.bench.workload.StormQuery;
+import dev.millrace.bench.workload.Query;
 import dev.millrace.client.Subscription;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +22,7 @@ public final class StandingQueries {
     }
 
     /** Creates the stream and the queries. Returns how many milliseconds the queries took. */
-    public long register(List<StormQuery> wanted) {
+    public long register(List<Query> wanted) {
         catalog.createStream();
         List<String> statements = catalog.createStatements(wanted);
         long began = System.currentTimeMillis();
@@ -31,11 +31,11 @@ public final class StandingQueries {
     }
 
     /** Deals the queries out, so that each subscriber has some of every kind. */
-    public void subscribe(List<StormQuery> all, int count, Stall stall, Observer observer) {
+    public void subscribe(List<Query> all, int count, Stall stall, Observer observer) {
         for (int first : IntStream.range(0, Math.min(count, all.size()))
                 .filter(session.share::has)
                 .toArray()) {
-            List<StormQuery> share = IntStream.iterate(first, index -> index < all.size(), index -> index + count)
+            List<Query> share = IntStream.iterate(first, index -> index < all.size(), index -> index + count)
                     .mapToObj(all::get)
                     .toList();
             Subscriber subscriber =

@@ -4,7 +4,7 @@ import dev.millrace.bench.Observer;
 import dev.millrace.bench.check.Ledger;
 import dev.millrace.bench.check.SubscriptionCheck;
 import dev.millrace.bench.reference.WindowDigest;
-import dev.millrace.bench.workload.StormQuery;
+import dev.millrace.bench.workload.Query;
 import dev.millrace.client.Cursor;
 import dev.millrace.client.MillraceClient;
 import dev.millrace.client.Subscription;
@@ -22,11 +22,11 @@ final class Subscriber implements SubscriptionListener {
     private final List<SubscriptionCheck.Position> positions;
     private final WindowDigest digest = new WindowDigest();
 
-    Subscriber(Session session, List<StormQuery> queries, Observer observer) {
+    Subscriber(Session session, List<Query> queries, Observer observer) {
         this(session, queries, observer, null);
     }
 
-    Subscriber(Session session, List<StormQuery> queries, Observer observer, @Nullable Stall stall) {
+    Subscriber(Session session, List<Query> queries, Observer observer, @Nullable Stall stall) {
         this.stall = stall;
         this.session = session;
         this.observer = observer;
@@ -59,15 +59,15 @@ final class Subscriber implements SubscriptionListener {
     public void onWindow(Window window) {
         long decodedAt = stall != null ? Ledger.UNTIMED : System.currentTimeMillis();
         SubscriptionCheck.Position position = positions.get(window.queryIndex());
-        StormQuery query = position.query();
+        Query query = position.query();
         check.onWindow(position, window.end());
-        if (!query.kind().columns().equals(window.columns())) {
+        if (!query.columns().equals(window.columns())) {
             session.ledger.findings().addWrong("query " + query.id() + " has the columns " + window.columns());
         }
         digest.begin(window.start(), window.partial());
         for (int row = 0; row < window.rowCount(); row++) {
             for (int column = 0; column < window.columnCount(); column++) {
-                digest.add(number(window, row, column));
+                addValue(window, row, column);
             }
         }
         session.ledger.addWindow(query, window.end(), digest.hash(), window.rowCount(), decodedAt);
@@ -94,12 +94,12 @@ final class Subscriber implements SubscriptionListener {
                 .forEach(position -> check.onEnd(position, endsAt));
     }
 
-    /** No right answer holds a NaN, so anything but a number fails the comparison. */
-    private static double number(Window window, int row, int column) {
-        return switch (window.kind(row, column)) {
-            case LONG -> (double) window.getLong(row, column);
-            case DOUBLE -> window.getDouble(row, column);
-            case NULL, BOOLEAN, TEXT -> Double.NaN;
-        };
+    private void addValue(Window window, int row, int column) {
+        switch (window.kind(row, column)) {
+            case LONG -> digest.add((double) window.getLong(row, column));
+            case DOUBLE -> digest.add(window.getDouble(row, column));
+            case NULL -> digest.addValue(null);
+            case BOOLEAN, TEXT -> digest.addValue(String.valueOf(window.get(row, column)));
+        }
     }
 }

@@ -1,9 +1,9 @@
 package dev.millrace.bench.measure;
 
 import dev.millrace.bench.reference.ExpectedWindow;
-import dev.millrace.bench.workload.QueryKind;
+import dev.millrace.bench.workload.Query;
 import dev.millrace.bench.workload.Schedule;
-import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +20,7 @@ public final class Delays {
     private static final int WORST_SECONDS = 5;
 
     private final Schedule schedule;
+    private final List<String> labels;
     private final long startedAt;
     private final Histogram hot = histogram();
     private final Histogram cold = histogram();
@@ -27,13 +28,15 @@ public final class Delays {
     private final Histogram acks = histogram();
     private final Histogram literalWindows = histogram();
     private final Histogram literalAlerts = histogram();
-    private final Map<QueryKind, Histogram> byKind = new EnumMap<>(QueryKind.class);
+    private final Map<String, Histogram> byLabel = new HashMap<>();
     private final Seconds resultSeconds = new Seconds();
     private final Seconds ackSeconds = new Seconds();
     private final Timeline resultTimeline;
     private final Timeline ackTimeline;
 
-    public Delays(Schedule schedule, long startedAt) {
+    /** The labels are those of the standing queries. */
+    public Delays(Schedule schedule, List<String> labels, long startedAt) {
+        this.labels = labels;
         this.schedule = schedule;
         this.startedAt = startedAt;
         resultTimeline = new Timeline(schedule.load().durationMs());
@@ -42,15 +45,15 @@ public final class Delays {
 
     /** {@code latenessMs} is the longest from due time to accepted_at among the requests of the newest slide. */
     public void addResult(ExpectedWindow window, long decodedAt, long latenessMs) {
+        Query query = window.query();
         long lastMs = window.end() - 1 - startedAt;
-        long waitMs = Math.max(0, decodedAt - window.end());
+        long waitMs = Math.max(0, decodedAt - window.end() - query.waitMs());
         long delayMs = waitMs + latenessMs;
         int stormRegion = schedule.stormRegionAt(lastMs);
-        QueryKind kind = window.query().kind();
-        if (kind.inFullMix() == 0) {
+        if (query.isJudgedApart()) {
             // A scenario's own queries are judged apart, and only while the storm is on them.
-            if (window.query().region() == stormRegion) {
-                ofKind(kind).recordValue(delayMs);
+            if (query.region() == stormRegion) {
+                ofLabel(query.label()).recordValue(delayMs);
             }
             return;
         }
@@ -62,16 +65,16 @@ public final class Delays {
             }
             return;
         }
-        (window.query().region() == stormRegion ? hot : cold).recordValue(delayMs);
-        ofKind(kind).recordValue(delayMs);
-        Histogram literal = kind == QueryKind.ALERT ? literalAlerts : literalWindows;
+        (query.region() == stormRegion ? hot : cold).recordValue(delayMs);
+        ofLabel(query.label()).recordValue(delayMs);
+        Histogram literal = query.slideMs() == Query.INSTANT_MS ? literalAlerts : literalWindows;
         for (ExpectedWindow.Arrival arrival : window.newest()) {
             literal.recordValueWithCount(Math.max(0, decodedAt - startedAt - arrival.dueMs()), arrival.records());
         }
     }
 
     public void addMissing(ExpectedWindow window) {
-        addResult(window, window.end() + NEVER_MS, 0);
+        addResult(window, window.end() + window.query().waitMs() + NEVER_MS, 0);
     }
 
     public void addAck(long dueAt, long ackedAt) {
@@ -90,7 +93,7 @@ public final class Delays {
         acks.add(other.acks);
         literalWindows.add(other.literalWindows);
         literalAlerts.add(other.literalAlerts);
-        other.byKind.forEach((kind, histogram) -> ofKind(kind).add(histogram));
+        other.byLabel.forEach((label, histogram) -> ofLabel(label).add(histogram));
         resultSeconds.addAll(other.resultSeconds);
         ackSeconds.addAll(other.ackSeconds);
         resultTimeline.addAll(other.resultTimeline);
@@ -102,9 +105,7 @@ public final class Delays {
         Map<String, Percentiles> classes = new LinkedHashMap<>();
         classes.put("hot", Percentiles.of(hot));
         classes.put("cold", Percentiles.of(cold));
-        for (QueryKind kind : QueryKind.MIXED) {
-            classes.put(kind == QueryKind.ALERT ? "alerts" : kind.label(), Percentiles.of(ofKind(kind)));
-        }
+        labels.forEach(label -> classes.put(label, of(label)));
         classes.put("worst_5s", resultSeconds.worst(0, stormSeconds(), WORST_SECONDS));
         classes.put("ack", Percentiles.of(acks));
         classes.putAll(calmUntil(0));
@@ -132,8 +133,8 @@ public final class Delays {
         return classes;
     }
 
-    public Percentiles of(QueryKind kind) {
-        return Percentiles.of(ofKind(kind));
+    public Percentiles of(String label) {
+        return Percentiles.of(ofLabel(label));
     }
 
     /** All results of the mix that were due in these seconds of the storm. */
@@ -173,8 +174,8 @@ public final class Delays {
         return (schedule.load().stormMs() + 999) / 1000;
     }
 
-    private Histogram ofKind(QueryKind kind) {
-        return byKind.computeIfAbsent(kind, unused -> histogram());
+    private Histogram ofLabel(String label) {
+        return byLabel.computeIfAbsent(label, unused -> histogram());
     }
 
     /** Exact up to two seconds, and grows as needed. */

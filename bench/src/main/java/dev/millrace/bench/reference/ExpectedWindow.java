@@ -1,6 +1,6 @@
 package dev.millrace.bench.reference;
 
-import dev.millrace.bench.workload.StormQuery;
+import dev.millrace.bench.workload.Query;
 import java.util.List;
 
 /**
@@ -9,12 +9,12 @@ import java.util.List;
  * @param newest for an alert, and for a {@code LOW_VOLTAGE} window of one pane's slide, the records that no earlier
  *     window of the query held; otherwise empty
  */
-public record ExpectedWindow(StormQuery query, long end, long digest, int rows, List<Arrival> newest) {
+public record ExpectedWindow(Query query, long end, long digest, int rows, List<Arrival> newest) {
     /** Some records that were due at one time, counted from the start of the load. */
     public record Arrival(long dueMs, int records) {}
 
-    static ExpectedWindow of(StormQuery query, long end, WindowDigest digest, List<Arrival> newest) {
-        int rows = digest.values() / query.kind().columns().size();
+    public static ExpectedWindow of(Query query, long end, WindowDigest digest, List<Arrival> newest) {
+        int rows = digest.values() / query.columns().size();
         return new ExpectedWindow(query, end, digest.hash(), rows, newest);
     }
 }

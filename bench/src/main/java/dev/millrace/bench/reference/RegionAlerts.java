@@ -1,6 +1,7 @@
 package dev.millrace.bench.reference;
 
 import dev.millrace.bench.workload.Grid;
+import dev.millrace.bench.workload.QueryKind;
 import dev.millrace.bench.workload.Readings;
 import dev.millrace.bench.workload.StormQuery;
 import java.util.ArrayList;
@@ -12,7 +13,7 @@ import java.util.stream.Collectors;
 
 /** One region's alerts. It holds the sags of one accepted_at, which make one window. */
 final class RegionAlerts {
-    private record Sag(int meter, double voltage, long dueMs) {}
+    private record Sag(int meter, double voltage, double kw, long dueMs) {}
 
     private final int region;
     private final Map<Integer, List<LiveQuery>> queriesByFeeder;
@@ -23,9 +24,9 @@ final class RegionAlerts {
     RegionAlerts(int region, List<LiveQuery> alerts) {
         this.region = region;
         queriesByFeeder = alerts.stream()
-                .collect(Collectors.groupingBy(live -> live.query().targetInRegion()));
+                .collect(Collectors.groupingBy(live -> live.storm().targetInRegion()));
         highestThreshold = alerts.stream()
-                .mapToDouble(live -> live.query().threshold())
+                .mapToDouble(live -> live.storm().threshold())
                 .max()
                 .orElse(0);
     }
@@ -35,7 +36,7 @@ final class RegionAlerts {
             if (readings.voltage[row] < highestThreshold) {
                 sagsByFeeder
                         .computeIfAbsent(readings.meter[row] / Grid.METERS_PER_FEEDER, feeder -> new ArrayList<>())
-                        .add(new Sag(readings.meter[row], readings.voltage[row], dueMs));
+                        .add(new Sag(readings.meter[row], readings.voltage[row], readings.kw[row], dueMs));
             }
         }
     }
@@ -45,7 +46,7 @@ final class RegionAlerts {
         sagsByFeeder.forEach((feeder, sags) -> {
             for (LiveQuery live : queriesByFeeder.getOrDefault(feeder, List.of())) {
                 if (live.startsAt() <= acceptedAt && acceptedAt < live.endsAt()) {
-                    evaluate(live.query(), sags, acceptedAt, out);
+                    evaluate(live.storm(), sags, acceptedAt, out);
                 }
             }
         });
@@ -56,7 +57,7 @@ final class RegionAlerts {
         List<ExpectedWindow.Arrival> arrivals = new ArrayList<>();
         digest.begin(acceptedAt, false);
         for (Sag sag : sags) {
-            if (sag.voltage < query.threshold()) {
+            if (sag.voltage + (query.kind() == QueryKind.NEW_SHAPE ? sag.kw : 0) < query.threshold()) {
                 digest.add(region * Grid.METERS_PER_REGION + sag.meter);
                 digest.add(sag.voltage);
                 arrivals.add(new ExpectedWindow.Arrival(sag.dueMs, 1));

@@ -12,10 +12,8 @@ import java.util.List;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 
-/** Takes requests in offset order, and gives one region's queries' windows in order of their ends. */
-public final class RegionReference {
-    /** Every slide and size is a multiple of this. */
-    public static final int PANE_MS = 200;
+/** The storm's reference for one region. */
+public final class RegionReference implements Reference {
 
     private record RecentRequest(long acceptedAt, long dueMs, int[] rowsBySubstation) {}
 
@@ -39,23 +37,21 @@ public final class RegionReference {
         this.region = region;
         this.generator = generator;
         this.out = out;
-        windowed = queries.stream()
-                .filter(live -> live.query().kind() != QueryKind.ALERT)
-                .toList();
+        windowed =
+                queries.stream().filter(live -> !live.storm().kind().isAlert()).toList();
         totals = new RegionTotals(region, windowed);
         alerts = new RegionAlerts(
                 region,
-                queries.stream()
-                        .filter(live -> live.query().kind() == QueryKind.ALERT)
-                        .toList());
+                queries.stream().filter(live -> live.storm().kind().isAlert()).toList());
         for (LiveQuery live : windowed) {
-            StormQuery query = live.query();
+            StormQuery query = live.storm();
             Invariants.check(
                     query.slideMs() % PANE_MS == 0 && query.sizeMs() % PANE_MS == 0, "windows are whole panes");
             edges.add(live.startsAt());
         }
     }
 
+    @Override
     public void add(AcceptedRequest accepted) {
         advanceTo(accepted.acceptedAt());
         Request request = accepted.request();
@@ -72,7 +68,7 @@ public final class RegionReference {
         }
     }
 
-    /** Gives every window that ends at or before a time. No request accepted earlier may follow. */
+    @Override
     public void advanceTo(long newTime) {
         if (newTime <= time) {
             return;
@@ -92,7 +88,7 @@ public final class RegionReference {
 
     private void closePane(long end) {
         for (LiveQuery live : windowed) {
-            StormQuery query = live.query();
+            StormQuery query = live.storm();
             if (end % query.slideMs() == 0 && live.startsAt() < end && end <= live.endsAt()) {
                 long start = end - query.sizeMs();
                 digest.begin(start, start < live.startsAt());
@@ -106,12 +102,12 @@ public final class RegionReference {
     }
 
     private List<ExpectedWindow.Arrival> newestRecords(LiveQuery live) {
-        if (live.query().kind() != QueryKind.LOW_VOLTAGE || live.query().slideMs() != PANE_MS) {
+        if (live.storm().kind() != QueryKind.LOW_VOLTAGE || live.storm().slideMs() != PANE_MS) {
             return List.of();
         }
         List<ExpectedWindow.Arrival> arrivals = new ArrayList<>();
         for (RecentRequest request : inOpenPane) {
-            int records = request.rowsBySubstation[live.query().targetInRegion()];
+            int records = request.rowsBySubstation[live.storm().targetInRegion()];
             if (records > 0 && request.acceptedAt >= live.startsAt()) {
                 arrivals.add(new ExpectedWindow.Arrival(request.dueMs, records));
             }

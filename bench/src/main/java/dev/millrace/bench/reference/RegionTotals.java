@@ -25,9 +25,9 @@ final class RegionTotals {
         voltageByFeeder = new RunningSums(Measure.VOLTAGE, Grid.FEEDERS_PER_REGION, keepMs);
         List<LiveQuery> byPeak = ofKind(QueryKind.REGION_PEAKS, queries);
         peaks = new RunningPeaks(
-                byPeak.stream().mapToDouble(live -> live.query().threshold()).toArray(), longestSize(byPeak));
+                byPeak.stream().mapToDouble(live -> live.storm().threshold()).toArray(), longestSize(byPeak));
         byMeter =
-                queries.stream().filter(live -> live.query().kind().isByMeter()).toList();
+                queries.stream().filter(live -> live.storm().kind().isByMeter()).toList();
         kwByMeter =
                 byMeter.isEmpty() ? null : new RunningSums(Measure.KW, Grid.METERS_PER_REGION, longestSize(byMeter));
     }
@@ -56,7 +56,7 @@ final class RegionTotals {
 
     private static boolean startsAWindow(LiveQuery live, long time) {
         return time == live.startsAt()
-                || (time + live.query().sizeMs()) % live.query().slideMs() == 0;
+                || (time + live.storm().sizeMs()) % live.storm().slideMs() == 0;
     }
 
     /** Adds the query's rows over the readings from a marked time to the latest mark. */
@@ -78,7 +78,7 @@ final class RegionTotals {
             case METER_WATCH -> everyMeterBut(-1, from, out);
             case METER_FLOOD -> everyMeterBut((int) query.threshold(), from, out);
             case REGION_PEAKS -> peaks(query.threshold(), from, out);
-            case ALERT -> throw new IllegalArgumentException("an alert has no totals");
+            case ALERT, NEW_SHAPE -> throw new IllegalArgumentException("an alert has no totals");
         }
     }
 
@@ -124,10 +124,10 @@ final class RegionTotals {
     }
 
     private static List<LiveQuery> ofKind(QueryKind kind, List<LiveQuery> queries) {
-        return queries.stream().filter(live -> live.query().kind() == kind).toList();
+        return queries.stream().filter(live -> live.storm().kind() == kind).toList();
     }
 
     private static long longestSize(List<LiveQuery> queries) {
-        return queries.stream().mapToLong(live -> live.query().sizeMs()).max().orElse(0);
+        return queries.stream().mapToLong(live -> live.storm().sizeMs()).max().orElse(0);
     }
 }

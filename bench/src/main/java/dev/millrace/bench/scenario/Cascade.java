@@ -3,13 +3,14 @@ package dev.millrace.bench.scenario;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.millrace.bench.measure.Delays;
 import dev.millrace.bench.measure.Percentiles;
+import dev.millrace.bench.subject.Subject;
 import dev.millrace.bench.workload.Grid;
 import dev.millrace.bench.workload.Load;
 import dev.millrace.bench.workload.Measure;
+import dev.millrace.bench.workload.Query;
 import dev.millrace.bench.workload.QueryKind;
 import dev.millrace.bench.workload.Schedule;
 import dev.millrace.bench.workload.StormQuery;
-import dev.millrace.bench.workload.Workload;
 import dev.millrace.client.ProducerOptions;
 import java.net.URI;
 import java.util.ArrayList;
@@ -57,25 +58,22 @@ final class Cascade extends OneCoreNodes {
         }
     }
 
-    /** Clear of the standing and the passing queries. */
-    private static final int FIRST_ID = 1_000_000_000;
-
     Cascade() {
         super("cascade", 10_000_000, DEFAULT_SECONDS);
     }
 
     @Override
-    public NavigableMap<Long, List<StormQuery>> lateQueries(Workload workload) {
-        Schedule schedule = workload.schedule();
-        NavigableMap<Long, List<StormQuery>> byTime = new TreeMap<>();
+    public NavigableMap<Long, List<Query>> lateQueries(Schedule schedule, Subject subject) {
+
+        NavigableMap<Long, List<Query>> byTime = new TreeMap<>();
         long floodFromMs = Phase.FLOOD.startMs(schedule.load());
-        int id = FIRST_ID;
+        int id = FIRST_LATE_ID;
         for (long atMs = Phase.ONE.startMs(schedule.load());
                 atMs < schedule.load().stormEndMs();
                 atMs += Schedule.STORM_MOVES_EVERY_MS) {
             int region = schedule.stormRegionAt(atMs);
             QueryKind kind = atMs < floodFromMs ? QueryKind.METER_WATCH : QueryKind.METER_FLOOD;
-            List<StormQuery> queries = new ArrayList<>();
+            List<Query> queries = new ArrayList<>();
             for (int made = 0; made < (atMs < floodFromMs ? 1 : FLOOD_QUERIES); made++) {
                 int leftOutMeter = region * Grid.METERS_PER_REGION + made;
                 queries.add(new StormQuery(id++, kind, region, Measure.KW, leftOutMeter, SLIDE_MS, SIZE_MS));
@@ -83,6 +81,11 @@ final class Cascade extends OneCoreNodes {
             byTime.put(atMs, queries);
         }
         return byTime;
+    }
+
+    @Override
+    public boolean readsMeters() {
+        return true;
     }
 
     @Override
@@ -96,23 +99,21 @@ final class Cascade extends OneCoreNodes {
         classes.put("others_alone", Phase.ALONE.others(run));
         classes.put("others_by_one", Phase.ONE.others(run));
         classes.put("others_by_flood", Phase.FLOOD.others(run));
-        classes.put("one_heavy", run.delays().of(QueryKind.METER_WATCH));
-        classes.put("flood", run.delays().of(QueryKind.METER_FLOOD));
+        classes.put("one_heavy", run.delays().of(QueryKind.METER_WATCH.label()));
+        classes.put("flood", run.delays().of(QueryKind.METER_FLOOD.label()));
         return classes;
     }
 
     @Override
     public List<String> shortfalls(Measured run) {
         List<String> shortfalls = new ArrayList<>(run.usualShortfalls());
-        long watchMs = run.delays().of(QueryKind.METER_WATCH).p99();
+        long watchMs = run.delays().of(QueryKind.METER_WATCH.label()).p99();
         if (watchMs >= Delays.BOUND_MS) {
             shortfalls.add("p99 of the one heavy query is %d ms, not under %d".formatted(watchMs, Delays.BOUND_MS));
         }
-        long gainedMs = Phase.FLOOD.others(run).p99() - Phase.ALONE.others(run).p99();
-        if (gainedMs > MOST_GAINED_MS) {
-            shortfalls.add("the flood added %d ms to the others' p99, over %d".formatted(gainedMs, MOST_GAINED_MS));
-        }
-        if (run.delays().of(QueryKind.METER_FLOOD).p99() < BEHIND_MS) {
+        shortfalls.addAll(
+                Measured.gainOver(MOST_GAINED_MS, "the flood", Phase.ALONE.others(run), Phase.FLOOD.others(run)));
+        if (run.delays().of(QueryKind.METER_FLOOD.label()).p99() < BEHIND_MS) {
             shortfalls.add("the flood kept up, so the run shows nothing; raise the rate or lengthen the storm");
         } else if (run.nodes().all().stream().noneMatch(sample -> namesCulprit(sample.status()))) {
             shortfalls.add("the status never named a query of the flood as behind");
@@ -122,6 +123,6 @@ final class Cascade extends OneCoreNodes {
 
     /** The driver names each query after its id. */
     private static boolean namesCulprit(JsonNode status) {
-        return status.path("problems").toString().contains("q" + FIRST_ID / 1000);
+        return status.path("problems").toString().contains("q" + FIRST_LATE_ID / 1000);
     }
 }

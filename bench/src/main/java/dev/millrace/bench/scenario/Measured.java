@@ -47,6 +47,14 @@ public record Measured(Load load, Delays delays, Admissions admissions, NodeSamp
         return shortfalls(delays.calmUntil(Math.max(0, delays.secondOf(firstFaultMs - Delays.BOUND_MS))));
     }
 
+    /** The shortfall, if some queries added more than this to the p99 of the others. */
+    static List<String> gainOver(long mostMs, String cause, Percentiles without, Percentiles with) {
+        long gainedMs = with.p99() - without.p99();
+        return gainedMs > mostMs
+                ? List.of("%s added %d ms to the others' p99, over %d".formatted(cause, gainedMs, mostMs))
+                : List.of();
+    }
+
     private List<String> shortfalls(Map<String, Percentiles> bounded) {
         List<String> shortfalls = new ArrayList<>();
         bounded.forEach((name, spread) -> {

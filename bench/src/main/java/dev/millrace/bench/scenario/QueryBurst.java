@@ -1,7 +1,8 @@
 package dev.millrace.bench.scenario;
 
-import dev.millrace.bench.workload.StormQuery;
-import dev.millrace.bench.workload.Workload;
+import dev.millrace.bench.subject.Subject;
+import dev.millrace.bench.workload.Query;
+import dev.millrace.bench.workload.Schedule;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -11,9 +12,6 @@ import java.util.stream.IntStream;
 final class QueryBurst implements Scenario {
     private static final int QUERIES = 5000;
     private static final long GAP_MS = 10_000;
-
-    /** Clear of the standing and the passing queries. */
-    private static final int FIRST_ID = 1_000_000_000;
 
     @Override
     public String name() {
@@ -26,16 +24,16 @@ final class QueryBurst implements Scenario {
     }
 
     @Override
-    public NavigableMap<Long, List<StormQuery>> lateQueries(Workload workload) {
-        NavigableMap<Long, List<StormQuery>> byTime = new TreeMap<>();
-        for (long atMs = workload.load().warmupMs() + GAP_MS / 2;
-                atMs < workload.load().stormEndMs();
+    public NavigableMap<Long, List<Query>> lateQueries(Schedule schedule, Subject subject) {
+        NavigableMap<Long, List<Query>> byTime = new TreeMap<>();
+        for (long atMs = schedule.load().warmupMs() + GAP_MS / 2;
+                atMs < schedule.load().stormEndMs();
                 atMs += GAP_MS) {
-            int firstId = FIRST_ID + byTime.size() * QUERIES;
+            int firstId = FIRST_LATE_ID + byTime.size() * QUERIES;
             byTime.put(
                     atMs,
                     IntStream.range(firstId, firstId + QUERIES)
-                            .mapToObj(workload.queries()::passing)
+                            .mapToObj(subject::passing)
                             .toList());
         }
         return byTime;

@@ -3,9 +3,9 @@ package dev.millrace.bench.scenario;
 import dev.millrace.bench.LoadClock;
 import dev.millrace.bench.Pausable;
 import dev.millrace.bench.measure.Percentiles;
+import dev.millrace.bench.subject.Subject;
+import dev.millrace.bench.workload.Query;
 import dev.millrace.bench.workload.Schedule;
-import dev.millrace.bench.workload.StormQuery;
-import dev.millrace.bench.workload.Workload;
 import dev.millrace.client.ProducerOptions;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
@@ -17,6 +17,9 @@ import java.util.TreeMap;
 
 /** A variation on the storm. Whatever it says, a run also needs every request answered and every answer right. */
 public interface Scenario {
+    /** Late queries are numbered from here, clear of the standing and the passing ones. */
+    int FIRST_LATE_ID = 1_000_000_000;
+
     /** The values of the flags that the user leaves out. */
     record Defaults(int nodes, long rate, int seconds, int warmup, int queries, int producers, int subscribers) {}
 
@@ -34,9 +37,9 @@ public interface Scenario {
         return 0;
     }
 
-    /** The standing queries, numbered from 0. */
-    default List<StormQuery> queries(Workload workload, int count) {
-        return workload.queries().standing(count);
+    /** Whether its own queries need the storm's stream, so that it cannot run on a mix. */
+    default boolean readsMeters() {
+        return false;
     }
 
     /** Statements that define things to look at while the load runs. Their results are neither timed nor checked. */
@@ -45,7 +48,7 @@ public interface Scenario {
     }
 
     /** Queries to create while the load runs, by the time from its start. They stand until the run's end. */
-    default NavigableMap<Long, List<StormQuery>> lateQueries(Workload workload) {
+    default NavigableMap<Long, List<Query>> lateQueries(Schedule schedule, Subject subject) {
         return new TreeMap<>();
     }
 
@@ -81,6 +84,7 @@ public interface Scenario {
         return List.of(
                 new PlainStorm(),
                 new QueryBurst(),
+                new NewShape(),
                 new Healthy(),
                 new Shifting(),
                 new SlowNodes(),

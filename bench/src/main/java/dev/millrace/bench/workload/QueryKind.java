@@ -12,10 +12,12 @@ public enum QueryKind {
     LOW_VOLTAGE(3_600, Grid.SUBSTATIONS_PER_REGION, "mean"),
     REGION_PEAKS(396, 1, "feeder_id", "readings", "peak"),
     METER_SUMS(4, 1, "meter_id", "total"),
-    /** Every meter's sum, five times a second. It is no part of the mix, nor is the next. */
+    /** Every meter's sum, five times a second. It is no part of the mix, nor are those below. */
     METER_WATCH(0, 1, "meter_id", "total"),
     /** The same but for one meter, so that no two share any work. */
-    METER_FLOOD(0, 1, "meter_id", "total");
+    METER_FLOOD(0, 1, "meter_id", "total"),
+    /** An alert on a range of meters and a sum of columns. */
+    NEW_SHAPE(0, Grid.FEEDERS_PER_REGION, "meter_id", "voltage");
 
     /** The kinds that the storm's mix has. */
     public static final List<QueryKind> MIXED =
@@ -45,6 +47,10 @@ public enum QueryKind {
         return targetsPerRegion;
     }
 
+    public boolean isAlert() {
+        return this == ALERT || this == NEW_SHAPE;
+    }
+
     public boolean isByMeter() {
         return this == METER_SUMS || this == METER_WATCH || this == METER_FLOOD;
     }
@@ -54,6 +60,6 @@ public enum QueryKind {
     }
 
     public String label() {
-        return name().toLowerCase(Locale.ROOT);
+        return this == ALERT ? "alerts" : name().toLowerCase(Locale.ROOT);
     }
 }

@@ -49,6 +49,10 @@ public final class QueryMix {
         throw new IllegalStateException("the kinds add up to the full mix");
     }
 
+    public StormQuery ofNewShape(int id) {
+        return draw(id, QueryKind.NEW_SHAPE, random(id));
+    }
+
     private RandomGenerator random(int id) {
         return new SplittableRandom(Seeds.at(seed, id));
     }
@@ -61,7 +65,7 @@ public final class QueryMix {
                 int sizeMs = AVERAGE_SIZES_MS[random.nextInt(AVERAGE_SIZES_MS.length)];
                 yield new StormQuery(id, kind, target, measure, 0, 1000, sizeMs);
             }
-            case ALERT -> new StormQuery(id, kind, target, Measure.VOLTAGE, between(random, 190, 215), 1, 1);
+            case ALERT, NEW_SHAPE -> new StormQuery(id, kind, target, Measure.VOLTAGE, between(random, 190, 215), 1, 1);
             case FEEDER_SUMS -> {
                 int sizeMs = random.nextBoolean() ? 1000 : 5000;
                 yield new StormQuery(id, kind, target, Measure.KW, 0, sizeMs, sizeMs);

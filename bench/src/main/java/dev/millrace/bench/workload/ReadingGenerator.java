@@ -80,6 +80,7 @@ public final class ReadingGenerator {
             into.region[count] = inStorm || deal == null ? stormRegion : (firstCalmRegion + row) % Grid.REGIONS;
             into.meter[count] =
                     deal == null ? anyMeter(inStorm, bits) : deal.meter(request.producer(), inStorm, (int) bits);
+            into.bits[count] = bits;
             into.kw[count] = watts[draw(bits, 2)] / 1000.0;
             into.voltage[count] = (draw(bits, 3) < SAG_DRAWS ? sagDecivolts(bits) : decivolts[draw(bits, 3)]) / 10.0;
         }

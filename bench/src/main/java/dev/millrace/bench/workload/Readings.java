@@ -13,5 +13,8 @@ public final class Readings {
 
     public final double[] kw = new double[CAPACITY];
     public final double[] voltage = new double[CAPACITY];
+    /** The random bits that each was made from. */
+    public final long[] bits = new long[CAPACITY];
+
     public int count;
 }

@@ -20,11 +20,13 @@ public final class Schedule {
     private record Rhythm(int periodMs, int phaseMs, double carry) {}
 
     private final Load load;
+    private final int mostRequestRows;
     private final List<Integer> stormRegions;
     private final List<Rhythm> rhythms = new ArrayList<>();
     private final @Nullable Deal deal;
 
-    public Schedule(long seed, Load load) {
+    public Schedule(long seed, Load load, int mostRequestRows) {
+        this.mostRequestRows = mostRequestRows;
         this.load = load;
         deal = load.shuffled() ? new Deal(seed, load.producers()) : null;
         Random random = Seeds.random(seed, "schedule");
@@ -113,8 +115,8 @@ public final class Schedule {
         return rows;
     }
 
-    private static int parts(long rows) {
-        return (int) ((rows + MAX_REQUEST_ROWS - 1) / MAX_REQUEST_ROWS);
+    private int parts(long rows) {
+        return (int) ((rows + mostRequestRows - 1) / mostRequestRows);
     }
 
     private long calmRows(int producer, long beat) {

@@ -1,6 +1,7 @@
 package dev.millrace.bench.workload;
 
 import java.math.BigDecimal;
+import java.util.List;
 
 /**
  * One standing query.
@@ -10,8 +11,24 @@ import java.math.BigDecimal;
  * @param threshold the constant in its WHERE or HAVING, if its kind has one
  * @param slideMs 1 for an alert, as is its size
  */
-public record StormQuery(
-        int id, QueryKind kind, int target, Measure measure, double threshold, int slideMs, int sizeMs) {
+public record StormQuery(int id, QueryKind kind, int target, Measure measure, double threshold, int slideMs, int sizeMs)
+        implements Query {
+    @Override
+    public String label() {
+        return kind.label();
+    }
+
+    @Override
+    public boolean isJudgedApart() {
+        return kind.inFullMix() == 0;
+    }
+
+    @Override
+    public List<String> columns() {
+        return kind.columns();
+    }
+
+    @Override
     public int region() {
         return target / kind.targetsPerRegion();
     }
@@ -21,12 +38,16 @@ public record StormQuery(
         return target % kind.targetsPerRegion();
     }
 
-    public String select(String stream) {
+    @Override
+    public String definition(String stream) {
         String template = switch (kind) {
             case FEEDER_AVERAGE ->
                 "SELECT AVG($measure) AS mean FROM $windows WHERE feeder_id = $target" + " GROUP BY window_end";
             case ALERT ->
                 "SELECT meter_id, voltage FROM $stream WHERE feeder_id = $target" + " AND voltage < $threshold";
+            case NEW_SHAPE ->
+                "SELECT meter_id, voltage FROM $stream WHERE meter_id BETWEEN %d AND %d AND voltage + kw < $threshold"
+                        .formatted(target * Grid.METERS_PER_FEEDER, (target + 1) * Grid.METERS_PER_FEEDER - 1);
             case FEEDER_SUMS ->
                 "SELECT feeder_id, SUM(kw) AS total FROM $windows"
                         + " WHERE substation_id = $target GROUP BY window_end, feeder_id";
@@ -46,20 +67,11 @@ public record StormQuery(
                 "SELECT meter_id, SUM(kw) AS total FROM $windows WHERE region = $target" + " AND meter_id <> "
                         + (long) threshold + " GROUP BY window_end, meter_id";
         };
-        return template.replace("$windows", windows())
-                .replace("$stream", stream)
-                .replace("$measure", measure.column())
-                .replace("$target", Integer.toString(target))
-                .replace("$threshold", BigDecimal.valueOf(threshold).toPlainString());
-    }
-
-    private String windows() {
-        return slideMs == sizeMs
-                ? "TUMBLE($stream, accepted_at, " + interval(sizeMs) + ")"
-                : "HOP($stream, accepted_at, " + interval(slideMs) + ", " + interval(sizeMs) + ")";
-    }
-
-    private static String interval(int ms) {
-        return "INTERVAL '" + BigDecimal.valueOf(ms, 3).stripTrailingZeros().toPlainString() + "' SECOND";
+        return "AS "
+                + template.replace("$windows", Query.windows(stream, "accepted_at", slideMs, sizeMs))
+                        .replace("$stream", stream)
+                        .replace("$measure", measure.column())
+                        .replace("$target", Integer.toString(target))
+                        .replace("$threshold", BigDecimal.valueOf(threshold).toPlainString());
     }
 }

@@ -10,6 +10,7 @@ import dev.millrace.bench.measure.Delays;
 import dev.millrace.bench.measure.NodeSamples;
 import dev.millrace.bench.measure.Percentiles;
 import dev.millrace.bench.scenario.Measured;
+import dev.millrace.bench.subject.StormSubject;
 import dev.millrace.bench.workload.QueryKind;
 import dev.millrace.bench.workload.Schedule;
 import dev.millrace.records.Ack;
@@ -180,7 +181,8 @@ class CheckerTest {
             merged.addAllFrom(folder, errorMs);
         }
 
-        Delays together = Checker.check(RUN.workload, merged, NaiveRun.STARTED_AT, RUN.horizon);
+        Delays together =
+                Checker.check(RUN.workload, new StormSubject(RUN.workload), merged, NaiveRun.STARTED_AT, RUN.horizon);
 
         assertThat(merged.findings().examples()).isEmpty();
         assertThat(merged.findings().checked()).isEqualTo(findings.checked());
@@ -206,7 +208,7 @@ class CheckerTest {
         sent.forEach(one -> ledger.addAck(one.request(), one.ack(), one.ack().acceptedAt() + 5));
         ledger.flush();
         addWindows(ledger, window -> true, 0);
-        return Checker.check(run.workload, ledger, NaiveRun.STARTED_AT, run.horizon);
+        return Checker.check(run.workload, new StormSubject(run.workload), ledger, NaiveRun.STARTED_AT, run.horizon);
     }
 
     private void addWindows(Ledger ledger, Predicate<NaiveRun.Window> chosen, long clockErrorMs) {

@@ -4,7 +4,6 @@ import dev.millrace.bench.reference.LiveQuery;
 import dev.millrace.bench.reference.WindowDigest;
 import dev.millrace.bench.workload.Load;
 import dev.millrace.bench.workload.Measure;
-import dev.millrace.bench.workload.QueryKind;
 import dev.millrace.bench.workload.Readings;
 import dev.millrace.bench.workload.Request;
 import dev.millrace.bench.workload.StormQuery;
@@ -85,8 +84,10 @@ final class NaiveRun {
     private void addPassingQueriesInStorm() {
         Random random = new Random(1);
         int region = workload.schedule().stormRegions().get(0);
-        for (int id = 300; id < 1300; id++) {
-            StormQuery drawn = workload.queries().passing(id);
+        for (int id = 300; id < 1400; id++) {
+            StormQuery drawn = id < 1300
+                    ? workload.queries().passing(id)
+                    : workload.queries().ofNewShape(id);
             int target = region * drawn.kind().targetsPerRegion() + drawn.targetInRegion();
             StormQuery moved = new StormQuery(
                     id, drawn.kind(), target, drawn.measure(), drawn.threshold(), drawn.slideMs(), drawn.sizeMs());
@@ -96,11 +97,11 @@ final class NaiveRun {
     }
 
     private void evaluate(LiveQuery live) {
-        StormQuery query = live.query();
+        StormQuery query = (StormQuery) live.query();
         List<Row> matching = log.stream()
                 .filter(row -> matches(query, row) && row.acceptedAt >= live.startsAt())
                 .toList();
-        LongStream ends = query.kind() == QueryKind.ALERT
+        LongStream ends = query.kind().isAlert()
                 ? matching.stream().mapToLong(row -> row.acceptedAt + 1).distinct()
                 : LongStream.rangeClosed(live.startsAt() / query.slideMs(), horizon / query.slideMs())
                         .map(slides -> slides * query.slideMs());
@@ -120,6 +121,7 @@ final class NaiveRun {
         return switch (query.kind()) {
             case FEEDER_AVERAGE -> row.feeder() == query.target();
             case ALERT -> row.feeder() == query.target() && row.voltage < query.threshold();
+            case NEW_SHAPE -> row.feeder() == query.target() && row.voltage + row.kw < query.threshold();
             case FEEDER_SUMS, LOW_VOLTAGE -> row.feeder() / 5 == query.target();
             case REGION_PEAKS -> row.feeder() / 250 == query.target() && row.kw > query.threshold();
             case METER_SUMS, METER_WATCH -> row.feeder() / 250 == query.target();
@@ -133,7 +135,7 @@ final class NaiveRun {
         switch (query.kind()) {
             case FEEDER_AVERAGE -> values.add(mean);
             case LOW_VOLTAGE -> values.addAll(mean < query.threshold() ? List.of(mean) : List.of());
-            case ALERT -> rows.forEach(row -> Collections.addAll(values, (double) row.meter, row.voltage));
+            case ALERT, NEW_SHAPE -> rows.forEach(row -> Collections.addAll(values, (double) row.meter, row.voltage));
             case FEEDER_SUMS ->
                 grouped(rows, Row::feeder)
                         .forEach(

@@ -2,28 +2,35 @@ package dev.millrace.bench.driver;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.bench.subject.StormSubject;
+import dev.millrace.bench.subject.Subject;
+import dev.millrace.bench.workload.Load;
 import dev.millrace.bench.workload.ReadingGenerator;
 import dev.millrace.bench.workload.Readings;
 import dev.millrace.bench.workload.Request;
+import dev.millrace.bench.workload.Workload;
 import dev.millrace.records.Column;
 import dev.millrace.records.ColumnBatch;
-import dev.millrace.records.ColumnType;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
 import dev.millrace.records.encoding.RowsReader;
 import dev.millrace.records.text.RecordFormat;
 import java.util.Arrays;
-import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class BodyEncoderTest {
-    private static final Schema SCHEMA = new Schema(
-            Stream.of(BodyEncoder.COLUMNS_SQL.split(", ", -1))
-                    .map(column -> column.split(" ", -1))
-                    .map(words -> new Column(Name.unquoted(words[0]), ColumnType.valueOf(words[1])))
-                    .toList(),
-            false);
+    private static final Workload WORKLOAD = Workload.of(4, new Load(1000, 0, 1000, 40, 20, 100));
+    private static final Subject STORM = new StormSubject(WORKLOAD);
+    private static final Schema SCHEMA = schemaOf(STORM);
+
+    private static Schema schemaOf(Subject subject) {
+        return new Schema(
+                subject.columns().stream()
+                        .map(column -> new Column(Name.unquoted(column.name()), column.type()))
+                        .toList(),
+                false);
+    }
 
     @ParameterizedTest
     @EnumSource(RecordFormat.class)
@@ -34,7 +41,7 @@ class BodyEncoderTest {
         generator.fill(request, 0, expected);
 
         RowsReader reader = new RowsReader(SCHEMA.types());
-        reader.reset(format.parse(SCHEMA, new BodyEncoder(generator, format).encode(request))
+        reader.reset(format.parse(SCHEMA, new BodyEncoder(generator, STORM, format).encode(request, 0))
                 .bytes());
         ColumnBatch batch = new ColumnBatch(SCHEMA.types());
         reader.next(batch, new boolean[] {true, true, true, true, true, true});

@@ -61,7 +61,7 @@ class WorkloadTest {
 
     @Test
     void splitsALargeBeatWithoutLosingRows() {
-        Schedule schedule = new Schedule(5, new Load(100_000_000, 0, 1000, 40, 100, 100));
+        Schedule schedule = new Schedule(5, new Load(100_000_000, 0, 1000, 40, 100, 100), Schedule.MAX_REQUEST_ROWS);
 
         List<Request> parts = schedule.requests(schedule.stormRegions().get(0), 3);
 

@@ -50,7 +50,9 @@ public final class DemoCommand implements Callable<Integer> {
                 size.subscribers(),
                 RecordFormat.BINARY,
                 null,
-                null);
+                null,
+                null,
+                0);
         System.out.printf(
                 "A power grid's meters send readings for %d calm seconds. Then a storm multiplies the load by %d for %d"
                         + " seconds,%nall of the extra from one region, and moves on to another.%n%n",

@@ -1,6 +1,7 @@
 package dev.millrace.cli.storm;
 
 import dev.millrace.bench.Observer;
+import dev.millrace.bench.workload.Query;
 import dev.millrace.bench.workload.QueryKind;
 import dev.millrace.bench.workload.Schedule;
 import dev.millrace.bench.workload.StormQuery;
@@ -44,7 +45,8 @@ final class LiveView implements Observer {
     }
 
     @Override
-    public synchronized void onWindow(StormQuery query, Window window) {
+    public synchronized void onWindow(Query shown, Window window) {
+        StormQuery query = (StormQuery) shown;
         List<QueryKind> kinds = QueryKind.MIXED;
         int interest = (query.kind() == kinds.get((int) (second % kinds.size())) ? 2 : 0)
                 + (query.region() == stormRegion ? 1 : 0);
@@ -61,7 +63,7 @@ final class LiveView implements Observer {
         String span = ", last " + query.sizeMs() / 1000 + " s";
         return switch (query.kind()) {
             case FEEDER_AVERAGE -> "average " + query.measure().column() + " on feeder " + query.target() + span;
-            case ALERT -> "ALERT, voltage sag on feeder " + query.target();
+            case ALERT, NEW_SHAPE -> "ALERT, voltage sag on feeder " + query.target();
             case FEEDER_SUMS -> "kw by feeder in substation " + query.target() + span;
             case LOW_VOLTAGE -> "low voltage at substation " + query.target() + span;
             case REGION_PEAKS -> "peak kw by feeder in region " + query.target() + span;

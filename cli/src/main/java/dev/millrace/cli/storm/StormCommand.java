@@ -86,6 +86,19 @@ final class StormCommand implements Callable<Integer> {
     @Option(names = "--scenario", paramLabel = "NAME", description = "Brings its own defaults and pass mark (storm).")
     private String scenarioName = PlainStorm.NAME;
 
+    @Option(
+            names = "--mix",
+            paramLabel = "NAME",
+            description = "Another stream and other queries: ${COMPLETION-CANDIDATES}.",
+            completionCandidates = MixNames.class)
+    private @Nullable String mix;
+
+    @Option(
+            names = "--near-misses",
+            paramLabel = "Q",
+            description = "More queries of the mix's shapes, which match nothing (0).")
+    private int nearMisses;
+
     @Option(names = "--router", paramLabel = "NAME", description = "The nodes' routing policy.")
     private @Nullable String router;
 
@@ -214,7 +227,9 @@ final class StormCommand implements Callable<Integer> {
                 requireNonNullElse(subscribers, defaults.subscribers()),
                 format,
                 fault == null ? null : new FaultPlan(fault, faultRole, 1000L * faultEvery, 1000L * faultFor),
-                plot);
+                plot,
+                mix,
+                nearMisses);
     }
 
     private static Observer progressOnStandardError() {

@@ -21,7 +21,8 @@ class TestbedTest {
     @Test
     void aRealNodeAgreesWithTheReferenceAndLeavesNothingBehind(@TempDir Path dir) throws IOException {
         Load load = new Load(50_000, 1000, 2000, 40, 200, 200);
-        Settings settings = new Settings(new DemoStorm(), 3, load, 4000, 5, 4, RecordFormat.BINARY, null, null);
+        Settings settings =
+                new Settings(new DemoStorm(), 3, load, 4000, 5, 4, RecordFormat.BINARY, null, null, null, 0);
         Report report;
 
         try (Testbed testbed =
