@@ -4,6 +4,7 @@ import dev.millrace.engine.table.Tables;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All plans merged into one: the match, fold and combine steps. One thread uses it at a time, so a node has one for
@@ -20,17 +21,42 @@ public interface MegaGraph {
     /** Queries come in order of id. */
     void add(RegisteredQuery query);
 
-    /** Records accepted at or after {@code endsAt} no longer matter to the query. */
+    /** Records accepted at or after {@code endsAt} no longer matter to the query, and cost it nothing. The earliest end counts. */
     void end(long queryId, long endsAt);
 
     /** Frees the queries that ended at or before this instant. No earlier batch will come again. */
     void forgetEndedBy(long time);
 
+    /** Holds for everything from now on. There are none at first. */
+    void limitTo(FoldLimits limits);
+
     /** Starts a partial. Several may be open at once, for one epoch too. */
-    Fold open(Lane lane, long epochEnd);
+    default Fold open(Lane lane, long epochEnd) {
+        return open(lane, epochEnd, List.of(KeyRange.ALL));
+    }
+
+    /**
+     * In a graph of one partition, starts a partial that has a piece for each of these rising ranges. Where the queries' rows cannot be
+     * told apart by key, each piece has them all.
+     */
+    Fold open(Lane lane, long epochEnd, List<KeyRange> slices);
 
     /** Decodes a batch once and adds it to each fold. Batches of an epoch may come in any order. */
-    void fold(LoggedRows batch, Tables tables, List<Fold> into);
+    default void fold(LoggedRows batch, Tables tables, List<Fold> into) {
+        begin(batch, tables, into).advance(Long.MAX_VALUE);
+    }
+
+    /** The same in steps. Nothing else may use the graph until the last. */
+    Pass begin(LoggedRows batch, Tables tables, List<Fold> into);
+
+    /** Rising keys that cut the batch's groups in a range into about so many equal parts. None if they cannot be cut. */
+    List<Bytes> keyBounds(LoggedRows batch, Tables tables, Lane lane, KeyRange range, int parts);
+
+    /** All the work that it has counted, in about nanoseconds. */
+    long work();
+
+    /** What it keeps from earlier partials, to start the next ones with. */
+    long retainedBytes();
 
     /** For a stream that no query joins to a table. */
     default void fold(LoggedRows batch, List<Fold> into) {
@@ -40,9 +66,21 @@ public interface MegaGraph {
     /** Merges partials of one shard and epoch into one that means the same. */
     Bytes combine(Lane lane, List<Bytes> partials);
 
+    interface Pass {
+        /** Goes on for about so many nanoseconds of counted work. Returns whether the batch is done, or given up. */
+        boolean advance(long work);
+    }
+
     /** A partial that is being built. Its methods belong to the graph's thread. */
     interface Fold {
-        /** One partial for each partition, with no bytes where nothing matched. The fold is then spent. */
+        /** About what it holds. */
+        long bytes();
+
+        /** A piece for each partition or slice, with no bytes where nothing matched, or none if it overflows. The fold is then spent. */
         List<Bytes> finish();
+
+        /** Null unless it passed the {@linkplain #limitTo limits}, with a batch or as it was finished. It is then spent. */
+        @Nullable
+        Overflow overflow();
     }
 }

@@ -4,7 +4,9 @@ import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Operator;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,12 +18,24 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Evaluator {
     private static final Expr EMPTY_TEXT = new Expr.TextLiteral("");
+    private static final Set<Operator> READS_ALL_TEXT =
+            EnumSet.of(Operator.LIKE, Operator.LOWER, Operator.UPPER, Operator.CONCAT, Operator.CAST);
 
     private final Scratch scratch = new Scratch();
     private final Faults faults = new Faults();
     private final Arithmetic arithmetic = new Arithmetic(faults);
     private final Casts casts = new Casts(faults);
-    private final Texts texts = new Texts(faults);
+    private final Effort effort;
+    private final Texts texts;
+
+    public Evaluator() {
+        this(new Effort());
+    }
+
+    public Evaluator(Effort effort) {
+        this.effort = effort;
+        texts = new Texts(faults, effort);
+    }
 
     /**
      * The expression's value at each selected position. Other positions are unspecified. The vector is valid until
@@ -32,7 +46,11 @@ public final class Evaluator {
             return batch.column(input.index());
         }
         ColumnVector result = scratch.vector(expr.type());
-        if (expr instanceof Expr.Call call) {
+        effort.add(count);
+        if (expr instanceof Expr.Call && effort.isSpent()) {
+            estimate(expr, batch, rows, count);
+            result.setNulls(rows, count);
+        } else if (expr instanceof Expr.Call call) {
             int mark = scratch.mark();
             call(call, batch, rows, count, result);
             scratch.releaseTo(mark);
@@ -51,6 +69,11 @@ public final class Evaluator {
             System.arraycopy(rows, 0, passed, 0, count);
             return constant.value() != 0 ? count : 0;
         }
+        effort.add(count);
+        if (effort.isSpent()) {
+            estimate(condition, batch, rows, count);
+            return 0;
+        }
         if (condition instanceof Expr.Call call && call.operator() == Operator.AND) {
             int left = count;
             for (int i = 0; i < call.operands().size() && left > 0; i++) {
@@ -63,17 +86,34 @@ public final class Evaluator {
                 ? select(call, batch, rows, count, passed, null)
                 : Vectors.selectTrue(evaluate(condition, batch, rows, count), rows, count, passed);
         scratch.releaseTo(mark);
+        if (mark == 0) {
+            effort.releaseText();
+        }
         return passedCount;
     }
 
     /** Frees every vector that {@link #evaluate} has returned. */
     public void release() {
         scratch.releaseTo(0);
+        effort.releaseText();
     }
 
     /** How often division by zero, overflow, a non-finite result or a failed cast gave NULL since the last call. */
     public long takeFaults() {
         return faults.take();
+    }
+
+    /** Counts what the expression would cost if every operand were needed. */
+    private void estimate(Expr expr, ColumnBatch batch, int[] rows, int count) {
+        if (expr instanceof Expr.Call call) {
+            effort.add(count);
+            for (Expr operand : call.operands()) {
+                if (operand instanceof Expr.Input input && READS_ALL_TEXT.contains(call.operator())) {
+                    effort.read(batch.column(input.index()), rows, count);
+                }
+                estimate(operand, batch, rows, count);
+            }
+        }
     }
 
     private void call(Expr.Call call, ColumnBatch batch, int[] rows, int count, ColumnVector result) {
@@ -105,6 +145,9 @@ public final class Evaluator {
         ColumnVector left = evaluate(call.operands().get(0), batch, rows, count);
         int[] known = left.mayHaveNulls ? passed : rows;
         int knownCount = left.mayHaveNulls ? Vectors.selectKnown(left, rows, count, passed, unknown) : count;
+        if (call.operator() == Operator.LIKE) {
+            effort.read(left, known, knownCount);
+        }
         if (Predicates.readsLiterals(call)) {
             return Predicates.selectByLiterals(call, left, known, knownCount, passed);
         }
@@ -125,11 +168,12 @@ public final class Evaluator {
             knownCount = Vectors.selectKnown(left, rows, count, known, result);
             knownCount = Vectors.selectKnown(right, known, knownCount, known, result);
         }
+        effort.read(left, known, knownCount);
         switch (call.operator()) {
             case NOT -> Vectors.invert(left, known, knownCount, result);
             case CAST -> casts.apply(left, known, knownCount, result);
-            case LOWER -> Texts.mapCodePoints(Character::toLowerCase, left, known, knownCount, result);
-            case UPPER -> Texts.mapCodePoints(Character::toUpperCase, left, known, knownCount, result);
+            case LOWER -> texts.mapCodePoints(Character::toLowerCase, left, known, knownCount, result);
+            case UPPER -> texts.mapCodePoints(Character::toUpperCase, left, known, knownCount, result);
             default -> arithmetic.apply(call.operator(), left, right, known, knownCount, result);
         }
     }

@@ -7,14 +7,15 @@ import java.util.function.IntUnaryOperator;
 /** The operators that make text. */
 final class Texts {
     private final Faults faults;
+    private final Effort effort;
 
-    Texts(Faults faults) {
+    Texts(Faults faults, Effort effort) {
+        this.effort = effort;
         this.faults = faults;
     }
 
     /** Maps each code point by itself, so the result depends on no locale or context. */
-    static void mapCodePoints(
-            IntUnaryOperator mapping, ColumnVector source, int[] rows, int count, ColumnVector result) {
+    void mapCodePoints(IntUnaryOperator mapping, ColumnVector source, int[] rows, int count, ColumnVector result) {
         StringBuilder mapped = new StringBuilder();
         for (int i = 0; i < count; i++) {
             String text = source.texts[rows[i]];
@@ -25,6 +26,7 @@ final class Texts {
                 at += Character.charCount(codePoint);
             }
             result.texts[rows[i]] = text.contentEquals(mapped) ? text : mapped.toString();
+            effort.makeText(text.length());
         }
     }
 
@@ -33,7 +35,10 @@ final class Texts {
         int kept = 0;
         for (int i = 0; i < count; i++) {
             int row = rows[i];
-            if (result.texts[row].length() + suffixes.texts[row].length() > Limits.CONCATENATED_CHARS) {
+            effort.makeText(suffixes.texts[row].length());
+            if (effort.isSpent()) {
+                result.setNull(row);
+            } else if (result.texts[row].length() + suffixes.texts[row].length() > Limits.CONCATENATED_CHARS) {
                 faults.raise(result, row);
             } else {
                 result.texts[row] = result.texts[row].concat(suffixes.texts[row]);

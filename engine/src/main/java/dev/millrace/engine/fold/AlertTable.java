@@ -1,19 +1,29 @@
 package dev.millrace.engine.fold;
 
+import dev.millrace.engine.KeyRange;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Encodes each matching row as it will stand in the result, behind its offset. */
 final class AlertTable extends FoldTable {
+    /** For a row's offset and length. */
+    private static final int ROW_BYTES = 7;
+
     private final List<ByteWriter> bodies = new ArrayList<>();
 
-    AlertTable(Template template) {
-        super(template);
+    private long rowBytes;
+
+    /** By entry, what was not written for lack of room. */
+    private final Int2LongOpenHashMap refusedBytes = new Int2LongOpenHashMap(0);
+
+    AlertTable(Template template, KeyRange keys) {
+        super(template, keys);
     }
 
     @Override
@@ -25,15 +35,26 @@ final class AlertTable extends FoldTable {
     void accumulate(RowBlock block, int[] rows, int[] entries, int count, FoldWorkspace work) {
         ColumnVector[] columns = evaluateColumns(block, rows, entries, count, work);
         ByteWriter values = work.item;
+        long room = work.effort.roomBytes();
+        long added = 0;
         for (int i = 0; i < count; i++) {
-            if (i == 0 || rows[i] != rows[i - 1]) {
+            if (i == 0 || (rows[i] != rows[i - 1] && added <= room)) {
                 values.truncate(0);
-                for (ColumnVector column : columns) {
-                    ResultValues.write(column, rows[i], values);
+                for (int column = 0; column < columns.length && values.size() <= work.limits.bytes(); column++) {
+                    ResultValues.write(columns[column], rows[i], values);
                 }
             }
-            bodies.get(entries[i]).putUnsigned(block.offsetOf(rows[i])).putBytes(values.view());
+            int size = values.size() + ROW_BYTES;
+            added += size;
+            if (added <= room) {
+                bodies.get(entries[i]).putUnsigned(block.offsetOf(rows[i])).putBytes(values.view());
+            } else {
+                refusedBytes.addTo(entries[i], size);
+            }
         }
+        rowBytes += added;
+        work.effort.add(added);
+        mayHold(rowBytes, work);
     }
 
     @Override
@@ -43,7 +64,14 @@ final class AlertTable extends FoldTable {
     }
 
     @Override
-    void clear() {
+    long bytesOf(int entry, FoldWorkspace work) {
+        return bodies.get(entry).size() + refusedBytes.get(entry);
+    }
+
+    @Override
+    long clear(long roomBytes) {
         bodies.clear();
+        rowBytes = 0;
+        return 0;
     }
 }

@@ -1,5 +1,6 @@
 package dev.millrace.engine.fold;
 
+import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.match.MatchSink;
 import dev.millrace.engine.sharing.PartialEntry;
@@ -26,7 +27,15 @@ abstract class FoldTable {
     /** The partition of an entry whose rows no query sees. Keeping them until the end saves a test for each row. */
     private static final int NOWHERE = -1;
 
-    private final Template template;
+    /** What an entry takes, in these arrays and in a partial. */
+    private static final int ENTRY_BYTES = 48;
+
+    final Template template;
+
+    /** The slice that it is for, whose keys it learns from one partial to the next. */
+    final KeyRange keys;
+
+    private long bytes;
     private int[] entryOfSlot = IntArrays.EMPTY_ARRAY;
     private int entryCount;
     private int[] slots = IntArrays.EMPTY_ARRAY;
@@ -41,7 +50,8 @@ abstract class FoldTable {
 
     private long[] filterFaults = LongArrays.EMPTY_ARRAY;
 
-    FoldTable(Template template) {
+    FoldTable(Template template, KeyRange keys) {
+        this.keys = keys;
         this.template = template;
     }
 
@@ -58,7 +68,24 @@ abstract class FoldTable {
      */
     abstract Bytes drain(int entry, int looserEntry, FoldWorkspace work);
 
-    abstract void clear();
+    /** About what the entry holds. It may be asked after any other call, but the table is then of no more use. */
+    abstract long bytesOf(int entry, FoldWorkspace work);
+
+    /** Returns the bytes that it has set aside for the keys that it expects next, which are no more than these. */
+    abstract long clear(long roomBytes);
+
+    /** What it keeps while it is empty. */
+    long retainedBytes() {
+        return (long) (slots.length + 8) * ENTRY_BYTES + (long) entryOfSlot.length * Integer.BYTES;
+    }
+
+    /** Notes what the entries' rows are about to take. Returns whether they may. */
+    final boolean mayHold(long rowBytes, FoldWorkspace work) {
+        long now = rowBytes + (long) entryCount * ENTRY_BYTES;
+        work.effort.hold(now - bytes);
+        bytes = now;
+        return !work.effort.isSpent();
+    }
 
     /** Overwrites the slots with their entries. */
     final void add(RowBlock block, int[] rows, int[] foldSlots, int count, FoldWorkspace work) {
@@ -80,8 +107,13 @@ abstract class FoldTable {
         for (int i = 0; i < firstMatchCount; i++) {
             foldSlots[firstMatches[i]] = openEntry(foldSlots[firstMatches[i]], block.acceptedAt);
         }
+        work.effort.add(count * template.workOfMatch);
         accumulate(block, rows, foldSlots, count, work);
         work.evaluator.release();
+        long workForEach = work.effort.takeUncharged() / Math.max(1, count);
+        for (int i = 0; work.effort.isTraced() && i < count; i++) {
+            work.workBlame.charge(template, slots[foldSlots[i]], workForEach);
+        }
     }
 
     final void addFaults(int slot, long acceptedAt, long count) {
@@ -98,23 +130,41 @@ abstract class FoldTable {
         }
     }
 
-    /** Writes each entry to its partition's partial, and is then as new. */
+    /** Writes each entry to its partition's partial, until the effort is spent. */
     final void drainTo(ByteWriter[] partials, FoldWorkspace work) {
 
         // An entry is opened after the looser one that it feeds.
-        for (int entry = entryCount - 1; entry >= 0; entry--) {
+        for (int entry = entryCount - 1; entry >= 0 && work.effort.roomBytes() >= 0; entry--) {
             entryOfSlot[slots[entry]] = NO_ENTRY;
             Bytes body = drain(entry, looserEntries[entry], work);
             if (looserEntries[entry] != NO_ENTRY) {
                 rowFaults[looserEntries[entry]] += rowFaults[entry];
             }
-            if (partitions[entry] != NOWHERE) {
+            work.effort.hold(body.length());
+            if (partitions[entry] != NOWHERE && work.effort.roomBytes() >= 0) {
                 new PartialEntry(queryIds[entry], rowFaults[entry] + filterFaults[entry], body)
                         .write(partials[partitions[entry]]);
             }
         }
-        clear();
+    }
+
+    /** After it has been drained, makes it as new. See {@link #clear}. */
+    final long reset(long roomBytes) {
         entryCount = 0;
+        bytes = 0;
+        return clear(roomBytes);
+    }
+
+    /** A looser rung will have at least the groups of a tighter one. */
+    final void blameBytes(Blame blame, FoldWorkspace work) {
+        long[] inherited = new long[entryCount];
+        for (int entry = entryCount - 1; entry >= 0; entry--) {
+            long entryBytes = Math.max(inherited[entry], bytesOf(entry, work));
+            blame.charge(template, slots[entry], ENTRY_BYTES + entryBytes);
+            if (looserEntries[entry] != NO_ENTRY) {
+                inherited[looserEntries[entry]] = Math.max(inherited[looserEntries[entry]], entryBytes);
+            }
+        }
     }
 
     /** The keys or outputs of the rows. */

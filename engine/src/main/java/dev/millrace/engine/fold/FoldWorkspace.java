@@ -1,6 +1,8 @@
 package dev.millrace.engine.fold;
 
+import dev.millrace.engine.FoldLimits;
 import dev.millrace.engine.aggregate.Merges;
+import dev.millrace.engine.expression.Effort;
 import dev.millrace.engine.match.MatchWorkspace;
 import dev.millrace.engine.match.Pairs;
 import dev.millrace.engine.match.RowEvaluator;
@@ -9,7 +11,21 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /** The scratch space of one graph, which its templates share. */
 final class FoldWorkspace {
+    private static final long READING_WORK = 10;
+
     final RowEvaluator evaluator = new RowEvaluator();
+    final Effort effort = evaluator.effort;
+    final WorkAllowance allowance = new WorkAllowance(effort);
+
+    /** The work of each fold since the allowance ran out. */
+    final Blame workBlame = new Blame();
+
+    final SpareTables spares = new SpareTables();
+    FoldLimits limits = FoldLimits.NONE;
+
+    /** Of the batch in hand. */
+    long rowsRead;
+
     final MatchWorkspace matching = new MatchWorkspace(evaluator);
 
     /** Some of the rows in hand, each with its entry, group or cell. */
@@ -20,7 +36,26 @@ final class FoldWorkspace {
     final IntArrayList groups = new IntArrayList();
     final Merges merges = new Merges();
     final long[] longs = new long[Pairs.CAPACITY];
-    final ByteWriter body = new ByteWriter();
-    final ByteWriter keys = new ByteWriter();
-    final ByteWriter item = new ByteWriter();
+    ByteWriter keys = new ByteWriter();
+    ByteWriter body = new ByteWriter();
+    ByteWriter item = new ByteWriter();
+
+    /** Call before each block's rows are matched. */
+    void onBlock(int rowCount) {
+        rowsRead += rowCount;
+        effort.add(rowCount * READING_WORK);
+        effort.takeUncharged();
+        allowance.onRows(rowCount);
+        allowance.enforce(limits.boundsWork());
+        if (!allowance.isInDebt()) {
+            workBlame.clear();
+        }
+    }
+
+    /** Lets go of buffers that a fold that was given up may have made huge. */
+    void shrink() {
+        keys = new ByteWriter();
+        body = new ByteWriter();
+        item = new ByteWriter();
+    }
 }

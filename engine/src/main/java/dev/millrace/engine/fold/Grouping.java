@@ -36,5 +36,13 @@ interface Grouping {
     /** Writes the keys as {@link GroupKeys} encodes them, behind their length. */
     void writeKey(int entry, int group, ByteWriter out);
 
-    void clear();
+    /** How many groups had their numbers before any row came. */
+    default int setAside() {
+        return 0;
+    }
+
+    long retainedBytes();
+
+    /** It may set aside at most so many groups for the next partial. */
+    void clear(long mostSetAside);
 }

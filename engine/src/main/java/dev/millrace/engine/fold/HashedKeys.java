@@ -64,7 +64,16 @@ final class HashedKeys implements Grouping {
     }
 
     @Override
-    public void clear() {
+    public long retainedBytes() {
+        long bytes = (long) (firstGroups.length + nextGroups.length) * Integer.BYTES;
+        for (KeyColumn column : columns) {
+            bytes += column.retainedBytes();
+        }
+        return bytes;
+    }
+
+    @Override
+    public void clear(long mostSetAside) {
         if (KeyColumn.isMostlyUnused(limit(), nextGroups.length)) {
             nextGroups = IntArrays.EMPTY_ARRAY;
         }

@@ -99,6 +99,10 @@ final class KeyColumn {
         }
     }
 
+    long retainedBytes() {
+        return (long) table.length * (Integer.BYTES + Long.BYTES);
+    }
+
     void clear() {
         int used = size;
         size = 0;

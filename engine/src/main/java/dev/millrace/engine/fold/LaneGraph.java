@@ -24,6 +24,7 @@ final class LaneGraph {
     private final int[] columnUses = new int[Limits.COLUMNS + 1];
 
     private int statesThatNeedOrder;
+    private int matchingCount;
 
     LaneGraph(Lane lane) {
         this.lane = lane;
@@ -41,23 +42,43 @@ final class LaneGraph {
         }
         countUses(filter, 1);
         int slot = template.folds.next();
-        SharedFold fold = new SharedFold(identity, template, slot, index.add(filter, template.id, slot));
+        SharedFold fold = new SharedFold(identity, template, slot);
         template.folds.add(fold);
+        resume(fold, filter);
         return fold;
     }
 
     /** Takes the filter that the fold was added with. */
     void remove(SharedFold fold, Expr filter) {
         Template template = fold.template;
-        index.remove(fold.terms);
+        if (fold.isMatching) {
+            suspend(fold);
+        }
         countUses(filter, -1);
         template.folds.remove(fold.slot);
-        template.takeOffLadder(fold.slot);
         if (template.folds.isEmpty()) {
             templates.remove(template.id);
             templatesByShape.remove(template.shape);
             countUses(template.shape, -1);
         }
+    }
+
+    void resume(SharedFold fold, Expr filter) {
+        fold.terms = index.add(filter, fold.template.id, fold.slot);
+        fold.isMatching = true;
+        matchingCount++;
+    }
+
+    void suspend(SharedFold fold) {
+        index.remove(fold.terms);
+        fold.template.takeOffLadder(fold.slot);
+        fold.terms = null;
+        fold.isMatching = false;
+        matchingCount--;
+    }
+
+    boolean isMatching() {
+        return matchingCount > 0;
     }
 
     boolean isEmpty() {
@@ -74,11 +95,11 @@ final class LaneGraph {
         }
     }
 
-    void fold(RowBlock block, OpenFold into, FoldWorkspace work) {
+    void fold(RowBlock block, Destination into, FoldWorkspace work) {
         index.match(block.batch, block.rows, block.count, work.matching, new MatchSink() {
             @Override
             public void matched(int template, int[] rows, int[] slots, int count) {
-                into.tableOf(templates.get(template)).add(block, rows, slots, count, work);
+                into.add(templates.get(template), block, rows, slots, count);
             }
 
             @Override
@@ -93,7 +114,12 @@ final class LaneGraph {
 
             @Override
             public void faulted(int template, int slot, long faults) {
-                into.tableOf(templates.get(template)).addFaults(slot, block.acceptedAt, faults);
+                into.addFaults(templates.get(template), slot, block.acceptedAt, faults);
+            }
+
+            @Override
+            public void charge(int template, int slot, long units) {
+                work.workBlame.charge(templates.get(template), slot, units);
             }
         });
     }

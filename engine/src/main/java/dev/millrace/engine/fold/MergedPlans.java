@@ -1,8 +1,11 @@
 package dev.millrace.engine.fold;
 
+import dev.millrace.engine.FoldLimits;
+import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.LoggedRows;
 import dev.millrace.engine.MegaGraph;
+import dev.millrace.engine.Overflow;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.sharing.FoldIdentity;
 import dev.millrace.engine.sharing.FoldShape;
@@ -19,28 +22,43 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.PriorityQueue;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link MegaGraph}. */
 public final class MergedPlans implements MegaGraph {
     private final int partitions;
     private final RuleChange rules = new RuleChange();
-    private final FoldWorkspace work = new FoldWorkspace();
+    final FoldWorkspace work = new FoldWorkspace();
 
     /** By stream and version of its schema. */
     private final Long2ObjectOpenHashMap<StreamGraph> streams = new Long2ObjectOpenHashMap<>();
 
     private final Long2ObjectOpenHashMap<SharedFold.Member> queries = new Long2ObjectOpenHashMap<>();
     private final Map<FoldIdentity, SharedFold> folds = new Object2ObjectOpenHashMap<>();
-    private final PriorityQueue<SharedFold.Member> ending =
-            new PriorityQueue<>(Comparator.comparingLong(member -> member.endsAt));
+    private final NavigableSet<SharedFold.Member> ending =
+            new TreeSet<>(Comparator.comparingLong((SharedFold.Member member) -> member.endsAt)
+                    .thenComparingLong(member -> member.query.id()));
 
     /** For each lane, the sizes of its last partials. */
     private final Map<Lane, int[]> partialSizes = new EnumMap<>(Lane.class);
 
     /** The folds that had a query start or end inside an epoch, by when. */
     private final NavigableMap<Long, List<SharedFold>> changes = new TreeMap<>();
+
+    /** The folds that may have to leave the index or come back, by when. */
+    private final NavigableMap<Long, List<SharedFold>> turningPoints = new TreeMap<>();
+
+    /** The index is right for rows that were accepted at this time. */
+    private long indexedAt = Long.MIN_VALUE;
+
+    private @Nullable Slicer slicer;
+    private boolean slicerIsStale;
 
     public MergedPlans(int partitions) {
         this.partitions = partitions;
@@ -65,22 +83,28 @@ public final class MergedPlans implements MegaGraph {
         SharedFold.Member member = fold.join(query);
         Invariants.check(queries.put(query.id(), member) == null, "a query is added once");
         noteChange(member, query.startsAt());
+        setMatching(fold, true);
+        slicerIsStale = true;
     }
 
     @Override
     public void end(long queryId, long endsAt) {
-        SharedFold.Member member = queries.remove(queryId);
-        if (member != null) {
+        SharedFold.Member member = queries.get(queryId);
+        if (member != null && endsAt < member.endsAt) {
+            ending.remove(member);
             member.fold.end(member, endsAt);
             ending.add(member);
             noteChange(member, endsAt);
+            turnAt(endsAt, member.fold);
+            setMatching(member.fold, !member.fold.hasEndedBy(indexedAt));
         }
     }
 
     @Override
     public void forgetEndedBy(long time) {
-        while (!ending.isEmpty() && ending.element().endsAt <= time) {
-            SharedFold.Member member = ending.remove();
+        while (!ending.isEmpty() && ending.first().endsAt <= time) {
+            SharedFold.Member member = Objects.requireNonNull(ending.pollFirst());
+            queries.remove(member.query.id());
             if (!member.fold.leave(member)) {
                 folds.remove(member.fold.identity);
                 if (!streams.get(keyOf(member.query)).remove(member.fold)) {
@@ -90,36 +114,175 @@ public final class MergedPlans implements MegaGraph {
         }
         // An open partial may still have to move on from an earlier instant of this epoch.
         changes.headMap(Lane.WHOLE_SECONDS.epochStart(time), true).clear();
+        // Batches are no earlier from now on, so the index is brought this far.
+        indexAt(Math.max(indexedAt, time));
+        turningPoints.headMap(time, true).clear();
     }
 
     @Override
-    public Fold open(Lane lane, long epochEnd) {
-        return new OpenFold(lane, epochEnd, partialSizes.computeIfAbsent(lane, absent -> new int[partitions]), work);
+    public void limitTo(FoldLimits limits) {
+        work.limits = limits;
     }
 
     @Override
-    public void fold(LoggedRows batch, Tables tables, List<Fold> into) {
-        // Any query on a later version started after the batch.
-        for (int version = 0; version <= batch.schema().version(); version++) {
-            StreamGraph stream = streams.get(keyOf(batch.streamId(), version));
-            if (stream != null) {
-                fold(batch, tables, stream, into);
-            }
-        }
+    public Fold open(Lane lane, long epochEnd, List<KeyRange> slices) {
+        boolean whole = slices.equals(List.of(KeyRange.ALL));
+        Invariants.check(whole || partitions == 1, "only a graph of one partition is sliced");
+        return new OpenFold(lane, epochEnd, slices, whole ? null : slicer(), this);
     }
 
-    private void fold(LoggedRows batch, Tables tables, StreamGraph stream, List<Fold> into) {
+    @Override
+    public Pass begin(LoggedRows batch, Tables tables, List<Fold> into) {
         List<OpenFold> open = new ArrayList<>(into.size());
+        long bytes = 0;
         for (Fold fold : into) {
             ((OpenFold) fold).moveTo(batch.acceptedAt(), changes);
             open.add((OpenFold) fold);
+            bytes += fold.bytes();
         }
-        stream.fold(batch, tables, open, work);
+        return begin(batch, tables, open, bytes, rowsRead -> giveUp(open, batch.acceptedAt(), rowsRead));
+    }
+
+    @Override
+    public List<Bytes> keyBounds(LoggedRows batch, Tables tables, Lane lane, KeyRange range, int parts) {
+        Slicer slicer = slicer();
+        KeySample sample = new KeySample(range);
+        if (slicer != null) {
+            Destination survey = new Destination() {
+                @Override
+                public Lane lane() {
+                    return lane;
+                }
+
+                @Override
+                public void add(Template template, RowBlock block, int[] rows, int[] slots, int count) {
+                    slicer.forEachKey(
+                            template,
+                            block,
+                            rows,
+                            count,
+                            KeySample.LONGEST_BOUND,
+                            work,
+                            (at, key) -> sample.offer(key));
+                }
+
+                @Override
+                public void addFaults(Template template, int slot, long acceptedAt, long faults) {}
+            };
+            begin(batch, tables, List.of(survey), 0, rowsRead -> {}).advance(Long.MAX_VALUE);
+        }
+        return sample.bounds(parts);
+    }
+
+    @Override
+    public long work() {
+        return work.effort.work();
+    }
+
+    @Override
+    public long retainedBytes() {
+        return work.spares.bytes();
     }
 
     @Override
     public Bytes combine(Lane lane, List<Bytes> partials) {
         return Combiner.combine(lane, partials);
+    }
+
+    /** By partition, the sizes of the lane's last partials, for the caller to update. */
+    int[] lastSizesIn(Lane lane) {
+        return partialSizes.computeIfAbsent(lane, absent -> new int[partitions]);
+    }
+
+    /** Ends folds whose effort is spent, and finds who is to blame. */
+    void giveUp(List<OpenFold> open, long acceptedAt, long rowsRead) {
+        Overflow overflow;
+        if (work.limits.cancelled().getAsBoolean()) {
+            overflow = new Overflow(Overflow.Cause.CANCELLED, rowsRead, List.of());
+        } else if (rowsRead == 0 || work.effort.roomBytes() < 0) {
+            Blame bytes = new Blame();
+            open.forEach(fold -> fold.blameBytes(bytes));
+            overflow = new Overflow(Overflow.Cause.BYTES, rowsRead, loadsOf(bytes.beyond(0), acceptedAt));
+        } else {
+            long tolerated = Math.max(work.allowance.earnedInDebt() / 2, WorkAllowance.BURST / 16);
+            overflow =
+                    new Overflow(Overflow.Cause.WORK, rowsRead, loadsOf(work.workBlame.beyond(tolerated), acceptedAt));
+        }
+        open.forEach(fold -> fold.giveUp(overflow));
+        work.allowance.forgive();
+        work.workBlame.clear();
+        work.shrink();
+    }
+
+    /** A fold whose queries all began after the rows is not to blame. It is left out of the index until then. */
+    private List<Overflow.Load> loadsOf(List<Blame.Share> shares, long acceptedAt) {
+        List<Overflow.Load> loads = new ArrayList<>();
+        boolean leftOut = false;
+        for (Blame.Share share : shares) {
+            List<RegisteredQuery> members = share.fold().queriesFrom(acceptedAt);
+            if (members.isEmpty()) {
+                continue;
+            }
+            RegisteredQuery oldest = members.get(0);
+            if (oldest.startsAt() > Math.max(acceptedAt, indexedAt)) {
+                setMatching(share.fold(), false);
+                turnAt(oldest.startsAt(), share.fold());
+                leftOut = true;
+            }
+            long[] ids = members.stream().mapToLong(RegisteredQuery::id).toArray();
+            loads.add(new Overflow.Load(oldest.lane(), oldest.partition(), ids, share.amount()));
+        }
+        return leftOut ? List.of() : loads;
+    }
+
+    private Pass begin(
+            LoggedRows batch, Tables tables, List<? extends Destination> into, long bytes, LongConsumer onSpent) {
+        indexAt(batch.acceptedAt());
+        work.effort.begin(bytes, work.limits.bytes(), work.limits.cancelled());
+        work.allowance.onBatch(batch.acceptedAt());
+        List<StreamGraph> versions = new ArrayList<>(1);
+        // Any query on a later version started after the batch.
+        for (int version = 0; version <= batch.schema().version(); version++) {
+            StreamGraph stream = streams.get(keyOf(batch.streamId(), version));
+            if (stream != null) {
+                versions.add(stream);
+            }
+        }
+        return new BatchPass(batch, tables, into, versions, work, onSpent);
+    }
+
+    /** A query that has ended costs later rows nothing, and is still there for earlier rows that are run again. */
+    private void indexAt(long time) {
+        if (time != indexedAt && !turningPoints.isEmpty()) {
+            turningPoints
+                    .subMap(Math.min(time, indexedAt), false, Math.max(time, indexedAt), true)
+                    .values()
+                    .forEach(turning -> turning.forEach(fold -> setMatching(fold, !fold.hasEndedBy(time))));
+        }
+        indexedAt = time;
+    }
+
+    private void turnAt(long time, SharedFold fold) {
+        turningPoints.computeIfAbsent(time, absent -> new ArrayList<>()).add(fold);
+    }
+
+    private void setMatching(SharedFold fold, boolean matching) {
+        if (fold.isMatching != matching) {
+            streams.get(keyOf(fold.identity.example())).setMatching(fold, matching);
+        }
+    }
+
+    /** Null unless all the queries have their keys in the same columns. */
+    private @Nullable Slicer slicer() {
+        if (slicerIsStale) {
+            List<Optional<Slicer.KeyColumns>> kinds = queries.values().stream()
+                    .map(member -> Optional.ofNullable(Slicer.KeyColumns.of(member.query.wholePlan())))
+                    .distinct()
+                    .toList();
+            slicer = kinds.size() == 1 ? kinds.get(0).map(Slicer::new).orElse(null) : null;
+            slicerIsStale = false;
+        }
+        return slicer;
     }
 
     private static long keyOf(RegisteredQuery query) {

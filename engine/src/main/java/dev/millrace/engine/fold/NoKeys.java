@@ -51,7 +51,12 @@ final class NoKeys implements Grouping {
     }
 
     @Override
-    public void clear() {
+    public long retainedBytes() {
+        return hasRows.length;
+    }
+
+    @Override
+    public void clear(long mostSetAside) {
         entryCount = 0;
     }
 }

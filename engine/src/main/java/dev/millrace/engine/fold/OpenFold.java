@@ -1,39 +1,65 @@
 package dev.millrace.engine.fold;
 
+import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.MegaGraph;
+import dev.millrace.engine.Overflow;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
 
-/** A partial that is being built: a table for each template that has had a match. */
-final class OpenFold implements MegaGraph.Fold {
+/** A partial that is being built: a table for each template that has had a match, in each slice of the keys. */
+final class OpenFold implements MegaGraph.Fold, Destination {
     private final Lane lane;
     private final long epochEnd;
-
-    /** By partition, and shared by the lane's folds. Starting at about this size saves growing a partial. */
-    private final int[] lastSizes;
-
+    private final MergedPlans graph;
     private final FoldWorkspace work;
-    private final Map<Template, FoldTable> tables = new LinkedHashMap<>();
-    private long acceptedAt;
-    private boolean finished;
+    private final List<KeyRange> slices;
 
-    OpenFold(Lane lane, long epochEnd, int[] lastSizes, FoldWorkspace work) {
+    /** Null if rows are not told apart by key. Every slice then gets them all. */
+    private final @Nullable Slicer slicer;
+
+    private final List<Map<Template, FoldTable>> tablesBySlice = new ArrayList<>();
+    private long acceptedAt;
+    private long bytes;
+    private boolean hasTables;
+    private boolean spent;
+    private @Nullable Overflow overflow;
+
+    OpenFold(Lane lane, long epochEnd, List<KeyRange> slices, @Nullable Slicer slicer, MergedPlans graph) {
         this.lane = lane;
         this.epochEnd = epochEnd;
-        this.lastSizes = lastSizes;
-        this.work = work;
+        this.slices = slices;
+        this.slicer = slicer;
+        this.graph = graph;
+        work = graph.work;
         acceptedAt = epochEnd - 1;
+        for (int slice = slicer == null ? 1 : slices.size(); slice > 0; slice--) {
+            tablesBySlice.add(new LinkedHashMap<>());
+        }
     }
 
-    Lane lane() {
+    @Override
+    public Lane lane() {
         return lane;
+    }
+
+    @Override
+    public long bytes() {
+        return bytes;
+    }
+
+    @Override
+    public @Nullable Overflow overflow() {
+        return overflow;
     }
 
     /**
@@ -41,8 +67,8 @@ final class OpenFold implements MegaGraph.Fold {
      * this one goes on in a new entry.
      */
     void moveTo(long time, NavigableMap<Long, List<SharedFold>> changes) {
-        Invariants.check(!finished && lane.epochEnd(time) == epochEnd, "a batch goes to an open fold of its epoch");
-        if (time != acceptedAt && !tables.isEmpty()) {
+        Invariants.check(!spent && lane.epochEnd(time) == epochEnd, "a batch goes to an open fold of its epoch");
+        if (time != acceptedAt && hasTables && !changes.isEmpty()) {
             changes.subMap(Math.min(time, acceptedAt), false, Math.max(time, acceptedAt), true)
                     .values()
                     .forEach(folds -> folds.forEach(this::closeEntry));
@@ -50,31 +76,109 @@ final class OpenFold implements MegaGraph.Fold {
         acceptedAt = time;
     }
 
-    FoldTable tableOf(Template template) {
-        return tables.computeIfAbsent(template, Template::takeTable);
+    @Override
+    public void add(Template template, RowBlock block, int[] rows, int[] slots, int count) {
+        long before = work.effort.heldBytes();
+        if (slicer == null) {
+            tableOf(template, 0).add(block, rows, slots, count, work);
+        } else {
+            slicer.deal(
+                    slices,
+                    template,
+                    block,
+                    rows,
+                    slots,
+                    count,
+                    work,
+                    (slice, ownRows, ownSlots, ownCount) ->
+                            tableOf(template, slice).add(block, ownRows, ownSlots, ownCount, work));
+        }
+        bytes += work.effort.heldBytes() - before;
+    }
+
+    /** A filter's faults have no key, and go to the slice that has the least keys. */
+    @Override
+    public void addFaults(Template template, int slot, long time, long faults) {
+        if (slicer == null || slices.get(0).from().length() == 0) {
+            tableOf(template, 0).addFaults(slot, time, faults);
+        }
     }
 
     @Override
     public List<Bytes> finish() {
-        Invariants.check(!finished, "a fold is finished once");
-        finished = true;
+        Invariants.check(!spent, "a fold is finished once");
+        spent = true;
+        work.effort.begin(bytes, 2 * work.limits.bytes(), work.limits.cancelled());
+        work.effort.limitWork(Long.MAX_VALUE, Long.MAX_VALUE);
+        List<Bytes> pieces = new ArrayList<>();
+        tablesBySlice.forEach(tables -> pieces.addAll(drain(tables)));
+        if (work.effort.isSpent()) {
+            graph.giveUp(List.of(this), acceptedAt, 0);
+            return List.of();
+        }
+        long rangeRoomBytes = work.limits.bytes();
+        for (Map<Template, FoldTable> tables : tablesBySlice) {
+            for (FoldTable table : tables.values()) {
+                rangeRoomBytes -= table.reset(rangeRoomBytes);
+                work.spares.giveBack(table, 2 * work.limits.bytes());
+            }
+        }
+        tablesBySlice.clear();
+        bytes = 0;
+        return slicer == null && slices.size() > 1 ? Collections.nCopies(slices.size(), pieces.get(0)) : pieces;
+    }
+
+    void blameBytes(Blame blame) {
+        tablesBySlice.forEach(tables -> tables.values().forEach(table -> table.blameBytes(blame, work)));
+    }
+
+    /** Its tables are half written, so they are not used again. */
+    void giveUp(Overflow why) {
+        overflow = why;
+        spent = true;
+        tablesBySlice.clear();
+        bytes = 0;
+    }
+
+    private List<Bytes> drain(Map<Template, FoldTable> tables) {
+        int[] lastSizes = graph.lastSizesIn(lane);
+        if (tables.isEmpty()) {
+            return Collections.nCopies(lastSizes.length, Bytes.EMPTY);
+        }
+        // Starting at about the size of the last partial saves growing this one.
         ByteWriter[] partials = new ByteWriter[lastSizes.length];
         Arrays.setAll(
                 partials,
-                partition -> new ByteWriter(tables.isEmpty() ? 0 : lastSizes[partition] + lastSizes[partition] / 8));
-        tables.forEach((template, table) -> {
-            table.drainTo(partials, work);
-            template.giveBack(table);
-        });
-        tables.clear();
-        Arrays.setAll(lastSizes, partition -> partials[partition].size());
-        return Arrays.stream(partials).map(ByteWriter::view).toList();
+                at -> new ByteWriter(
+                        (int) Math.min(bytes + work.spares.bytes() + (1 << 20), lastSizes[at] + lastSizes[at] / 8)));
+        tables.values().forEach(table -> table.drainTo(partials, work));
+        Arrays.setAll(lastSizes, at -> partials[at].size());
+        return Arrays.stream(partials).map(OpenFold::withLittleSlack).toList();
+    }
+
+    /** Those who hold a piece count only its length. */
+    private static Bytes withLittleSlack(ByteWriter partial) {
+        Bytes written = partial.view();
+        return written.array().length > 2L * written.length() + 1024 ? Bytes.of(written.toArray()) : written;
+    }
+
+    private FoldTable tableOf(Template template, int slice) {
+        Map<Template, FoldTable> tables = tablesBySlice.get(slice);
+        FoldTable table = tables.get(template);
+        if (table == null) {
+            table = work.spares.take(template, slicer == null ? KeyRange.ALL : slices.get(slice));
+            tables.put(template, table);
+            hasTables = true;
+        }
+        return table;
     }
 
     private void closeEntry(SharedFold fold) {
-        FoldTable table = tables.get(fold.template);
-        if (table != null) {
-            table.closeEntry(fold.slot);
+        for (Map<Template, FoldTable> tables : tablesBySlice) {
+            FoldTable table = tables.get(fold.template);
+            if (table != null) {
+                table.closeEntry(fold.slot);
+            }
         }
     }
 }

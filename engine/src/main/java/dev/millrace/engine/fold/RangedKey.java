@@ -126,12 +126,25 @@ final class RangedKey implements Grouping {
     }
 
     @Override
-    public void clear() {
-        strays.clear();
+    public int setAside() {
+        return firstStray;
+    }
+
+    @Override
+    public long retainedBytes() {
+        return used.length + strays.retainedBytes();
+    }
+
+    @Override
+    public void clear(long mostSetAside) {
+        strays.clear(0);
         spans = nextSpans;
         nextSpans = new Int2ObjectOpenHashMap<>(spans.size());
-        firstStray =
-                Math.toIntExact(spans.values().stream().mapToLong(Span::length).sum());
+        long wanted = spans.values().stream().mapToLong(Span::length).sum();
+        if (wanted > mostSetAside) {
+            spans.clear();
+        }
+        firstStray = spans.isEmpty() ? 0 : Math.toIntExact(wanted);
         used = new byte[firstStray];
     }
 

@@ -38,6 +38,10 @@ final class RowBlock {
     private long watermark;
     private int[] everyRow = IntArrays.EMPTY_ARRAY;
     private boolean selectsAll;
+    private boolean[] wanted = {};
+    private int[] skipped = IntArrays.EMPTY_ARRAY;
+    private int nextSkip;
+    private int nextRow;
 
     RowBlock(Schema schema, RuleChange rules) {
         this.rules = rules;
@@ -61,27 +65,36 @@ final class RowBlock {
         return stamps.isNull(row) ? acceptedAt : stamps.longs[row];
     }
 
-    /** Becomes each block in turn, with the wanted columns of the record row, and runs the action on it. */
-    void forEachOf(LoggedRows logged, boolean[] wanted, Runnable action) {
+    /** Its blocks will have the wanted columns of the record row. */
+    void begin(LoggedRows logged, boolean[] wantedColumns) {
         acceptedAt = logged.acceptedAt();
         firstOffset = logged.firstOffset();
         watermark = logged.watermark();
         reader.reset(logged.rows());
-        int timeColumn = wanted.length - 1;
-        int[] skipped = logged.skipped();
-        int nextSkip = 0;
-        for (int first = 0; reader.next(batch, wanted); first += batch.rowCount()) {
-            if (wanted[timeColumn]) {
-                Arrays.fill(batch.column(timeColumn).longs, 0, batch.rowCount(), acceptedAt);
-            }
-            if (nextSkip < skipped.length && skipped[nextSkip] < first + batch.rowCount()) {
-                nextSkip = selectAround(skipped, nextSkip, first);
-            } else {
-                selectAll();
-            }
-            action.run();
-            firstOffset += count;
+        wanted = wantedColumns;
+        skipped = logged.skipped();
+        nextSkip = 0;
+        nextRow = 0;
+        count = 0;
+    }
+
+    /** Becomes the next block, if there is one. */
+    boolean next() {
+        firstOffset += count;
+        if (!reader.next(batch, wanted)) {
+            return false;
         }
+        int timeColumn = wanted.length - 1;
+        if (wanted[timeColumn]) {
+            Arrays.fill(batch.column(timeColumn).longs, 0, batch.rowCount(), acceptedAt);
+        }
+        if (nextSkip < skipped.length && skipped[nextSkip] < nextRow + batch.rowCount()) {
+            nextSkip = selectAround(skipped, nextSkip, nextRow);
+        } else {
+            selectAll();
+        }
+        nextRow += batch.rowCount();
+        return true;
     }
 
     void markColumnsRead(RowScope scope, boolean needsOrder, boolean[] wanted) {

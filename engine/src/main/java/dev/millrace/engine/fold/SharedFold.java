@@ -5,6 +5,9 @@ import dev.millrace.engine.match.Term;
 import dev.millrace.engine.sharing.FoldIdentity;
 import dev.millrace.engine.sharing.PartialEntry;
 import dev.millrace.records.Invariants;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A filter and a shape, with the queries that read them, newest first. */
@@ -26,14 +29,19 @@ final class SharedFold {
     final FoldIdentity identity;
     final Template template;
     final int slot;
-    final @Nullable Term terms;
+
+    /** Whether its filter is in the index, and as what. */
+    boolean isMatching;
+
+    @Nullable
+    Term terms;
+
     private @Nullable Member newest;
 
-    SharedFold(FoldIdentity identity, Template template, int slot, @Nullable Term terms) {
+    SharedFold(FoldIdentity identity, Template template, int slot) {
         this.identity = identity;
         this.template = template;
         this.slot = slot;
-        this.terms = terms;
     }
 
     Member join(RegisteredQuery query) {
@@ -65,6 +73,27 @@ final class SharedFold {
         }
         publishNewest();
         return newest != null;
+    }
+
+    boolean hasEndedBy(long time) {
+        for (Member member = newest; member != null; member = member.older) {
+            if (time < member.endsAt) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Its queries that have not ended by then, oldest first. */
+    List<RegisteredQuery> queriesFrom(long time) {
+        List<RegisteredQuery> queries = new ArrayList<>();
+        for (Member member = newest; member != null; member = member.older) {
+            if (time < member.endsAt) {
+                queries.add(member.query);
+            }
+        }
+        Collections.reverse(queries);
+        return queries;
     }
 
     private void publishNewest() {

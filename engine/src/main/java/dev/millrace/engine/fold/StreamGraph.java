@@ -16,6 +16,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The folds of one version of a stream's schema, in all lanes. */
@@ -56,25 +57,50 @@ final class StreamGraph {
         return !lanes.isEmpty();
     }
 
-    void fold(LoggedRows batch, Tables tables, List<OpenFold> into, FoldWorkspace work) {
+    /** Takes the fold's filter out of the index, where it costs nothing, or puts it back. Its entries stay as they are. */
+    void setMatching(SharedFold fold, boolean matching) {
+        Expr written = fold.identity.example().plan().filter();
+        LaneGraph graph = Objects.requireNonNull(
+                Objects.requireNonNull(lanes.get(fold.identity.example().lane()))
+                        .get(RowScope.of(written)));
+        if (matching) {
+            graph.resume(fold, joins.acquire(RowScope.unwrap(written)));
+            joins.release(RowScope.unwrap(written));
+        } else {
+            graph.suspend(fold);
+        }
+    }
+
+    /** Gives what takes the batch's next block through the graph, and says whether there was one. */
+    BooleanSupplier begin(LoggedRows batch, Tables tables, List<? extends Destination> into, FoldWorkspace work) {
         boolean[] wanted = new boolean[batch.schema().widthAt(schemaVersion) + 1];
         List<Runnable> steps = new ArrayList<>();
-        for (OpenFold fold : into) {
+        for (Destination fold : into) {
             lanes.getOrDefault(fold.lane(), Map.of()).forEach((scope, graph) -> {
+                if (!graph.isMatching()) {
+                    return;
+                }
                 RowBlock rows = blockFor(batch.schema());
                 graph.markColumnsRead(wanted);
                 rows.markColumnsRead(scope, graph.needsOrder(), wanted);
                 steps.add(() -> rows.within(scope, () -> graph.fold(rows, fold, work)));
             });
         }
-        if (!steps.isEmpty()) {
-            RowBlock rows = blockFor(batch.schema());
-            joins.markColumnsRead(wanted);
-            rows.forEachOf(batch, wanted, () -> {
-                joins.fill(rows.batch, rows.rows, rows.count, tables, rows.acceptedAt);
-                steps.forEach(Runnable::run);
-            });
+        if (steps.isEmpty()) {
+            return () -> false;
         }
+        RowBlock rows = blockFor(batch.schema());
+        joins.markColumnsRead(wanted);
+        rows.begin(batch, wanted);
+        return () -> {
+            if (!rows.next()) {
+                return false;
+            }
+            work.onBlock(rows.batch.rowCount());
+            joins.fill(rows.batch, rows.rows, rows.count, tables, rows.acceptedAt);
+            steps.forEach(Runnable::run);
+            return true;
+        };
     }
 
     private RowBlock blockFor(Schema schema) {

@@ -1,5 +1,6 @@
 package dev.millrace.engine.fold;
 
+import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.match.MatchSink;
 import dev.millrace.engine.match.Slots;
@@ -10,15 +11,20 @@ import java.util.List;
 
 /** The folds of one shape, in one stream and lane. */
 final class Template {
-    /** An epoch's partial is often still open when the next one starts. */
-    private static final int SPARE_TABLES = 2;
+    private static final int MATCH_WORK = 8;
+    private static final int COLUMN_WORK = 3;
 
     final int id;
     final FoldShape shape;
     final Slots<SharedFold> folds = new Slots<>();
     final NewestQueries newestQueries = new NewestQueries();
     private final Lane lane;
-    private final List<FoldTable> spares = new ArrayList<>(0);
+
+    /** Those of {@link SpareTables} that are for this template. */
+    final List<FoldTable> spares = new ArrayList<>(0);
+
+    /** What a match costs, apart from its expressions. */
+    final long workOfMatch;
 
     /** For each slot on a ladder, the next looser one's, or none for the loosest. */
     private final Int2IntOpenHashMap rungs = new Int2IntOpenHashMap(0);
@@ -29,6 +35,7 @@ final class Template {
         this.id = id;
         this.lane = lane;
         this.shape = shape;
+        workOfMatch = MATCH_WORK + (long) COLUMN_WORK * shape.expressions().size();
     }
 
     boolean isOnLadder(int slot) {
@@ -56,17 +63,7 @@ final class Template {
         }
     }
 
-    FoldTable takeTable() {
-        if (!spares.isEmpty()) {
-            return spares.remove(spares.size() - 1);
-        }
-        return lane.hasWindows() ? new GroupTable(this) : new AlertTable(this);
-    }
-
-    /** Takes back an emptied table, so that the next epoch need not grow one again. */
-    void giveBack(FoldTable table) {
-        if (spares.size() < SPARE_TABLES) {
-            spares.add(table);
-        }
+    FoldTable newTable(KeyRange keys) {
+        return lane.hasWindows() ? new GroupTable(this, keys) : new AlertTable(this, keys);
     }
 }

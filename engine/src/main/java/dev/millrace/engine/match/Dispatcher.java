@@ -8,6 +8,8 @@ import java.util.Objects;
 
 /** Takes one matcher's pairs of a row and a term for one block, tests their residuals, and hands them to the sink. */
 final class Dispatcher {
+    private static final int GATHER_WORK = 4;
+
     private final Matcher matcher;
     private final ColumnBatch batch;
     private final Terms terms;
@@ -55,6 +57,7 @@ final class Dispatcher {
         Pairs passed = work.delivered;
         int passedCount = work.evaluator.filter(
                 condition, batch, rows, count, passed.rows, (row, faults) -> faulted(term, faults));
+        charge(term, tracedWork());
         if (passedCount > 0) {
             Arrays.fill(passed.ids, 0, passedCount, terms.slots[term]);
             sink.matched(terms.templates[term], passed.rows, passed.ids, passedCount);
@@ -88,6 +91,18 @@ final class Dispatcher {
                 int looser = rung == 0 ? MatchSink.NO_SLOT : terms.slots[bucket.termOfRung(rung - 1)];
                 sink.putOnLadder(template, terms.slots[bucket.termOfRung(rung)], looser);
             }
+        }
+    }
+
+    /** The work that no fold has been charged for yet, if it is being traced. */
+    long tracedWork() {
+        long uncharged = work.evaluator.effort.takeUncharged();
+        return work.evaluator.effort.isTraced() ? uncharged : 0;
+    }
+
+    void charge(int term, long units) {
+        if (units > 0) {
+            sink.charge(terms.templates[term], terms.slots[term], units);
         }
     }
 
@@ -136,7 +151,10 @@ final class Dispatcher {
                 to - from,
                 passed,
                 (row, faults) -> faulted(ids[positions[from + row]], faults));
+        work.evaluator.effort.add((long) (to - from) * operands.columnCount() * GATHER_WORK);
+        long workForEach = tracedWork() / (to - from);
         for (int i = from; i < to; i++) {
+            charge(ids[positions[i]], workForEach);
             ids[positions[i]] ^= -1;
         }
         for (int i = 0; i < passedCount; i++) {

@@ -21,6 +21,9 @@ public interface MatchSink {
     /** The fold may never have been on one. */
     void takeOffLadder(int template, int slot);
 
+    /** The fold's filter took this much work. It is told only while {@link dev.millrace.engine.expression.Effort#isTraced}. */
+    default void charge(int template, int slot, long work) {}
+
     /** The fold's filter met arithmetic that gave NULL. */
     void faulted(int template, int slot, long faults);
 }

@@ -109,6 +109,7 @@ final class Matcher {
                     work.evaluator.evaluate(key.route.probes().get(0).value(), batch, rows, count, this::probeFaulted);
             equalities.search(texts, rows, count, (row, id) -> bucket(id).match(row, 0, out));
             work.evaluator.release();
+            chargeEveryTerm(out);
             out.dispatch(work.pending);
         } else if (key.route.ranged() instanceof Expr.Input ranged && (wholeHullPays || ++blocks % RETRY_BLOCKS == 0)) {
             int near = selectWithinWholeHull(batch.column(ranged.index()), rows, count, work);
@@ -150,6 +151,7 @@ final class Matcher {
         if (ranged != null) {
             keepWithinHulls(ranged, batch, work);
         }
+        chargeEveryTerm(out);
         if (!key.route.isIndexed() && hasResiduals() && candidates.count >= ROWS_FOR_A_PASS) {
             if (screen == null) {
                 screen = out.screenOf(bucket(candidates.ids[0]));
@@ -227,6 +229,16 @@ final class Matcher {
         }
         everyTerm.intStream().forEach(term -> out.faulted(term, probeFaults));
         probeFaults = 0;
+    }
+
+    /** For the expressions of the route, which they share. */
+    private void chargeEveryTerm(Dispatcher out) {
+        long workForEach = out.tracedWork() / placementCount;
+        for (int id = 0; workForEach > 0 && id < buckets.length; id++) {
+            if (buckets[id] != null) {
+                termsOf(id).forEach(term -> out.charge(term, workForEach));
+            }
+        }
     }
 
     private IntStream termsOf(int id) {

@@ -1,5 +1,6 @@
 package dev.millrace.engine.match;
 
+import dev.millrace.engine.expression.Effort;
 import dev.millrace.engine.expression.Evaluator;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnVector;
@@ -15,8 +16,10 @@ public final class RowEvaluator {
         void faulted(int position, long faults);
     }
 
-    private final Evaluator evaluator = new Evaluator();
-    private final Evaluator tracer = new Evaluator();
+    public final Effort effort = new Effort();
+
+    private final Evaluator evaluator = new Evaluator(effort);
+    private final Evaluator tracer = new Evaluator(effort);
     private final int[] distinctRows = new int[ColumnBatch.MAX_ROWS];
     private final int[] tracedRows = new int[ColumnBatch.MAX_ROWS];
     private final int[] faultsOfRow = new int[ColumnBatch.MAX_ROWS];

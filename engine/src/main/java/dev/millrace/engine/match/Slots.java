@@ -29,6 +29,11 @@ public final class Slots<T> {
         return Objects.requireNonNull(values.get(slot));
     }
 
+    /** Null if the slot is free. */
+    public @Nullable T find(int slot) {
+        return values.get(slot);
+    }
+
     public void remove(int slot) {
         values.set(slot, null);
         free.add(slot);

@@ -1,0 +1,14 @@
+package dev.millrace.engine;
+
+import java.util.function.BooleanSupplier;
+
+/**
+ * When a {@link MegaGraph} gives up.
+ *
+ * @param bytes what the folds that a batch goes to may hold between them. Finishing one may take as much again
+ * @param boundsWork whether it gives up on queries that cost far too much for each row
+ * @param cancelled asked often, on the graph's thread
+ */
+public record FoldLimits(long bytes, boolean boundsWork, BooleanSupplier cancelled) {
+    public static final FoldLimits NONE = new FoldLimits(Long.MAX_VALUE / 4, false, () -> false);
+}

@@ -1,0 +1,20 @@
+package dev.millrace.engine;
+
+import java.util.List;
+
+/**
+ * Why a fold was given up.
+ *
+ * @param rowsRead how far the batch had got, or 0 if the fold was being finished
+ * @param loads the folds to blame, costliest first. If there are none, trying again is enough
+ */
+public record Overflow(Cause cause, long rowsRead, List<Load> loads) {
+    public enum Cause {
+        BYTES,
+        WORK,
+        CANCELLED
+    }
+
+    /** What the queries that share one fold had cost so far, in bytes or in units of work. */
+    public record Load(Lane lane, int partition, long[] queryIds, long amount) {}
+}

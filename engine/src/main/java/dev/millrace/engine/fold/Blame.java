@@ -1,0 +1,40 @@
+package dev.millrace.engine.fold;
+
+import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** What each fold has cost, in one unit. */
+final class Blame {
+    record Share(SharedFold fold, long amount) {}
+
+    private final Object2LongLinkedOpenHashMap<SharedFold> amounts = new Object2LongLinkedOpenHashMap<>(0);
+
+    /** The slot's fold may have been forgotten since its rows were taken. */
+    void charge(Template template, int slot, long amount) {
+        SharedFold fold = template.folds.find(slot);
+        if (fold != null && amount > 0) {
+            amounts.addTo(fold, amount);
+        }
+    }
+
+    /** The costliest folds, first to last: as many as must go for the rest to cost no more than this. */
+    List<Share> beyond(long tolerated) {
+        List<Share> shares = new ArrayList<>();
+        amounts.forEach((fold, amount) -> shares.add(new Share(fold, amount)));
+        shares.sort(Comparator.comparingLong(Share::amount).reversed());
+        int count = shares.size();
+        for (long rest = 0; count > 1 && rest + shares.get(count - 1).amount() <= tolerated; count--) {
+            rest += shares.get(count - 1).amount();
+        }
+        return shares.subList(0, count);
+    }
+
+    void clear() {
+        if (!amounts.isEmpty()) {
+            amounts.clear();
+            amounts.trim();
+        }
+    }
+}

@@ -1,0 +1,13 @@
+package dev.millrace.engine.fold;
+
+import dev.millrace.engine.Lane;
+
+/** Where a lane's matches go. */
+interface Destination {
+    Lane lane();
+
+    /** Takes each {@code rows[i]} for the fold in {@code slots[i]}, and may overwrite the slots. */
+    void add(Template template, RowBlock block, int[] rows, int[] slots, int count);
+
+    void addFaults(Template template, int slot, long acceptedAt, long faults);
+}
