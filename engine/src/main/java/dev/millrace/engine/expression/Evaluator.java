@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * evaluate an operand only for the rows that still need it.
  */
 public final class Evaluator {
-    private static final Expr EMPTY_TEXT = new Expr.TextLiteral("");
     private static final Set<Operator> READS_ALL_TEXT =
             EnumSet.of(Operator.LIKE, Operator.LOWER, Operator.UPPER, Operator.CONCAT, Operator.CAST);
 
@@ -81,26 +80,32 @@ public final class Evaluator {
             }
             return left;
         }
+        if (condition instanceof Expr.Call call && call.operator() == Operator.OR) {
+            return filterAny(call.operands(), batch, rows, count, passed);
+        }
         int mark = scratch.mark();
         int passedCount = condition instanceof Expr.Call call && Predicates.decides(call.operator())
                 ? select(call, batch, rows, count, passed, null)
                 : Vectors.selectTrue(evaluate(condition, batch, rows, count), rows, count, passed);
-        scratch.releaseTo(mark);
-        if (mark == 0) {
-            effort.releaseText();
-        }
+        releaseTo(mark);
         return passedCount;
     }
 
     /** Frees every vector that {@link #evaluate} has returned. */
     public void release() {
-        scratch.releaseTo(0);
-        effort.releaseText();
+        releaseTo(0);
     }
 
     /** How often division by zero, overflow, a non-finite result or a failed cast gave NULL since the last call. */
     public long takeFaults() {
         return faults.take();
+    }
+
+    private void releaseTo(int mark) {
+        scratch.releaseTo(mark);
+        if (mark == 0) {
+            effort.releaseText();
+        }
     }
 
     /** Counts what the expression would cost if every operand were needed. */
@@ -116,6 +121,21 @@ public final class Evaluator {
         }
     }
 
+    private int filterAny(List<Expr> alternatives, ColumnBatch batch, int[] rows, int count, int[] passed) {
+        int mark = scratch.mark();
+        int[] open = scratch.copyOf(rows, count);
+        int openCount = count;
+        int[] taken = scratch.rows();
+        for (int i = 0; i < alternatives.size() && openCount > 0; i++) {
+            int takenCount = filter(alternatives.get(i), batch, open, openCount, taken);
+            openCount = takenCount == 0 ? openCount : Vectors.remove(taken, takenCount, open, openCount);
+        }
+        System.arraycopy(rows, 0, passed, 0, count);
+        int passedCount = Vectors.remove(open, openCount, passed, count);
+        releaseTo(mark);
+        return passedCount;
+    }
+
     private void call(Expr.Call call, ColumnBatch batch, int[] rows, int count, ColumnVector result) {
         List<Expr> operands = call.operands();
         switch (call.operator()) {
@@ -125,6 +145,11 @@ public final class Evaluator {
             case COALESCE -> coalesce(operands, batch, rows, count, result);
             case NULLIF -> nullIf(operands, batch, rows, count, result);
             case CONCAT -> concatenate(operands, batch, rows, count, result);
+            case LOWER, UPPER -> {
+                ColumnVector source = evaluate(Texts.withoutCaseChanges(call), batch, rows, count);
+                int[] known = scratch.rows();
+                texts.changeCase(call, source, known, Vectors.selectKnown(source, rows, count, known, result), result);
+            }
             case IS_NULL -> Vectors.flagNulls(evaluate(operands.get(0), batch, rows, count), rows, count, result);
             default -> {
                 if (Predicates.decides(call.operator())) {
@@ -153,7 +178,9 @@ public final class Evaluator {
         }
         ColumnVector right = evaluate(second, batch, known, knownCount);
         knownCount = Vectors.selectKnown(right, known, knownCount, passed, unknown);
-        return Predicates.select(call, left, right, passed, knownCount);
+        return call.operator() == Operator.LIKE
+                ? Patterns.select(call, left, right, passed, knownCount)
+                : Predicates.compare(call.operator(), left, right, passed, knownCount);
     }
 
     /** An operator of one or two operands that gives NULL if either is NULL. */
@@ -172,8 +199,6 @@ public final class Evaluator {
         switch (call.operator()) {
             case NOT -> Vectors.invert(left, known, knownCount, result);
             case CAST -> casts.apply(left, known, knownCount, result);
-            case LOWER -> texts.mapCodePoints(Character::toLowerCase, left, known, knownCount, result);
-            case UPPER -> texts.mapCodePoints(Character::toUpperCase, left, known, knownCount, result);
             default -> arithmetic.apply(call.operator(), left, right, known, knownCount, result);
         }
     }
@@ -250,12 +275,22 @@ public final class Evaluator {
         int[] known = scratch.copyOf(rows, count);
         int knownCount = count;
         int mark = scratch.mark();
-        Vectors.fill(EMPTY_TEXT, known, knownCount, result);
+        int limit = 0;
+        for (int i = 0; i < count; i++) {
+            limit = Math.max(limit, rows[i] + 1);
+        }
+        StringBuilder[] built = new StringBuilder[limit];
+        for (int i = 0; i < count; i++) {
+            built[rows[i]] = new StringBuilder();
+        }
         for (int i = 0; i < operands.size() && knownCount > 0; i++) {
             ColumnVector operand = evaluate(operands.get(i), batch, known, knownCount);
             knownCount = Vectors.selectKnown(operand, known, knownCount, known, result);
-            knownCount = texts.append(operand, known, knownCount, result);
+            knownCount = texts.append(operand, known, knownCount, built, result);
             scratch.releaseTo(mark);
+        }
+        for (int i = 0; i < knownCount; i++) {
+            result.texts[known[i]] = built[known[i]].toString();
         }
     }
 }

@@ -1,50 +1,131 @@
 package dev.millrace.engine.expression;
 
-/** Matches LIKE patterns, in time no worse than the text's length times the pattern's. */
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+
+/**
+ * Matches LIKE patterns, in time near the sum of the text's length and the pattern's.
+ *
+ * <p>The {@code %} signs cut a pattern into <em>segments</em>. The first and last are tied to the ends of the text. Each
+ * other one takes its leftmost place, which leaves the most text for those after it, so no choice is ever undone.
+ */
 public final class Like {
-    static final int NO_ESCAPE = -1;
+    public static final int NO_ESCAPE = -1;
 
-    private Like() {}
+    /** Stand for {@code _} and {@code %} among the code points of {@link #symbols}. */
+    public static final int ANY_ONE = -1;
 
-    /** After a mismatch only the latest % takes more text: whatever an earlier one could take, that one can too. */
+    public static final int ANY_RUN = -2;
+
+    private static final int NOWHERE = -1;
+
+    /** About what {@link WildcardSearch} costs for each character of the text. */
+    private static final int COMPARISONS_A_CHARACTER = 16;
+
+    private final int[] symbols;
+    private final int firstSegmentEnd;
+    private final int lastSegmentStart;
+
+    public Like(String pattern, int escape) {
+        symbols = symbols(pattern, escape);
+        firstSegmentEnd = segmentEnd(0);
+        int start = symbols.length;
+        while (start > 0 && symbols[start - 1] != ANY_RUN) {
+            start--;
+        }
+        lastSegmentStart = start;
+    }
+
     public static boolean matches(String text, String pattern, int escape) {
-        int inText = 0;
-        int inPattern = 0;
-        int retryInText = 0;
-        int retryInPattern = -1;
-        while (inText < text.length()) {
-            if (inPattern < pattern.length()) {
-                int wanted = pattern.codePointAt(inPattern);
-                inPattern += Character.charCount(wanted);
-                boolean escaped = wanted == escape;
-                if (escaped && inPattern < pattern.length()) {
-                    wanted = pattern.codePointAt(inPattern);
-                    inPattern += Character.charCount(wanted);
-                }
-                if (wanted == '%' && !escaped) {
-                    if (inPattern == pattern.length()) {
-                        return true;
-                    }
-                    retryInText = inText;
-                    retryInPattern = inPattern;
-                    continue;
-                }
-                int found = text.codePointAt(inText);
-                if (wanted == found || (wanted == '_' && !escaped)) {
-                    inText += Character.charCount(found);
-                    continue;
+        return new Like(pattern, escape).matches(text);
+    }
+
+    /** The pattern's code points and wildcards. An escape at its very end stands for itself. */
+    public static int[] symbols(String pattern, int escape) {
+        IntArrayList symbols = new IntArrayList(pattern.length());
+        for (int at = 0; at < pattern.length(); ) {
+            int symbol = pattern.codePointAt(at);
+            at += Character.charCount(symbol);
+            if (symbol != escape) {
+                symbol = symbol == '%' ? ANY_RUN : symbol == '_' ? ANY_ONE : symbol;
+            } else if (at < pattern.length()) {
+                symbol = pattern.codePointAt(at);
+                at += Character.charCount(symbol);
+            }
+            symbols.add(symbol);
+        }
+        return symbols.size() == pattern.length() ? symbols.elements() : symbols.toIntArray();
+    }
+
+    public boolean matches(String text) {
+        int at = endOfMatchAt(text, 0, 0, firstSegmentEnd);
+        if (firstSegmentEnd == symbols.length) {
+            return at == text.length();
+        }
+        int tail = startOfLastSegment(text);
+        for (int from = firstSegmentEnd + 1; from < lastSegmentStart && at >= 0 && at <= tail; ) {
+            int to = segmentEnd(from);
+            at = from == to ? at : endOfFirstMatch(text, at, from, to);
+            from = to + 1;
+        }
+        return at >= 0 && at <= tail;
+    }
+
+    private int segmentEnd(int from) {
+        int end = from;
+        while (end < symbols.length && symbols[end] != ANY_RUN) {
+            end++;
+        }
+        return end;
+    }
+
+    private int startOfLastSegment(String text) {
+        int at = text.length();
+        for (int symbol = symbols.length - 1; symbol >= lastSegmentStart; symbol--) {
+            if (at == 0) {
+                return NOWHERE;
+            }
+            int found = text.codePointBefore(at);
+            if (symbols[symbol] != found && symbols[symbol] != ANY_ONE) {
+                return NOWHERE;
+            }
+            at -= Character.charCount(found);
+        }
+        return at;
+    }
+
+    /** On a mismatch, the complement of how many symbols did match. */
+    private int endOfMatchAt(String text, int start, int from, int to) {
+        int at = start;
+        for (int symbol = from; symbol < to; symbol++) {
+            int found = at < text.length() ? text.codePointAt(at) : NOWHERE;
+            if (found == NOWHERE || (symbols[symbol] != found && symbols[symbol] != ANY_ONE)) {
+                return ~(symbol - from);
+            }
+            at += Character.charCount(found);
+        }
+        return at;
+    }
+
+    /** Tries each place in turn, for as long as the near misses have cost less than the other search would have. */
+    private int endOfFirstMatch(String text, int start, int from, int to) {
+        long comparisons = 0;
+        for (int at = start; at + to - from <= text.length(); at += Character.charCount(text.codePointAt(at))) {
+            if (symbols[from] != ANY_ONE) {
+                at = text.indexOf(symbols[from], at);
+                if (at < 0) {
+                    return NOWHERE;
                 }
             }
-            if (retryInPattern < 0) {
-                return false;
+            int end = endOfMatchAt(text, at, from, to);
+            if (end >= 0) {
+                return end;
             }
-            retryInText += Character.charCount(text.codePointAt(retryInText));
-            inText = retryInText;
-            inPattern = retryInPattern;
+            comparisons += ~end;
+            if (comparisons > COMPARISONS_A_CHARACTER * ((long) at - start + to - from)) {
+                return new WildcardSearch(symbols, from, to, text)
+                        .first(at, place -> endOfMatchAt(text, place, from, to));
+            }
         }
-        while (escape != '%' && inPattern < pattern.length() && pattern.charAt(inPattern) == '%') {
-            inPattern++;
-        }
-        return inPattern == pattern.length();
+        return NOWHERE;
     }
 }

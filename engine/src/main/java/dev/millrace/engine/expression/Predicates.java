@@ -8,7 +8,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 
-/** Comparisons, IN and LIKE, as loops that keep the rows where they hold. */
+/** Comparisons and IN, as loops that keep the rows where they hold. */
 final class Predicates {
     private static final double TWO_TO_THE_63 = 0x1p63;
     private static final int FEW_ROWS = 32;
@@ -49,23 +49,6 @@ final class Predicates {
         double low = openBelow ? Double.NEGATIVE_INFINITY : bound;
         double high = openAbove ? Double.POSITIVE_INFINITY : bound;
         return selectRange(values.doubles, low, high, outside, rows, count, passed);
-    }
-
-    /** Narrows {@code rows} in place. */
-    static int select(Expr.Call call, ColumnVector left, ColumnVector right, int[] rows, int count) {
-        if (call.operator() != Operator.LIKE) {
-            return compare(call.operator(), left, right, rows, count);
-        }
-        int escape = call.operands().size() > 2
-                ? ((Expr.TextLiteral) call.operands().get(2)).value().codePointAt(0)
-                : Like.NO_ESCAPE;
-        int passedCount = 0;
-        for (int i = 0; i < count; i++) {
-            int row = rows[i];
-            rows[passedCount] = row;
-            passedCount += Like.matches(left.texts[row], right.texts[row], escape) ? 1 : 0;
-        }
-        return passedCount;
     }
 
     /** Narrows {@code rows} in place. */

@@ -5,7 +5,7 @@ import java.math.RoundingMode;
 import java.util.stream.DoubleStream;
 
 /** Rounds a number's exact value to some decimal digits, with halves going away from zero. */
-final class Rounding {
+public final class Rounding {
     /** Those that a double holds exactly. */
     private static final double[] POWERS_OF_TEN =
             DoubleStream.iterate(1, power -> power * 10).limit(23).toArray();
@@ -18,7 +18,7 @@ final class Rounding {
 
     private Rounding() {}
 
-    static double round(double value, long digits) {
+    public static double round(double value, long digits) {
         if (digits >= 0 && digits < POWERS_OF_TEN.length) {
             double power = POWERS_OF_TEN[(int) digits];
             double scaled = Math.abs(value) * power;

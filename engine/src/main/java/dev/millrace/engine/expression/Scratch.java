@@ -5,6 +5,7 @@ import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,8 @@ final class Scratch {
         for (int i = lent.size() - 1; i >= mark; i--) {
             Object item = lent.remove(i);
             if (item instanceof ColumnVector vector) {
+                // Long texts must not outlive their use.
+                Arrays.fill(vector.texts, null);
                 freeVectors(vector.type).push(vector);
             } else {
                 freeSelections.push((int[]) item);

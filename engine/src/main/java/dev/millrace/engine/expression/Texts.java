@@ -2,10 +2,16 @@ package dev.millrace.engine.expression;
 
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.Limits;
+import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Operator;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.Locale;
 import java.util.function.IntUnaryOperator;
 
 /** The operators that make text. */
 final class Texts {
+    private static final int ASCII = 128;
+
     private final Faults faults;
     private final Effort effort;
 
@@ -14,37 +20,75 @@ final class Texts {
         this.faults = faults;
     }
 
-    /** Maps each code point by itself, so the result depends on no locale or context. */
-    void mapCodePoints(IntUnaryOperator mapping, ColumnVector source, int[] rows, int count, ColumnVector result) {
-        StringBuilder mapped = new StringBuilder();
+    /** What is inside a nest of LOWER and UPPER. */
+    static Expr withoutCaseChanges(Expr expr) {
+        Expr inner = expr;
+        while (inner instanceof Expr.Call call && changesCase(call)) {
+            inner = call.operands().get(0);
+        }
+        return inner;
+    }
+
+    /**
+     * Applies a whole nest of LOWER and UPPER in one pass. Each code point is mapped by itself, so the result depends on no
+     * locale or context.
+     */
+    void changeCase(Expr.Call nest, ColumnVector source, int[] rows, int count, ColumnVector result) {
+        Int2IntOpenHashMap known = new Int2IntOpenHashMap(0);
+        IntUnaryOperator mapping = codePoint -> mapped(nest, codePoint);
         for (int i = 0; i < count; i++) {
             String text = source.texts[rows[i]];
-            mapped.setLength(0);
-            for (int at = 0; at < text.length(); ) {
-                int codePoint = text.codePointAt(at);
-                mapped.appendCodePoint(mapping.applyAsInt(codePoint));
-                at += Character.charCount(codePoint);
+            if (isAscii(text)) {
+                boolean lower = nest.operator() == Operator.LOWER;
+                result.texts[rows[i]] = lower ? text.toLowerCase(Locale.ROOT) : text.toUpperCase(Locale.ROOT);
+            } else {
+                StringBuilder changed = new StringBuilder(text.length());
+                text.codePoints().forEach(point -> changed.appendCodePoint(known.computeIfAbsent(point, mapping)));
+                result.texts[rows[i]] = changed.toString();
             }
-            result.texts[rows[i]] = text.contentEquals(mapped) ? text : mapped.toString();
             effort.makeText(text.length());
         }
     }
 
-    /** Appends to the result's text. Rows that overflow become NULL and leave {@code rows}; the others are counted. */
-    int append(ColumnVector suffixes, int[] rows, int count, ColumnVector result) {
+    /**
+     * Appends to each row's text. Rows that overflow become NULL and leave {@code rows}; the others are counted.
+     *
+     * @param built by row
+     */
+    int append(ColumnVector suffixes, int[] rows, int count, StringBuilder[] built, ColumnVector result) {
         int kept = 0;
         for (int i = 0; i < count; i++) {
             int row = rows[i];
             effort.makeText(suffixes.texts[row].length());
             if (effort.isSpent()) {
                 result.setNull(row);
-            } else if (result.texts[row].length() + suffixes.texts[row].length() > Limits.CONCATENATED_CHARS) {
+            } else if (built[row].length() + suffixes.texts[row].length() > Limits.CONCATENATED_CHARS) {
                 faults.raise(result, row);
             } else {
-                result.texts[row] = result.texts[row].concat(suffixes.texts[row]);
+                built[row].append(suffixes.texts[row]);
                 rows[kept++] = row;
             }
         }
         return kept;
+    }
+
+    private static boolean changesCase(Expr.Call call) {
+        return call.operator() == Operator.LOWER || call.operator() == Operator.UPPER;
+    }
+
+    private static int mapped(Expr expr, int codePoint) {
+        if (!(expr instanceof Expr.Call call && changesCase(call))) {
+            return codePoint;
+        }
+        int inner = mapped(call.operands().get(0), codePoint);
+        return call.operator() == Operator.LOWER ? Character.toLowerCase(inner) : Character.toUpperCase(inner);
+    }
+
+    private static boolean isAscii(String text) {
+        int bits = 0;
+        for (int at = 0; at < text.length(); at++) {
+            bits |= text.charAt(at);
+        }
+        return bits < ASCII;
     }
 }

@@ -175,6 +175,28 @@ class EvaluatorTest {
                 .isFalse();
     }
 
+    /** Nearly every place is a near miss, which makes the search go by convolution. */
+    @Test
+    void likeFindsLongSegmentsAmongNearMisses() {
+        SplittableRandom random = new SplittableRandom(1);
+        int matches = 0;
+        for (int trial = 0; trial < 300; trial++) {
+            String common = random.nextBoolean() ? "a" : "😀";
+            String segment = (common + (random.nextBoolean() ? "_" : common)).repeat(random.nextInt(30, 100)) + "b_c";
+            String text = random.ints(8, 0, 400)
+                    .mapToObj(run -> common.repeat(run) + (run % 5 == 0 ? "bxc" : "bxd"))
+                    .collect(Collectors.joining());
+            String pattern = "%" + segment + "%" + (random.nextBoolean() ? "" : segment + "%");
+            boolean expected = Pattern.matches(pattern.replace("%", ".*").replace('_', '.'), text);
+            assertThat(Like.matches(text, pattern, Like.NO_ESCAPE)).isEqualTo(expected);
+            matches += expected ? 1 : 0;
+        }
+        assertThat(matches).isBetween(50, 250);
+        // Trying each place would take 6 * 10^10 steps.
+        assertThat(Like.matches("a".repeat(2_000_000) + "b", "%" + "a_".repeat(15_000) + "b%", Like.NO_ESCAPE))
+                .isTrue();
+    }
+
     private static String word(SplittableRandom random, String... letters) {
         return random.ints(random.nextInt(7), 0, letters.length)
                 .mapToObj(i -> letters[i])
