@@ -278,6 +278,11 @@
         <plugin>
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
+          <configuration>
+            <environmentVariables>
+              <MILLRACE_NODE_OPTS>-Dmillrace.warmUpMs=0</MILLRACE_NODE_OPTS>
+            </environmentVariables>
+          </configuration>
         </plugin>
         <plugin>
           <artifactId>maven-resources-plugin</artifactId>

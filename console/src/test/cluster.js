@@ -13,7 +13,8 @@ const FIRST_PORT = Number(process.env.MILLRACE_CI_PORT ?? 7400);
 const MOST_TRIES = 200;
 
 /** These nodes live for seconds and carry no load, so they start as cheaply as they can. */
-const ENVIRONMENT = { ...process.env, MILLRACE_NODE_OPTS: "-XX:TieredStopAtLevel=1 -XX:-AlwaysPreTouch" };
+const NODE_OPTIONS = "-XX:TieredStopAtLevel=1 -XX:-AlwaysPreTouch -Dmillrace.warmUpMs=0";
+const ENVIRONMENT = { ...process.env, MILLRACE_NODE_OPTS: NODE_OPTIONS };
 
 export class TestCluster {
   dir = mkdtempSync(join(tmpdir(), "millrace-console-"));

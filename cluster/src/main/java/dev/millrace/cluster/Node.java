@@ -35,6 +35,7 @@ import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +63,11 @@ public final class Node implements Backend {
                 options.reserve(),
                 options.join());
         reserve.start();
+    }
+
+    /** For what the node cannot judge itself. Call it on the loop. */
+    public void beReadyOnlyWhen(BooleanSupplier condition) {
+        self.requireForReadiness(condition);
     }
 
     /** Completes when this node can be stopped with no election to follow. Safe from any thread. */

@@ -7,6 +7,7 @@ import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.cluster.ticks.NodeReport;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** Gathers from a node's parts what it tells the leader about itself, and judges whether it is ready. */
@@ -16,6 +17,7 @@ final class SelfReport {
     private final Environment environment;
     private final String rack;
     private final Parts parts;
+    private BooleanSupplier isWarm = () -> true;
     private NodeReport.Health health = NodeReport.Health.UNKNOWN;
 
     SelfReport(Environment environment, NodeOptions options, Parts parts) {
@@ -47,8 +49,12 @@ final class SelfReport {
         return health;
     }
 
+    void requireForReadiness(BooleanSupplier condition) {
+        isWarm = condition;
+    }
+
     boolean isReady(Reserve reserve) {
-        return reserve.isReady(this::isCaughtUp);
+        return reserve.isReady(this::isCaughtUp) && isWarm.getAsBoolean();
     }
 
     private SteadiedClock.Reading readClock() {

@@ -27,7 +27,7 @@ public record NodeConfig(
         boolean insecure,
         boolean reserve) {
 
-    /** The arguments of {@link NodeProcess#main}: each component in order, with an absent one empty. */
+    /** The arguments of a launched node: each component in order, with an absent one empty. */
     public List<String> toArguments() {
         return List.of(
                 dataDir.toString(),
@@ -40,7 +40,7 @@ public record NodeConfig(
                 Boolean.toString(reserve));
     }
 
-    static NodeConfig fromArguments(List<String> arguments) {
+    public static NodeConfig fromArguments(List<String> arguments) {
         String join = arguments.get(2);
         String rack = arguments.get(3);
         String security = arguments.get(5);
@@ -55,6 +55,11 @@ public record NodeConfig(
                 security.isEmpty() ? null : Path.of(security),
                 Boolean.parseBoolean(arguments.get(6)),
                 Boolean.parseBoolean(arguments.get(7)));
+    }
+
+    /** For a node of another cluster, which is otherwise like this one. */
+    public NodeConfig asThrowaway(Path folder, Address at, List<Address> founders) {
+        return new NodeConfig(folder, at, founders, null, router, security, false, false);
     }
 
     NodeOptions toOptions() {

@@ -1,33 +1,15 @@
 package dev.millrace.server;
 
 import dev.millrace.cluster.Node;
-import dev.millrace.cluster.access.Gate;
-import dev.millrace.cluster.access.OpenGate;
-import dev.millrace.cluster.runtime.Clock;
-import dev.millrace.cluster.runtime.Environment;
-import dev.millrace.cluster.runtime.FairScheduler;
 import dev.millrace.cluster.runtime.MemoryAccount;
-import dev.millrace.cluster.storage.FolderFormat;
 import dev.millrace.cluster.storage.NewerFormatException;
 import dev.millrace.records.MillraceException;
-import dev.millrace.server.http.HttpLimits;
-import dev.millrace.server.http.HttpServer;
-import dev.millrace.server.peer.PeerNetwork;
-import dev.millrace.server.runtime.FileDisk;
-import dev.millrace.server.runtime.NettyLoop;
-import dev.millrace.server.runtime.Pools;
-import dev.millrace.server.runtime.Sockets;
 import dev.millrace.server.runtime.StartFailure;
-import dev.millrace.server.runtime.SystemClock;
 import dev.millrace.server.security.Identity;
-import dev.millrace.server.security.Tls;
-import io.netty.channel.EventLoopGroup;
 import io.netty.util.ResourceLeakDetector;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
-import java.security.SecureRandom;
-import java.util.List;
-import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,21 +27,20 @@ public final class NodeProcess {
 
     private NodeProcess() {}
 
-    /** The entry point for launchers, which spares each node a command-line parser. See {@link NodeConfig#toArguments}. */
-    public static void main(String[] arguments) {
+    /** As {@link #start}, for a caller with no way of its own to report a failure. */
+    public static void startOrExit(NodeConfig config, CompletableFuture<Void> warm) {
         try {
-            start(NodeConfig.fromArguments(List.of(arguments)));
+            start(config, warm);
         } catch (StartFailure failure) {
             System.err.println(failure.getMessage());
             System.exit(EXIT_CANNOT_START);
         }
     }
 
-    /** Returns once the node listens. Its threads keep the process alive. Fails with {@link StartFailure}. */
-    public static void start(NodeConfig config) {
+    /** Returns once the node listens. It is not ready before it is warm. Its threads keep the process alive. Fails with {@link StartFailure}. */
+    public static void start(NodeConfig config, CompletableFuture<Void> warm) {
         checkAddress(config);
         Identity identity = config.security() == null ? null : Identity.read(config.security(), config.address());
-        Tls tls = identity == null ? null : new Tls(identity);
         if (config.reserve() && (config.join().isEmpty() || config.join().contains(config.address()))) {
             throw new StartFailure("a reserve needs a --join that names only other nodes");
         }
@@ -68,41 +49,13 @@ public final class NodeProcess {
         int cores = Runtime.getRuntime().availableProcessors();
         long heapBytes = Runtime.getRuntime().maxMemory();
         long memoryBytes = Math.min(Long.getLong(PLANNED_MEMORY, heapBytes), heapBytes);
-        MemoryAccount memory = new MemoryAccount(memoryBytes, heapBytes);
-        Clock clock = new SystemClock();
-        int backgroundThreads = Math.max(1, cores / 2);
-
-        FileDisk disk = FileDisk.lock(config.dataDir());
-        checkFormat(disk, config);
-        NettyLoop loop = new NettyLoop(Sockets.newLoops("loop", 1).next(), NodeProcess::halt);
-        NettyLoop bulkLoop =
-                cores == 1 ? loop : new NettyLoop(Sockets.newLoops("bulk", 1).next(), NodeProcess::halt);
-        EventLoopGroup httpLoops = cores == 1 ? loop.thread() : Sockets.newLoops("http", Math.min((cores + 1) / 2, 8));
-        HttpServer http = new HttpServer(config.address(), httpLoops, HttpLimits.within(memory), tls);
-        Environment environment = new Environment(
-                config.address().toString(),
-                clock,
-                loop,
-                new SplittableRandom(new SecureRandom().nextLong()),
-                new PeerNetwork(config.address(), loop, bulkLoop, memory, tls),
-                disk,
-                memory,
-                // Spare threads keep a short fold from queueing behind the shards that close at a whole second.
-                Pools.newComputePool("cpu", 2 * cores - 1, NodeProcess::halt),
-                cores,
-                new FairScheduler(
-                        Pools.newLowPriorityPool("background", backgroundThreads, NodeProcess::halt),
-                        backgroundThreads,
-                        clock),
-                Pools.newPool("disk", cores == 1 ? 2 : 8, NodeProcess::halt));
-        loop.execute(() -> {
-            Node node = new Node(environment, config.toOptions());
-            Gate gate = identity == null ? new OpenGate(node) : node.newTokenGate(identity.firstToken());
-            http.serve(gate);
+        RunningNode.Means means =
+                new RunningNode.Means(new MemoryAccount(memoryBytes, heapBytes), cores, NodeProcess::halt);
+        var unused = new RunningNode(config, identity, means, warm).node().thenAccept(node -> {
             Runtime.getRuntime().addShutdownHook(new Thread(() -> prepareToStop(node), "stop"));
             LOG.info(
                     "Listening on {}://{}, with data in {}, {} cores and {} MiB",
-                    tls == null ? "http" : "https",
+                    identity == null ? "http" : "https",
                     config.address(),
                     config.dataDir(),
                     cores,
@@ -123,14 +76,6 @@ public final class NodeProcess {
             throw new StartFailure(config.address() + " is not a loopback address, and anyone who can reach it could"
                     + " read and change everything. Pass --insecure to accept that, or --security with a folder"
                     + " from 'millrace secure'");
-        }
-    }
-
-    private static void checkFormat(FileDisk disk, NodeConfig config) {
-        try {
-            FolderFormat.claim(disk);
-        } catch (NewerFormatException | UncheckedIOException e) {
-            throw new StartFailure("cannot use the data folder " + config.dataDir() + ": " + e.getMessage());
         }
     }
 

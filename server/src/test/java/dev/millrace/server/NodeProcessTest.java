@@ -10,11 +10,22 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class NodeProcessTest {
+    /** A node that needs no warm-up. */
+    static final class Main {
+        private Main() {}
+
+        public static void main(String[] arguments) {
+            NodeProcess.startOrExit(
+                    NodeConfig.fromArguments(List.of(arguments)), CompletableFuture.completedFuture(null));
+        }
+    }
+
     private record Exit(int code, String output) {}
 
     @TempDir
@@ -62,7 +73,7 @@ class NodeProcessTest {
                 "-Xmx128m",
                 "-cp",
                 System.getProperty("java.class.path"),
-                NodeProcess.class.getName()));
+                Main.class.getName()));
         command.addAll(
                 new NodeConfig(dataDir(), address, List.of(), null, Routers.DEFAULT, null, false, false).toArguments());
         Path log = scratch.resolve("log");

@@ -77,6 +77,7 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
                 "-D" + NodeProcess.PLANNED_MEMORY + "=" + plannedBytes,
                 "-XX:ActiveProcessorCount=1",
                 "-XX:TieredStopAtLevel=1",
+                "-D" + NodeMain.WARM_UP_MS + "=0",
                 "-XX:ReservedCodeCacheSize=32m"));
         String archive = System.getProperty(ARCHIVE_PROPERTY);
         if (archive != null) {

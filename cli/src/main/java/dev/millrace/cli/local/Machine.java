@@ -5,11 +5,13 @@ import dev.millrace.cli.CommandFailure;
 import dev.millrace.server.runtime.Address;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -79,10 +81,29 @@ public final class Machine {
 
     /** The gap between two looks at something that is awaited. */
     static void pause() {
-        LockSupport.parkNanos(20_000_000);
+        pause(20);
+    }
+
+    static void pause(long ms) {
+        LockSupport.parkNanos(ms * 1_000_000);
         if (Thread.currentThread().isInterrupted()) {
             throw new CommandFailure("interrupted");
         }
+    }
+
+    /** Addresses for nodes. Both ports of each are free just now. */
+    static List<Address> freeAddresses(String host, int count) throws IOException {
+        List<Address> found = new ArrayList<>();
+        while (found.size() < count) {
+            try (ServerSocket any = new ServerSocket(0, 1, InetAddress.getByName(host))) {
+                Address address = new Address(host, any.getLocalPort());
+                if (isFree(address.peerSocket())
+                        && found.stream().allMatch(other -> Math.abs(other.port() - address.port()) > 1)) {
+                    found.add(address);
+                }
+            }
+        }
+        return found;
     }
 
     public static boolean isFree(InetSocketAddress socket) {

@@ -69,7 +69,9 @@ public final class NodeCommand implements Callable<Integer> {
         if (insecure && security != null) {
             throw new CommandFailure("give either --security or --insecure");
         }
-        NodeProcess.start(new NodeConfig(dataDir, address, known, rack, flags.router(), security, insecure, reserve));
+        NodeMain.start(
+                new NodeConfig(dataDir, address, known, rack, flags.router(), security, insecure, reserve),
+                NodeProcess::start);
         new CountDownLatch(1).await();
         return CommandLine.ExitCode.OK;
     }

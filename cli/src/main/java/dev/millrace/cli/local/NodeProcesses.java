@@ -2,7 +2,6 @@ package dev.millrace.cli.local;
 
 import dev.millrace.cli.CommandFailure;
 import dev.millrace.server.NodeConfig;
-import dev.millrace.server.NodeProcess;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -57,7 +56,7 @@ final class NodeProcesses {
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(List.of(folderMark, "-Dmillrace.node=" + id));
         command.addAll(profile.flags());
-        command.addAll(List.of("-cp", absoluteClassPath(), NodeProcess.class.getName()));
+        command.addAll(List.of("-cp", absoluteClassPath(), NodeMain.class.getName()));
         command.addAll(config.toArguments());
         ProcessBuilder builder = new ProcessBuilder(command)
                 .directory(dir.toFile())

@@ -5,8 +5,6 @@ import dev.millrace.server.NodeConfig;
 import dev.millrace.server.NodeProcess;
 import dev.millrace.server.runtime.Address;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -31,9 +29,11 @@ public final class Rehearsal {
     public static void main(String[] arguments) throws IOException {
         CompletableFuture.delayedExecutor(TIME_LIMIT_S, TimeUnit.SECONDS).execute(() -> System.exit(1));
         Path folder = Path.of(arguments[0]);
-        Address address = freeAddress();
-        NodeProcess.start(new NodeConfig(
-                folder.resolve("data"), address, List.of(), null, new NodeFlags().router(), null, false, false));
+        Address address = Machine.freeAddresses(LocalCluster.HOST, 1).get(0);
+        NodeProcess.start(
+                new NodeConfig(
+                        folder.resolve("data"), address, List.of(), null, new NodeFlags().router(), null, false, false),
+                CompletableFuture.completedFuture(null));
         String url = "--url=http://" + address;
         Path records = Files.writeString(folder.resolve("records.ndjson"), "{\"k\": 1, \"v\": 2.5}\n");
         Millrace.run("sql", url, STATEMENTS);
@@ -45,16 +45,5 @@ public final class Rehearsal {
                 Files.writeString(folder.resolve("records.csv"), "accepted_at,k,v\n2027-01-31T08:30:00Z,1,2.5\n");
         Millrace.run("run", statements.toString(), history.toString());
         System.exit(0);
-    }
-
-    private static Address freeAddress() throws IOException {
-        while (true) {
-            try (ServerSocket any = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-                Address address = new Address(LocalCluster.HOST, any.getLocalPort());
-                if (Machine.isFree(address.peerSocket())) {
-                    return address;
-                }
-            }
-        }
     }
 }

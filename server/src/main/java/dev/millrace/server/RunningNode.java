@@ -1,0 +1,114 @@
+package dev.millrace.server;
+
+import dev.millrace.cluster.Node;
+import dev.millrace.cluster.access.OpenGate;
+import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.FairScheduler;
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.storage.FolderFormat;
+import dev.millrace.cluster.storage.NewerFormatException;
+import dev.millrace.server.http.HttpLimits;
+import dev.millrace.server.http.HttpServer;
+import dev.millrace.server.peer.PeerNetwork;
+import dev.millrace.server.runtime.FileDisk;
+import dev.millrace.server.runtime.NettyLoop;
+import dev.millrace.server.runtime.Pools;
+import dev.millrace.server.runtime.Sockets;
+import dev.millrace.server.runtime.StartFailure;
+import dev.millrace.server.runtime.SystemClock;
+import dev.millrace.server.security.Identity;
+import dev.millrace.server.security.Tls;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A node on real threads, sockets and files. */
+public final class RunningNode implements AutoCloseable {
+    /** What it may use of its process. Whatever escapes one of its tasks goes to {@code onFailure}. */
+    public record Means(MemoryAccount memory, int cores, Consumer<Throwable> onFailure) {}
+
+    private final FileDisk disk;
+    private final NettyLoop loop;
+    private final List<EventLoopGroup> loops = new ArrayList<>();
+    private final CompletableFuture<Node> node = new CompletableFuture<>();
+
+    /** Returns once the node listens. It is not ready before it is warm. Fails with {@link StartFailure}. */
+    public RunningNode(NodeConfig config, @Nullable Identity identity, Means means, CompletableFuture<Void> warm) {
+        Tls tls = identity == null ? null : new Tls(identity);
+        MemoryAccount memory = means.memory();
+        int cores = means.cores();
+        Consumer<Throwable> onFailure = means.onFailure();
+        Clock clock = new SystemClock();
+        int backgroundThreads = Math.max(1, cores / 2);
+
+        disk = FileDisk.lock(config.dataDir());
+        checkFormat(disk, config);
+        loop = new NettyLoop(newLoops("loop", 1).next(), onFailure);
+        NettyLoop bulkLoop =
+                cores == 1 ? loop : new NettyLoop(newLoops("bulk", 1).next(), onFailure);
+        EventLoopGroup httpLoops = cores == 1 ? loop.thread() : newLoops("http", Math.min((cores + 1) / 2, 8));
+        HttpServer http = new HttpServer(config.address(), httpLoops, HttpLimits.within(memory), tls);
+        Environment environment = new Environment(
+                config.address().toString(),
+                clock,
+                loop,
+                new SplittableRandom(new SecureRandom().nextLong()),
+                new PeerNetwork(config.address(), loop, bulkLoop, memory, tls),
+                disk,
+                memory,
+                // Spare threads keep a short fold from queueing behind the shards that close at a whole second.
+                Pools.newComputePool("cpu", 2 * cores - 1, onFailure),
+                cores,
+                new FairScheduler(
+                        Pools.newLowPriorityPool("background", backgroundThreads, onFailure), backgroundThreads, clock),
+                Pools.newPool("disk", cores == 1 ? 2 : 8, onFailure));
+        loop.execute(() -> {
+            Node made = new Node(environment, config.toOptions());
+            made.beReadyOnlyWhen(warm::isDone);
+            http.serve(identity == null ? new OpenGate(made) : made.newTokenGate(identity.firstToken()));
+            node.complete(made);
+        });
+    }
+
+    /** Completes once it serves requests. */
+    CompletableFuture<Node> node() {
+        return node;
+    }
+
+    /** Stops it dead, as a crash would. Its pools' threads end when they have been idle for a while. */
+    @Override
+    public void close() {
+        loops.stream()
+                .map(group -> group.shutdownGracefully(0, 0, TimeUnit.SECONDS))
+                .toList()
+                .forEach(end -> end.awaitUninterruptibly());
+        try {
+            disk.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private EventLoopGroup newLoops(String name, int count) {
+        EventLoopGroup group = Sockets.newLoops(name, count);
+        loops.add(group);
+        return group;
+    }
+
+    private static void checkFormat(FileDisk disk, NodeConfig config) {
+        try {
+            FolderFormat.claim(disk);
+        } catch (NewerFormatException | UncheckedIOException e) {
+            throw new StartFailure("cannot use the data folder " + config.dataDir() + ": " + e.getMessage());
+        }
+    }
+}
