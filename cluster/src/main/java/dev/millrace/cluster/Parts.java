@@ -102,8 +102,7 @@ final class Parts {
                 environment.loop(), messenger, ticks, log.batches(), folds, heavyFolds, dispatcher::isRouting, memory);
 
         delivery = new Delivery(environment, messenger, ticks, memory / 4);
-        shards = new ShardHost(
-                environment, messenger, ticks, log, tables, transfers, delivery, memory, options.shardBudget());
+        shards = new ShardHost(environment, messenger, ticks, log, tables, transfers, delivery, options.shardBudget());
         alarms = new RaisedAlarms(environment.loop(), messenger, ticks, delivery);
 
         stalls = new StallMeter(environment.loop(), environment.clock(), ticks.view());

@@ -5,18 +5,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.millrace.cluster.access.Backend;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.status.ClusterStatus;
-import dev.millrace.records.Limits;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class StoppedQueryTest {
-    private static final String ALERT = "SELECT id FROM s";
+    /** With a large id, a row takes some 200 bytes. */
+    private static final String ALERT = "SELECT id"
+            + IntStream.range(1, 20).mapToObj(n -> ", id - " + n + " AS c" + n).collect(Collectors.joining())
+            + " FROM s";
+
+    /** One request of so many gives more than a twentieth of the heap, and cannot be split. */
+    private static final int TOO_MANY = 100_000;
 
     @Test
     void aStopShowsEverywhereThroughARestartUntilTheQueryIsReplaced() {
         Scene scene = new Scene(3, ALERT);
-        scene.await(scene.ingest(0, 1, 1));
-        long stoppedAt = overfill(scene);
+        long lastGivenEnd = scene.await(scene.ingest(0, 1, 1)).acceptedAt() + 1;
+        long overfullEnd = overfill(scene);
+        long stoppedAt = status(scene).stoppedQueries().get(0).stoppedAt();
+        assertThat(stoppedAt).isBetween(lastGivenEnd + 1, overfullEnd);
         assertStopped(scene, stoppedAt);
 
         scene.await(scene.ingest(0, 2, 1));
@@ -44,7 +53,7 @@ class StoppedQueryTest {
     @Test
     void aStopIsToldThoughTheQueryIsDroppedBeforeItsShardComesToIt() {
         Scene scene = new Scene(1, ALERT);
-        scene.await(scene.ingest(0, 9, Limits.WINDOW_ROWS + 1));
+        scene.await(scene.ingest(0, Long.MAX_VALUE / 2, TOO_MANY));
         scene.sql(0, "DROP QUERY q");
         scene.subscribe(0);
         scene.world.runFor(3000);
@@ -57,7 +66,7 @@ class StoppedQueryTest {
     /** Gives the end of the alert's window that had too many rows. */
     private static long overfill(Scene scene) {
         long acceptedAt =
-                scene.await(scene.ingest(0, 9, Limits.WINDOW_ROWS + 1)).acceptedAt();
+                scene.await(scene.ingest(0, Long.MAX_VALUE / 2, TOO_MANY)).acceptedAt();
         scene.world.runFor(3000);
         return acceptedAt + 1;
     }

@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -28,6 +29,10 @@ public final class Epoch {
 
     public void expect(BatchRef batch) {
         expected.add(batch);
+    }
+
+    public List<BatchRef> expected() {
+        return Collections.unmodifiableList(expected);
     }
 
     /** Takes the partial whole, or not at all if it overlaps what has been taken. */

@@ -44,6 +44,10 @@ public record LanePartial(
         return new LanePartial(lane, epochEnd, covered, lost, spare, mapChangedAt, wanted);
     }
 
+    public LanePartial asFirstRun() {
+        return new LanePartial(lane, epochEnd, covered, lost, false, mapChangedAt, pieces);
+    }
+
     public LanePartial asSpare() {
         return new LanePartial(lane, epochEnd, covered, lost, true, mapChangedAt, pieces);
     }

@@ -74,10 +74,7 @@ final class Explanation {
             addCosts(windowed);
         }
         if (query.isAlarm()) {
-            listing.add(
-                    "alarm",
-                    "by key",
-                    "the shard judges each of those rows, and gives only the changes; it never moves to a heavy lane");
+            listing.add("alarm", "by key", "the shard judges each of those rows, and gives only the changes");
         }
         return listing.build();
     }

@@ -14,7 +14,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,13 +27,15 @@ import org.jspecify.annotations.Nullable;
  *     replace another.
  * @param stops by the key of each name whose query has stopped, or else whose replacement has
  * @param beforeMoves the first registration of each of the queries that has moved, by its present id
+ * @param forkedIds of the queries that have left their founding shards
  */
 record Inventory(
         NavigableMap<Integer, StreamInfo> streams,
         long[] nextOffsets,
         List<QueryInfo> queries,
         Map<String, QueryStop> stops,
-        Map<Long, QueryInfo> beforeMoves) {
+        Map<Long, QueryInfo> beforeMoves,
+        Set<Long> forkedIds) {
     static Inventory of(ClusterView view) {
         Catalog catalog = view.catalog();
         NavigableMap<Integer, StreamInfo> streams = new TreeMap<>();
@@ -54,7 +58,11 @@ record Inventory(
                                 .name()
                                 .key(),
                         stopped.stop()));
-        return new Inventory(streams, nextOffsets, List.copyOf(byFirstId.values()), stops, beforeMoves);
+        Set<Long> forkedIds = byFirstId.values().stream()
+                .filter(query -> query.shard().isForked() || view.shardMap().hasForked(query.id()))
+                .map(QueryInfo::id)
+                .collect(Collectors.toSet());
+        return new Inventory(streams, nextOffsets, List.copyOf(byFirstId.values()), stops, beforeMoves, forkedIds);
     }
 
     /** A query gets a new id when it moves, which must not change its place in a listing. */

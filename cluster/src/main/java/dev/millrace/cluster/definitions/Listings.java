@@ -125,7 +125,7 @@ final class Listings {
                     windowed == null ? null : windowed.sizeMs(),
                     query.retentionMs(),
                     query.startsAt(),
-                    query.registration().lane().isHeavy(),
+                    inventory.forkedIds().contains(query.id()),
                     query.isUnderstudy(),
                     inventory.resultsAfter(query),
                     stop == null ? null : stop.at(),

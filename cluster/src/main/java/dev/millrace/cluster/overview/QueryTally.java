@@ -2,12 +2,12 @@ package dev.millrace.cluster.overview;
 
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.view.ShardId;
+import dev.millrace.engine.FoldCost;
 import dev.millrace.engine.ResultBlock;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -44,10 +44,18 @@ public final class QueryTally {
         return clock.steadyMs() - startedAtMs > LAPSES_AFTER_MS;
     }
 
+    /** Takes what the large folds cost in one second. A fold's queries share it evenly. */
+    public void addWork(List<FoldCost> folds) {
+        for (FoldCost fold : folds) {
+            for (long queryId : fold.queryIds()) {
+                work.mergeLong(queryId, fold.work() / fold.queryIds().length, Long::sum);
+            }
+        }
+    }
+
     /** Takes an advance of the shard over this much of the log's time. */
-    public void add(long advanceMs, ResultBlock results, Map<Long, Long> unitsByQuery) {
+    public void add(long advanceMs, ResultBlock results) {
         spanMs += advanceMs;
-        unitsByQuery.forEach((queryId, units) -> work.mergeLong(queryId, units, Long::sum));
         int largest = 0;
         long earliestEnd = Long.MAX_VALUE;
         for (int window = 0; window < results.windowCount(); window++) {
@@ -65,7 +73,7 @@ public final class QueryTally {
         }
     }
 
-    /** The engine leaves small steps out of its count of work, but each row is a unit, so the rows are a floor. */
+    /** Small folds are left out of the count of work, but each row is a unit, so the rows are a floor. */
     public Summary summarize(ShardId shard) {
         rows.forEach((queryId, count) -> work.mergeLong(queryId, count, Math::max));
         PriorityQueue<Hot> hottest = new PriorityQueue<>(Hot.HOTTEST_FIRST.reversed());

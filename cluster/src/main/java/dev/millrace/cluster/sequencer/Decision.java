@@ -1,6 +1,7 @@
 package dev.millrace.cluster.sequencer;
 
 import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.Submission;
 import dev.millrace.engine.QueryStop;
 
 /** What the leader concludes from reports, which the other voters never see. Stored by position. */
@@ -17,7 +18,9 @@ sealed interface Decision
                 Decision.ChangeRules,
                 Decision.OutOfStep,
                 Decision.AllHeldUp,
-                Decision.StopQuery {
+                Decision.StopQuery,
+                Decision.Split,
+                Decision.Rejoin {
     record Admit(String address, String rack, long startId, boolean reservist) implements Decision {}
 
     record Presence(int memberId, boolean up) implements Decision {}
@@ -33,10 +36,10 @@ sealed interface Decision
     /** A change that holds whatever was applied since it was decided. */
     record Make(Change change) implements Decision {}
 
-    /** Begins to move a query to the heavy twin of its lane, or back from there. */
+    /** Only in logs of release 0.1.0. Begins to move a query to the heavy twin of its lane, or back from there. */
     record MoveQuery(long queryId) implements Decision {}
 
-    /** Begins to move a query to another partition of its lane. */
+    /** Only in logs of release 0.1.0. Begins to move a query to another partition of its lane. */
     record SplitOff(long queryId, int partition) implements Decision {}
 
     /** Puts a reserve to work. */
@@ -66,4 +69,9 @@ sealed interface Decision
 
     /** Stops a query where its shard did, or just after this tick if that is earlier. */
     record StopQuery(QueryStop stop) implements Decision {}
+
+    record Split(Submission.Outgrown request) implements Decision {}
+
+    /** Begins to move a query from its forks to the founding shard in which it would be created. */
+    record Rejoin(long queryId) implements Decision {}
 }

@@ -7,15 +7,13 @@ import dev.millrace.engine.Lane;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.QueryPlan;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 
-/** The live registrations in the heavy lanes, which decide where the next ones go. Part of the replicated state. */
+/** The live registrations in release 0.1.0's heavy lanes. Its log must give the same ticks when it is replayed, and no query goes there since. */
 final class HeavyQueries {
     /** A query's number of groups follows from its keys more than from anything else that is known before it runs. */
     private record Grouping(int streamId, Lane lane, List<Expr> keys) {
@@ -52,11 +50,6 @@ final class HeavyQueries {
         groupingCounts.clear();
     }
 
-    /** In rising order. */
-    Set<Long> ids() {
-        return Collections.unmodifiableSet(byId.keySet());
-    }
-
     /**
      * Whether a new query is grouped like a heavy one, and so should start in the heavy lane. Measuring and moving takes
      * a second or two, in which a few such queries at once would stall everybody.
@@ -75,6 +68,10 @@ final class HeavyQueries {
         if (!query.lane().isHeavy()) {
             return emptiestShard(query.lane().heavyTwin());
         }
+        return foundingShardOf(query);
+    }
+
+    static ShardId foundingShardOf(RegisteredQuery query) {
         QueryPlan plan = query.plan();
         return new ShardId(Lane.of(plan), Engine.partitionOf(plan, ClusterView.PARTITIONS));
     }

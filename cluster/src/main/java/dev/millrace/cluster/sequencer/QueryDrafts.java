@@ -168,7 +168,7 @@ final class QueryDrafts {
         RegisteredQuery registration =
                 register(create, stream, new ShardId(create.lane(), create.partition()), completeFrom);
         // A query on measured time could never move back: no understudy can see the rows that were stamped ahead.
-        if (!create.onMeasuredTime() && registry.heavy().suspects(registration)) {
+        if (!create.onMeasuredTime() && registry.startsHeavy(registration)) {
             Lane lane = create.lane().heavyTwin();
             int partition = (registry.heavy().emptiestShard(lane).partition() + suspects++) % ClusterView.PARTITIONS;
             registration = register(create, stream, new ShardId(lane, partition), completeFrom);

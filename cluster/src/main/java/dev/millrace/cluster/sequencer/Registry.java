@@ -14,6 +14,7 @@ import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.RegisteredQuery;
+import dev.millrace.engine.time.RuleChange;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
@@ -95,16 +96,20 @@ final class Registry {
         enact(new Change.QueryCreated(query.understudy(nextQueryId, to, view.time())), queryText(query.id()), make);
     }
 
-    /** Stops the query by the present tick, unless it is gone or has stopped already. */
+    /** Stops the query by the present tick, unless it is gone or has stopped as early already. */
     void stop(QueryStop stop, Consumer<Change> make) {
         QueryInfo query = view.catalog().query(stop.queryId());
-        if (query == null || view.catalog().hasExpired(query) || isStopped(query.id()) || stop.at() > query.endsAt()) {
+        Change.QueryStopped before = view.catalog().stop(stop.queryId());
+        if (query == null
+                || view.catalog().hasExpired(query)
+                || (before != null && before.stop().at() <= stop.at())
+                || stop.at() > query.endsAt()) {
             return;
         }
         long time = view.time();
         QueryStop due = stop.orEarlier(new QueryStop(query.id(), time + 1, stop.message()));
         make.accept(new Change.QueryStopped(due, query.shard(), time));
-        if (!query.isDropped()) {
+        if (!query.isDropped() && before == null) {
             release(query.id());
         }
         // A move must not bring it back to life in another shard, with windows missing.
@@ -136,6 +141,10 @@ final class Registry {
 
     Watermarks watermarks() {
         return watermarks;
+    }
+
+    boolean startsHeavy(RegisteredQuery query) {
+        return view.rulesChangedAt() == RuleChange.NOT_YET && heavy.suspects(query);
     }
 
     HeavyQueries heavy() {

@@ -1,11 +1,11 @@
 package dev.millrace.cluster.sequencer;
 
+import dev.millrace.cluster.placement.Evidence;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.ShardId;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,8 +16,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The newest report from each node, as the leader has them. */
-public final class Reports {
-    private record Received(NodeReport report, long atMs) {}
+public final class Reports implements Evidence {
+    /** The map is never iterated. */
+    private record Received(NodeReport report, long atMs, Map<ShardId, NodeReport.ShardProgress> shards) {}
 
     private final Clock clock;
     private final Map<String, Received> byAddress = new HashMap<>();
@@ -33,10 +34,13 @@ public final class Reports {
     }
 
     void add(NodeReport report) {
-        byAddress.put(report.address(), new Received(report, clock.steadyMs()));
+        Map<ShardId, NodeReport.ShardProgress> shards = new HashMap<>();
+        report.health().shards().forEach(progress -> shards.put(progress.shard(), progress));
+        byAddress.put(report.address(), new Received(report, clock.steadyMs(), shards));
     }
 
-    long silenceMs(String address) {
+    @Override
+    public long silenceMs(String address) {
         Received received = byAddress.get(address);
         return clock.steadyMs() - Math.max(listeningSinceMs, received == null ? Long.MIN_VALUE : received.atMs());
     }
@@ -50,13 +54,26 @@ public final class Reports {
         return received.report().startId() == member.startId() ? received.report() : null;
     }
 
+    @Override
+    public NodeReport.@Nullable ShardProgress progressOf(Member member, ShardId shard) {
+        return of(member) == null
+                ? null
+                : Objects.requireNonNull(byAddress.get(member.address()))
+                        .shards()
+                        .get(shard);
+    }
+
+    @Override
+    public int coresOf(Member member) {
+        NodeReport report = of(member);
+        return report == null ? 0 : report.cores();
+    }
+
     /** What the shard's replicas last said of it. Some may have said nothing. */
     public List<NodeReport.ShardProgress> of(ShardId shard, List<Member> replicas) {
         return replicas.stream()
-                .map(this::of)
+                .map(member -> progressOf(member, shard))
                 .filter(Objects::nonNull)
-                .flatMap(report -> report.health().shards().stream())
-                .filter(progress -> progress.shard().equals(shard))
                 .toList();
     }
 
@@ -69,10 +86,7 @@ public final class Reports {
 
     /** What the replica that is up and furthest on last said. */
     public Optional<NodeReport.ShardProgress> furthest(ShardId shard, ClusterView view) {
-        List<Member> up = view.replicaMembers(shard.partition()).stream()
-                .filter(Member::up)
-                .toList();
-        return of(shard, up).stream().min(Comparator.comparingLong(NodeReport.ShardProgress::lagMs));
+        return standings(shard, view).stream().findFirst();
     }
 
     /** By partition, how far past an epoch's end its best replica has lately been. */

@@ -3,6 +3,7 @@ package dev.millrace.cluster.sequencer;
 import dev.millrace.cluster.access.AuditLog;
 import dev.millrace.cluster.consensus.Consensus;
 import dev.millrace.cluster.consensus.ReplicatedState;
+import dev.millrace.cluster.placement.PlacementController;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.Envelope;
@@ -43,7 +44,7 @@ public final class Sequencer implements Root {
     private final TickPace pace;
     private final Staffing staffing;
     private final Supervisor supervisor;
-    private final Triage triage;
+    private final PlacementController placement;
     private final CallUps callUps;
     private final Stalls stalls;
     private final AgreedClock agreedClock;
@@ -67,7 +68,7 @@ public final class Sequencer implements Root {
         pace = new TickPace(environment.clock(), state.view(), reports);
         staffing = new Staffing(state.view(), reports);
         supervisor = new Supervisor(state.view(), reports);
-        triage = new Triage(state.view(), state.heavyQueries(), reports, shardBudget);
+        placement = new PlacementController(state.view(), reports, staffing::isShunned, shardBudget);
         stalls = new Stalls(state.view(), reports);
         callUps = new CallUps(state.view(), reports, messenger);
         agreedClock = new AgreedClock(environment.clock(), environment.address());
@@ -110,7 +111,8 @@ public final class Sequencer implements Root {
 
     /** Whether no shard or vote is about to move. The view hears late of a change of voters, so Raft is asked too. */
     public boolean isSettled() {
-        return staffing.isSettled()
+        return placement.isSettled()
+                && staffing.isSettled()
                 && callUps.isSettled()
                 && consensus != null
                 && consensus.voters().equals(state.view().voters());
@@ -215,14 +217,13 @@ public final class Sequencer implements Root {
             reviewAtMs = proposedAtMs + REVIEW_GAP_MS;
             lastReviewTime = time;
             supervisor.review(raft.voters(), decisions::add);
-            triage.review(decisions::add);
+
             pace.review();
             callUps.review(decisions::add);
             staffing.review(decisions::add);
-            // The cut may rest on the very replica that would be removed, so the two are never decided together.
-            if (decisions.stream().noneMatch(Decision.ShardsSaved.class::isInstance)) {
-                staffing.nextSteps().forEach(step -> decisions.add(new Decision.Make(step)));
-            }
+            placement.review(
+                    new PlacementOrders(decisions),
+                    decisions.stream().noneMatch(Decision.ShardsSaved.class::isInstance));
             raft.steerVoters(staffing.wantedVoters(raft.voters()));
         }
         Proposal proposal = new Proposal(time, List.copyOf(waiting.values()), decisions);

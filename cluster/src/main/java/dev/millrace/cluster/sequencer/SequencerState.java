@@ -3,11 +3,13 @@ package dev.millrace.cluster.sequencer;
 import dev.millrace.cluster.access.AuditEntry;
 import dev.millrace.cluster.access.AuditLog;
 import dev.millrace.cluster.access.Caller;
+import dev.millrace.cluster.placement.SplitRule;
 import dev.millrace.cluster.ticks.Envelope;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.ShardMap;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.TickBatch;
@@ -70,10 +72,6 @@ final class SequencerState {
 
     ClusterView view() {
         return view;
-    }
-
-    HeavyQueries heavyQueries() {
-        return registry.heavy();
     }
 
     AuditLog audit() {
@@ -189,6 +187,10 @@ final class SequencerState {
                 make(new Change.LossAccepted(view.tickIndex()));
                 return new Outcome.Done();
             });
+        } else if (submission instanceof Submission.Outgrown outgrown) {
+            split(outgrown);
+        } else if (submission instanceof Submission.RaiseFloor raise) {
+            raiseFloor(raise);
         } else if (submission instanceof Submission.DurableBatch batch) {
             return Objects.requireNonNullElse(
                     judge.outdated(batch),
@@ -197,6 +199,17 @@ final class SequencerState {
                             "the records took too long to reach the leader; nothing was applied"));
         }
         return new Outcome.Done();
+    }
+
+    private void split(Submission.Outgrown request) {
+        SplitRule.apply(request, view, this::make, stop -> registry.stop(stop, this::make));
+    }
+
+    private void raiseFloor(Submission.RaiseFloor raise) {
+        ShardMap map = view.shardMap();
+        if (raise.time() > map.floorOf(raise.shard()) && map.mayRaiseFloor(raise.shard(), raise.time())) {
+            make(new Change.FloorRaised(raise.shard(), raise.time()));
+        }
     }
 
     private Outcome audited(Caller caller, Supplier<Outcome> request) {
@@ -241,11 +254,16 @@ final class SequencerState {
         } else if (decision instanceof Decision.CallUp callUp) {
             membership.callUp(callUp.memberId());
         } else if (decision instanceof Decision.ShardsSaved saved) {
-            if (saved.time() > view.cut().time()) {
+            // A fork that is newer than the decision still needs the log from its parent's checkpoints on.
+            if (saved.time() > view.cut().time() && !view.shardMap().hasNewborn()) {
                 make(keeper.cutAt(saved.time(), view));
             }
         } else if (decision instanceof Decision.MoveQuery move) {
             registry.beginMove(move.queryId(), registry.heavy()::destinationOf, this::make);
+        } else if (decision instanceof Decision.Split split) {
+            split(split.request());
+        } else if (decision instanceof Decision.Rejoin rejoin) {
+            registry.beginMove(rejoin.queryId(), HeavyQueries::foundingShardOf, this::make);
         } else if (decision instanceof Decision.StopQuery stop) {
             registry.stop(stop.stop(), this::make);
         } else if (decision instanceof Decision.SplitOff split) {

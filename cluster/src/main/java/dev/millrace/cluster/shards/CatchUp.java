@@ -19,7 +19,10 @@ final class CatchUp {
     /** Takes in how the replicas stand now, and gives the verdict. */
     boolean review(ClusterView view, List<NodeReport.ShardProgress> shards) {
         followCut(view);
-        caughtUp = shards.stream().allMatch(shard -> shard.isCaughtUp(requiredCutTime) && (caughtUp || isLevel(shard)));
+        // A fork may be born or brought here at any moment, which says nothing about the node.
+        caughtUp = shards.stream()
+                .filter(shard -> !shard.shard().isForked() || (!caughtUp && shard.savedThrough() > 0))
+                .allMatch(shard -> shard.isCaughtUp(requiredCutTime) && (caughtUp || isLevel(shard)));
         return caughtUp;
     }
 
@@ -33,6 +36,6 @@ final class CatchUp {
     }
 
     private static boolean isLevel(NodeReport.ShardProgress shard) {
-        return shard.lagMs() < LEVEL_LAG_MS || shard.shard().lane().isHeavy();
+        return shard.lagMs() < LEVEL_LAG_MS || shard.shard().isForked();
     }
 }

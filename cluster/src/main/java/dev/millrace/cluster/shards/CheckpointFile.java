@@ -5,13 +5,16 @@ import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.storage.SealedFile;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.records.wire.Bytes;
-import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One shard's newest checkpoint on this disk. */
 final class CheckpointFile {
     private static final String FOLDER = "checkpoints";
+    private static final Pattern SHARD_NAME = Pattern.compile("[a-z_]+-\\d+");
     private static final int FORMAT_VERSION = 1;
 
     private final SealedFile file;
@@ -22,16 +25,12 @@ final class CheckpointFile {
         file = new SealedFile(disk, FOLDER + "/" + shard, FORMAT_VERSION);
     }
 
-    /** Clears away the checkpoints of shards that moved while this node was down. */
-    static void deletePresent(Disk disk, WorkQueue io, List<ShardId> shards) {
-        io.post(() -> {
-            List<String> present = disk.list(FOLDER);
-            for (ShardId shard : shards) {
-                if (present.contains(shard.toString())) {
-                    new CheckpointFile(disk, io, shard).file.delete();
-                }
-            }
-        });
+    /** Clears away the checkpoints of shards that moved or were retired while this node was down. */
+    static void deleteOthers(Disk disk, WorkQueue io, Set<ShardId> kept) {
+        Set<String> names = kept.stream().map(ShardId::toString).collect(Collectors.toSet());
+        io.post(() -> disk.list(FOLDER).stream()
+                .filter(name -> SHARD_NAME.matcher(name).matches() && !names.contains(name))
+                .forEach(name -> new SealedFile(disk, FOLDER + "/" + name, FORMAT_VERSION).delete()));
     }
 
     /** Gives the encoded checkpoint, or null if there is none or it is corrupt. */

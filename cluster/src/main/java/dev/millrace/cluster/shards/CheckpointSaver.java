@@ -2,6 +2,14 @@ package dev.millrace.cluster.shards;
 
 import dev.millrace.cluster.delivery.ShardResults;
 import dev.millrace.cluster.runtime.Loop;
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.runtime.MemoryUse;
+import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Outcome;
+import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.ShardMap;
+import dev.millrace.cluster.view.Submission;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,18 +17,30 @@ import org.jspecify.annotations.Nullable;
 /** Puts a replica's checkpoints on disk, one at a time. Of those that come meanwhile, only the newest is kept. */
 final class CheckpointSaver {
     private static final long LONGEST_WAIT_MS = 1000;
+    private static final long RETRY_MS = 100;
 
+    private final ShardId shard;
+    private final Ticks ticks;
     private final Loop loop;
+    private final MemoryAccount.Share.Holding memory;
+    private final Runnable onRefused;
     private final ShardResults results;
     private final CheckpointFile file;
     private final List<Runnable> awaitingCheckpoint = new ArrayList<>();
     private @Nullable Checkpoint unsaved;
-    private boolean saving;
+    private @Nullable Checkpoint saving;
+    private boolean askingForLoaded;
     private boolean closed;
     private long checkpointedThrough;
 
-    CheckpointSaver(Loop loop, ShardResults results, CheckpointFile file) {
-        this.loop = loop;
+    /** {@code onRefused} hears that a checkpoint was dropped, because the shard has just been split and its children need the last one. */
+    CheckpointSaver(
+            ShardId shard, ShardContext context, ShardResults results, CheckpointFile file, Runnable onRefused) {
+        this.shard = shard;
+        this.onRefused = onRefused;
+        ticks = context.ticks();
+        loop = context.environment().loop();
+        memory = context.share(MemoryUse.RESULTS).newHolding();
         this.results = results;
         this.file = file;
     }
@@ -28,6 +48,22 @@ final class CheckpointSaver {
     /** Hears what the disk had at the start. */
     void onLoaded(@Nullable Checkpoint onDisk) {
         checkpointedThrough = onDisk == null ? 0 : onDisk.time();
+    }
+
+    /** Release 0.1.0 had no floors, and a shard cannot split until the log knows of a checkpoint that the cut has not passed. */
+    void onTick() {
+        ClusterView view = ticks.view();
+        if (!askingForLoaded
+                && checkpointedThrough > view.shardMap().floorOf(shard)
+                && checkpointedThrough >= view.cut().time()
+                && view.shardMap().mayRaiseFloor(shard, checkpointedThrough)) {
+            askingForLoaded = true;
+            ticks.submit(new Submission.RaiseFloor(shard, checkpointedThrough), outcome -> askingForLoaded = false);
+        }
+    }
+
+    boolean isBusy() {
+        return saving != null;
     }
 
     boolean hasNone() {
@@ -42,6 +78,7 @@ final class CheckpointSaver {
     void save(Checkpoint checkpoint) {
         unsaved = checkpoint;
         saveIfWaiting();
+        charge();
     }
 
     /** Runs the action once another checkpoint is on disk, or after a short wait if none is. */
@@ -56,30 +93,57 @@ final class CheckpointSaver {
 
     void close() {
         closed = true;
+        saving = unsaved = null;
+        charge();
     }
 
     /** The results come first: a restart goes on from the checkpoint, and could not make earlier ones again. */
     private void saveIfWaiting() {
         Checkpoint checkpoint = unsaved;
-        if (saving || checkpoint == null) {
+        if (saving != null || checkpoint == null) {
             return;
         }
-        saving = true;
+        saving = checkpoint;
         unsaved = null;
-        results.save(() -> {
-            if (!closed) {
-                file.write(checkpoint, () -> onSaved(checkpoint));
-            }
-        });
+        results.save(() -> writeBelowFloor(checkpoint));
+    }
+
+    private void writeBelowFloor(Checkpoint checkpoint) {
+        ShardMap map = ticks.view().shardMap();
+        if (closed) {
+            return;
+        }
+        if (checkpoint.time() <= map.floorOf(shard)) {
+            file.write(checkpoint, () -> onSaved(checkpoint));
+        } else if (map.mayRaiseFloor(shard, checkpoint.time())) {
+            ticks.submit(new Submission.RaiseFloor(shard, checkpoint.time()), outcome -> {
+                if (outcome instanceof Outcome.Done) {
+                    writeBelowFloor(checkpoint);
+                } else {
+                    loop.schedule(RETRY_MS, () -> writeBelowFloor(checkpoint));
+                }
+            });
+        } else {
+            onRefused.run();
+            saveNext();
+        }
     }
 
     private void onSaved(Checkpoint checkpoint) {
-        saving = false;
         checkpointedThrough = checkpoint.time();
         awaitingCheckpoint.forEach(Runnable::run);
         awaitingCheckpoint.clear();
-        if (!closed) {
-            saveIfWaiting();
-        }
+        saveNext();
+    }
+
+    private void saveNext() {
+        saving = null;
+        saveIfWaiting();
+        charge();
+    }
+
+    private void charge() {
+        memory.resize((saving == null ? 0L : saving.state().length())
+                + (unsaved == null ? 0 : unsaved.state().length()));
     }
 }

@@ -30,16 +30,15 @@ final class CheckpointSchedule {
         gapMs = GAP_MS * (1 + bytes / BYTES_PER_GAP);
     }
 
-    /** Whether a shard that advances to this time must take a checkpoint there. If so, it counts as taken. */
-    boolean takeIfDue(long time, long cutTime) {
+    /** Whether a shard that advances to this time should take a checkpoint there. */
+    boolean isDue(long time, long cutTime) {
         // The others may have saved out of turn. Until this replica follows, its disk could not carry the shard on.
-        boolean isCutPast = lastScheduledTime < cutTime && cutTime <= time;
-        if (time < dueAt && !isCutPast) {
-            return false;
-        }
-        // Only once in a gap, since replicas that answered each other's would never stop.
+        return time >= dueAt || (lastScheduledTime < cutTime && cutTime <= time);
+    }
+
+    void onTaken(long time) {
+        // Out of turn only once in a gap, since replicas that answered each other's would never stop.
         lastScheduledTime = time >= dueAt ? time : Long.MAX_VALUE;
         dueAt = time - Math.floorMod(time - phaseMs, GAP_MS) + gapMs;
-        return true;
     }
 }

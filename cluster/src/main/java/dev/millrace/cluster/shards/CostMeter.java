@@ -1,60 +1,110 @@
 package dev.millrace.cluster.shards;
 
+import dev.millrace.cluster.placement.ShardBudget;
+import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.ticks.NodeReport;
+import dev.millrace.cluster.view.Fork;
+import dev.millrace.cluster.view.ShardId;
+import dev.millrace.engine.FoldCost;
+import dev.millrace.engine.WindowShard;
+import dev.millrace.records.wire.Bytes;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 
-/**
- * What a shard's large queries cost in a second of the log. The work is counted and not timed, so a slow node or a cold
- * JIT makes no query look heavy, and one second is evidence enough.
- */
+/** What a shard's folds cost, as of the last second of the log that it has worked through. */
 final class CostMeter {
     private static final long SPAN_MS = 1000;
 
-    /** A query that costs less than this part of the budget is never worth a move. */
-    private static final int LARGE_QUERIES_IN_BUDGET = 16;
+    /** While the node is short of room, states are measured this often, even if the shard stands still. */
+    private static final long WHEN_FULL_MS = 300;
 
-    private static final int COUNTED_STEPS_IN_BUDGET = 1024;
+    private static final int MOST_FOLDS = 64;
+    private static final int MOST_SLICES = 64;
 
-    private final long shardBudget;
-    private Map<Long, Long> previous = Map.of();
-    private Map<Long, Long> current = new TreeMap<>();
-    private long currentSpan;
+    private record Reading(List<FoldCost> folds, List<Bytes> keyBounds) {}
 
-    CostMeter(long shardBudget) {
-        this.shardBudget = shardBudget;
+    private final ShardId shard;
+    private final ShardContext context;
+    private final Windows windows;
+    private final Runnable onOverBudget;
+    private Reading latest = new Reading(List.of(), List.of());
+    private long countedFrom;
+    private long calmFrom;
+    private long measuredAt;
+    private boolean measuring;
+
+    /** {@code onOverBudget} runs when the shard comes to be so, and not again while it stays so. */
+    CostMeter(ShardId shard, ShardContext context, Windows windows, long startTime, Runnable onOverBudget) {
+        this.shard = shard;
+        this.context = context;
+        this.windows = windows;
+        this.onOverBudget = onOverBudget;
+        Fork fork = context.view().shardMap().fork(shard);
+        countedFrom = startTime;
+        calmFrom = Math.max(startTime, fork == null ? 0 : fork.splitAt());
     }
 
-    long leastCountedStep() {
-        return shardBudget / COUNTED_STEPS_IN_BUDGET;
+    NodeReport.Usage usage(long through) {
+        long calmMs = Math.max(0, countedFrom - calmFrom);
+        return new NodeReport.Usage(
+                through,
+                windows.retainedBytes(),
+                context.budget().roomBytes(),
+                calmMs,
+                latest.folds(),
+                latest.keyBounds());
     }
 
-    /** Takes the work, by query id, of advancing from one time to another. */
-    void add(long from, long to, Map<Long, Long> work) {
-        long span = Math.floorDiv(to - 1, SPAN_MS);
-        if (span != currentSpan) {
-            currentSpan = span;
-            previous = current;
-            current = new TreeMap<>();
+    /** Measures if that is due. Every step so far has been handed to the windows. */
+    void review(long advancedTo) {
+        boolean spanEnded = Math.floorDiv(advancedTo, SPAN_MS) > Math.floorDiv(countedFrom, SPAN_MS);
+        long now = context.view().time();
+        if (measuring || (!spanEnded && now - measuredAt < WHEN_FULL_MS)) {
+            return;
         }
-        long spans = Math.max(1, (to - from) / SPAN_MS);
-        work.forEach((queryId, units) -> current.merge(queryId, units / spans, Long::sum));
+        ShardBudget budget = context.budget();
+        boolean isFull = budget.isFullWith(context.share(MemoryUse.WINDOWS).usedBytes());
+        long spans = Math.max(1, (advancedTo - countedFrom) / SPAN_MS);
+        measuredAt = now;
+        countedFrom = spanEnded ? advancedTo : countedFrom;
+        if (isFull || (spanEnded && (windows.takeWasBusy() || !latest.folds().isEmpty()))) {
+            measuring = true;
+            windows.inspect(
+                    engine -> measure(engine, budget, spans, isFull, spanEnded),
+                    reading -> take(reading, budget, advancedTo));
+        }
     }
 
-    /** Each cost is that of the last whole second, or of this one as soon as that is more. */
-    List<NodeReport.QueryCount> costliest() {
-        if (previous.isEmpty() && current.isEmpty()) {
-            return List.of();
-        }
-        Map<Long, Long> costs = new TreeMap<>(previous);
-        current.forEach((queryId, units) -> costs.merge(queryId, units, Math::max));
-        return costs.entrySet().stream()
-                .filter(cost -> cost.getValue() > shardBudget / LARGE_QUERIES_IN_BUDGET)
-                .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
-                .limit(NodeReport.ShardProgress.MOST_COSTS)
-                .map(cost -> new NodeReport.QueryCount(cost.getKey(), cost.getValue()))
+    /** On the windows' queue. */
+    private Reading measure(WindowShard engine, ShardBudget budget, long spans, boolean isFull, boolean restarts) {
+        List<FoldCost> folds = engine.costs().stream()
+                .map(fold -> spans == 1
+                        ? fold
+                        : new FoldCost(
+                                fold.queryIds(), fold.stateBytes(), fold.work() / spans, fold.outputBytes() / spans))
+                .filter(fold -> isFull || shard.isForked() || budget.isLarge(fold))
+                .sorted(Comparator.comparingLong(fold -> -budget.weigh(fold)))
+                .limit(MOST_FOLDS)
                 .toList();
+        if (restarts) {
+            engine.restartCosts();
+        }
+        boolean hasLoneCulprit = budget.isExceededBy(folds)
+                && folds.stream().filter(budget::isLarge).count() == 1;
+        return new Reading(
+                folds, hasLoneCulprit ? engine.splitKeys(folds.get(0).queryIds()[0], MOST_SLICES) : List.of());
+    }
+
+    private void take(Reading reading, ShardBudget budget, long asOf) {
+        boolean wasOver = budget.isExceededBy(latest.folds());
+        measuring = false;
+        latest = reading;
+        windows.tallyWork(reading.folds());
+        if (reading.folds().stream().anyMatch(budget::isLarge)) {
+            calmFrom = Math.max(calmFrom, asOf);
+        }
+        if (!wasOver && budget.isExceededBy(reading.folds())) {
+            onOverBudget.run();
+        }
     }
 }

@@ -1,53 +1,145 @@
 package dev.millrace.cluster.shards;
 
+import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.coverage.Epoch;
 import dev.millrace.cluster.coverage.LanePartial;
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.runtime.MemoryUse;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.ShardId;
+import dev.millrace.records.wire.Bytes;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
-/** The epochs that a replica has yet to close. Partials are taken here even before it has state to merge them into. */
+/**
+ * The epochs that a replica has yet to close. Partials are taken here even before it has state to merge them into. One that finds no
+ * room is dropped, and its batches are rerun when their turn comes.
+ */
 final class Inbox {
     /** A replica this far behind will take another's checkpoint, or rerun from the log. */
     private static final int MOST_EPOCHS = 1000;
 
-    /** Partials for the first few epochs are always taken, or a full inbox could never empty. */
-    private static final int ALWAYS_OPEN_EPOCHS = 2;
+    /** A replica that is behind fills up with live partials that it cannot use yet. Epochs this near its first have room beyond those. */
+    private static final long NEAR_MS = 2000;
 
-    private final int partition;
-    private final long budgetBytes;
+    /** What a row may add to one query's partial, to judge how much a fork may ask for at once. */
+    private static final long BYTES_PER_ROW = 64;
+
+    private static final int MOST_EPOCHS_IN_TURN = 64;
+
+    /** A turn that brings nothing for this long goes to another fork. */
+    private static final long LONGEST_IDLE_TURN_MS = 3000;
+
+    private final ShardId shard;
+    private final ClusterView view;
+    private final MemoryAccount memory;
+    private final MemoryAccount.Share share;
+    private final MemoryAccount.Share.Holding holding;
+    private final Allowance.Claim turn;
     private final TreeMap<Long, Epoch> epochsByEnd = new TreeMap<>();
+
+    /** What each epoch held when it was last counted. Settling one only frees bytes. */
+    private final Long2LongMap charged = new Long2LongOpenHashMap();
+
+    /** From folders that know of a split or a stop that this node has yet to hear of. */
+    private final List<LanePartial> early = new ArrayList<>();
+
     private long closedThrough;
+    private long wantedAfter;
+    private long wantedUntil = Long.MAX_VALUE;
+    private int queryCount = 1;
+    private long turnThrough;
+    private long turnUsedAt;
 
-    /** At least what the epochs hold. Adding up a thousand of them for each question would keep a replica behind. */
-    private long bytesAtMost;
-
-    Inbox(int partition, long budgetBytes) {
-        this.partition = partition;
-        this.budgetBytes = budgetBytes;
+    Inbox(ShardId shard, ClusterView view, MemoryAccount memory, Allowance pulls) {
+        this.shard = shard;
+        this.view = view;
+        this.memory = memory;
+        share = memory.share(MemoryUse.INBOXES);
+        holding = share.newHolding();
+        turn = pulls.newClaim();
     }
 
-    /** A partial that finds no room is dropped. Its batches are rerun when their turn comes. */
     void offer(LanePartial partial) {
         long end = partial.epochEnd();
-        if (end > closedThrough && takes(end)) {
-            Epoch epoch = epoch(end);
-            long before = epoch.heldBytes();
-            epoch.offer(partial, partition);
-            bytesAtMost += epoch.heldBytes() - before;
+        int bytes = partial.pieceOf(shard.partition()).length();
+        if (!wants(end) || !hasRoom(end, bytes)) {
+            return;
+        }
+        if (partial.mapChangedAt() > view.time()) {
+            if (early.size() < MOST_EPOCHS && !share.isFull()) {
+                early.add(partial);
+                charge(bytes);
+            }
+            return;
+        }
+        if (end <= turnThrough) {
+            turnUsedAt = view.time();
+        }
+        Epoch epoch = epoch(end);
+        // Spares wait until together they complete the epoch, and a large epoch must never have to exist whole.
+        boolean takeNow = partial.spare() && epoch.heldBytes() + bytes > memory.pieceBytes();
+        epoch.offer(takeNow ? partial.asFirstRun() : partial, shard.partition());
+        recount(end, epoch);
+    }
+
+    void onTick() {
+        if (!early.isEmpty()) {
+            List<LanePartial> waiting = List.copyOf(early);
+            early.clear();
+            waiting.forEach(
+                    partial -> charge(-partial.pieceOf(shard.partition()).length()));
+            waiting.forEach(this::offer);
+        }
+        if (turn.isHeld()
+                && view.time() - turnUsedAt > LONGEST_IDLE_TURN_MS
+                && closedThrough < turnThrough
+                && !isBulky()) {
+            turn.release();
         }
     }
 
-    /** Whether a partial would find room in the epoch with this end. */
+    /** Whether to ask for what the epoch with this end lacks. For a fork, that takes a turn, which this tries to get. */
     boolean takes(long end) {
-        return hasRoomBefore(end)
-                || epochsByEnd.headMap(end).keySet().stream()
-                                .limit(ALWAYS_OPEN_EPOCHS)
-                                .count()
-                        < ALWAYS_OPEN_EPOCHS;
+        return hasRoom(end, 0) && (!shard.isForked() || ((turn.isHeld() || beginTurn(end)) && end <= turnThrough));
     }
 
-    Epoch epoch(long end) {
-        return epochsByEnd.computeIfAbsent(end, unused -> new Epoch());
+    /** The turn lasts until the results are out, since all that it brought is in memory until then. */
+    void onResultsThrough(long time) {
+        if (time >= turnThrough) {
+            turn.release();
+        }
+    }
+
+    /** Whether the first epoch holds so much that it should be merged before it is complete. */
+    boolean isBulky() {
+        return !epochsByEnd.isEmpty()
+                && epochsByEnd.firstEntry().getValue().heldBytes() > memory.pieceBytes()
+                && (!shard.isForked() || turn.isHeld());
+    }
+
+    /** Only epochs with an instant from the first time and before the second can matter to so many queries. */
+    void narrow(long from, long until, int queries) {
+        wantedAfter = from;
+        wantedUntil = until;
+        queryCount = Math.max(1, queries);
+        forget(epochsByEnd.headMap(from, true));
+        if (until != Long.MAX_VALUE) {
+            forget(epochsByEnd.tailMap(shard.lane().epochEnd(until - 1), false));
+        }
+    }
+
+    void expect(BatchRef batch) {
+        long end = shard.lane().epochEnd(batch.acceptedAt());
+        if (wants(end)) {
+            epoch(end).expect(batch);
+        }
     }
 
     /** By end, oldest first. */
@@ -55,36 +147,96 @@ final class Inbox {
         return epochsByEnd;
     }
 
+    /** See {@link Epoch#drainAccepted}. The bytes are no longer charged here. */
+    void drain(long end, long nextTickIndex, Consumer<Bytes> merge) {
+        Epoch epoch = epoch(end);
+        epoch.drainAccepted(nextTickIndex, merge);
+        recount(end, epoch);
+    }
+
     void closeThrough(long time) {
         closedThrough = time;
-        epochsByEnd.headMap(time, true).clear();
+        forget(epochsByEnd.headMap(time, true));
     }
 
     /** For a new run of the shard: the partials that the old one has not touched, and nothing of its ticks. */
-    Inbox reopenedAfter(long time) {
-        Inbox reopened = new Inbox(partition, budgetBytes);
-        epochsByEnd.tailMap(time, false).forEach((end, epoch) -> reopened.epochsByEnd.put(end, epoch.reopened()));
-        reopened.bytesAtMost = bytesAtMost;
-        return reopened;
+    void reopen() {
+        epochsByEnd.replaceAll((end, epoch) -> epoch.reopened());
+        closedThrough = 0;
+        turn.release();
+    }
+
+    void discard() {
+        closedThrough = Long.MAX_VALUE;
+        epochsByEnd.clear();
+        early.clear();
+        charged.clear();
+        holding.resize(0);
+        turn.release();
+    }
+
+    private boolean wants(long end) {
+        return end > Math.max(closedThrough, wantedAfter) && shard.lane().epochStart(end - 1) < wantedUntil;
+    }
+
+    private Epoch epoch(long end) {
+        return epochsByEnd.computeIfAbsent(end, unused -> new Epoch());
     }
 
     /**
-     * A replica that is behind fills up with live partials that it cannot use yet. Earlier epochs have a second budget,
-     * or their reruns would be dropped and it would never gain on the present.
+     * The first epoch must find room, or a full share could never empty. It is merged as it comes once it is bulky, so it stays small.
+     * Later ones leave a quarter of the share to first ones, and forks leave another to the founding shards.
      */
-    private boolean hasRoomBefore(long end) {
-        if (epochsByEnd.size() >= MOST_EPOCHS && !epochsByEnd.containsKey(end)) {
+    private boolean hasRoom(long end, int bytes) {
+        Epoch epoch = epochsByEnd.get(end);
+        long heldBytes = epoch == null ? 0 : epoch.heldBytes();
+        Long previous = epochsByEnd.lowerKey(end);
+        long limit = share.limitBytes();
+        if (previous == null) {
+            boolean hasRight = !shard.isForked() || turn.isHeld() || share.usedBytes() < limit || bytes == 0;
+            return hasRight && heldBytes < memory.indivisiblePieceBytes();
+        }
+        if (epoch == null && epochsByEnd.size() >= MOST_EPOCHS) {
             return false;
         }
-        if (bytesAtMost < budgetBytes) {
-            return true;
-        }
-        long earlierBytes = bytesIn(epochsByEnd.headMap(end, true));
-        bytesAtMost = earlierBytes + bytesIn(epochsByEnd.tailMap(end, false));
-        return earlierBytes < budgetBytes && bytesAtMost < 2 * budgetBytes;
+        long first = epochsByEnd.firstKey();
+        int quarters = (end - first < NEAR_MS ? 3 : 2) - (shard.isForked() ? 1 : 0);
+        return share.usedBytes() + bytes <= limit * quarters / 4
+                || (previous == first
+                        && heldBytes + bytes <= memory.pieceBytes()
+                        && (!shard.isForked() || !share.isFull()));
     }
 
-    private static long bytesIn(NavigableMap<Long, Epoch> epochs) {
-        return epochs.values().stream().mapToLong(Epoch::heldBytes).sum();
+    private boolean beginTurn(long firstEnd) {
+        if (!turn.tryHold(1)) {
+            return false;
+        }
+        long bytes = 0;
+        int epochs = 0;
+        for (Map.Entry<Long, Epoch> epoch : epochsByEnd.tailMap(firstEnd, true).entrySet()) {
+            bytes += BatchRef.rowsIn(epoch.getValue().expected()) * BYTES_PER_ROW * queryCount;
+            if (epochs > 0 && (bytes > memory.pieceBytes() || epochs == MOST_EPOCHS_IN_TURN)) {
+                break;
+            }
+            epochs++;
+            turnThrough = epoch.getKey();
+        }
+        turnUsedAt = view.time();
+        return turn.tryHold(Math.min(bytes, memory.pieceBytes()));
+    }
+
+    private void forget(NavigableMap<Long, Epoch> gone) {
+        if (!gone.isEmpty()) {
+            gone.keySet().forEach(end -> charge(-charged.remove(end.longValue())));
+            gone.clear();
+        }
+    }
+
+    private void recount(long end, Epoch epoch) {
+        charge(epoch.heldBytes() - charged.put(end, epoch.heldBytes()));
+    }
+
+    private void charge(long bytes) {
+        holding.resize(holding.bytes() + bytes);
     }
 }

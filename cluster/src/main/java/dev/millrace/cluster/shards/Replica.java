@@ -3,11 +3,14 @@ package dev.millrace.cluster.shards;
 import dev.millrace.cluster.coverage.LanePartial;
 import dev.millrace.cluster.coverage.RerunRequests;
 import dev.millrace.cluster.delivery.ShardResults;
+import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Transfers;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Fork;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.ShardId;
+import dev.millrace.engine.BlockBuilder;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.ResultBlock;
 import dev.millrace.records.wire.Bytes;
@@ -16,6 +19,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +34,11 @@ final class Replica {
     /** Less than this is quicker to rerun than to fetch another replica's state for. */
     private static final long WORTH_A_JUMP_MS = 2000;
 
-    /** A jump means copying the results too. A heavy shard's are large, and copying has no low priority. */
-    private static final long WORTH_A_HEAVY_JUMP_MS = 20_000;
+    /** A jump means copying the results too. A fork's are large, and copying has no low priority. */
+    private static final long WORTH_A_FORKS_JUMP_MS = 20_000;
+
+    /** Nobody waits for a shard that every query has left, so it only has to keep the cut moving. */
+    private static final long EMPTIED_STEP_MS = 1000;
 
     private static final long FAR_BEHIND_MS = 3000;
     private static final long SEARCH_GAP_MS = 400;
@@ -42,11 +49,20 @@ final class Replica {
     private final ShardResults results;
     private final CheckpointFile file;
     private final CheckpointSaver saver;
-    private Inbox inbox;
+    private final Inbox inbox;
+    private final @Nullable Fork fork;
+
+    /** Held by a fork from when it looks for a checkpoint or begins one, until that is restored or saved. */
+    private final Allowance.Claim copying;
+
     private @Nullable ShardRun run;
     private @Nullable Checkpoint own;
     private @Nullable String problem;
-    private boolean searching = true;
+    private boolean loaded;
+    private boolean searching;
+    private int copiesUnderWay;
+    private int runs;
+    private long relaxedThrough;
     private boolean closed;
     private long searchAtMs = Long.MIN_VALUE;
     private long resultsThrough;
@@ -57,14 +73,11 @@ final class Replica {
         this.results = results;
         this.file = file;
         view = context.ticks().view();
-        saver = new CheckpointSaver(context.environment().loop(), results, file);
-        inbox = new Inbox(shard.partition(), context.inboxBytes());
-        file.read(encoded -> {
-            own = encoded == null ? null : Checkpoint.CODEC.decode(encoded);
-            saver.onLoaded(own);
-            searching = false;
-            onTick();
-        });
+        fork = view.shardMap().fork(shard);
+        copying = context.copies().newClaim();
+        saver = new CheckpointSaver(
+                shard, context, results, file, () -> Optional.ofNullable(run).ifPresent(ShardRun::checkpointSoon));
+        inbox = new Inbox(shard, view, context.environment().memory(), context.pulls());
     }
 
     void offer(LanePartial partial) {
@@ -75,13 +88,24 @@ final class Replica {
     }
 
     void onTick() {
-        if (run != null) {
+        inbox.onTick();
+        saver.onTick();
+        if (run != null && (!run.isEmptied() || view.time() - run.advancedTo() >= EMPTIED_STEP_MS)) {
             run.run();
         }
         boolean behind = run == null || view.time() - run.advancedTo() > FAR_BEHIND_MS;
-        if (behind && !closed && !searching && context.environment().clock().steadyMs() >= searchAtMs) {
-            search();
+        if (behind
+                && !closed
+                && !searching
+                && context.environment().clock().steadyMs() >= searchAtMs
+                && mayCopy(context.budget().stateBytes())) {
+            if (loaded) {
+                search();
+            } else {
+                load();
+            }
         }
+        releaseIfIdle();
     }
 
     void chase(RerunRequests reruns) {
@@ -110,7 +134,7 @@ final class Replica {
     }
 
     long lagMs() {
-        return Math.max(0, shard.lane().epochStart(view.time()) - resultsThrough);
+        return Math.max(0, shard.lane().epochStart(view.time()) - Math.max(resultsThrough, edge()));
     }
 
     NodeReport.ShardProgress progress() {
@@ -124,7 +148,9 @@ final class Replica {
                 lagMs(),
                 saver.savedThrough(),
                 faults,
-                run == null ? List.of() : run.costs(),
+                run == null
+                        ? NodeReport.Usage.none(context.budget().roomBytes())
+                        : run.usage(shard.lane().epochStart(resultsThrough)),
                 run == null ? List.of() : run.unrecordedStops());
     }
 
@@ -160,8 +186,35 @@ final class Replica {
         closed = true;
         saver.close();
         stopRun();
+        inbox.discard();
+        copying.release();
         results.discard();
         file.delete();
+    }
+
+    private long edge() {
+        return fork == null ? 0 : fork.edge();
+    }
+
+    private boolean mayCopy(long bytes) {
+        return !shard.isForked() || copying.isHeld() || copying.tryHold(bytes);
+    }
+
+    private void releaseIfIdle() {
+        if (!searching && copiesUnderWay == 0 && !saver.isBusy()) {
+            copying.release();
+        }
+    }
+
+    private void load() {
+        searching = true;
+        file.read(encoded -> {
+            own = encoded == null ? null : Checkpoint.CODEC.decode(encoded);
+            saver.onLoaded(own);
+            loaded = true;
+            searching = false;
+            onTick();
+        });
     }
 
     /** A lane that has only just opened has no state worth fetching, and a silent replica is slow to ask. */
@@ -176,12 +229,39 @@ final class Replica {
             return;
         }
         searching = true;
+        if (fork != null
+                && run == null
+                && (own == null || own.time() < view.cut().time())
+                && fork.edge() >= view.cut().time()) {
+            searchParent(fork);
+        } else {
+            searchOthers(true);
+        }
+    }
+
+    /** Once the fork is established its parent's checkpoints move on, and then none is found. */
+    private void searchParent(Fork born) {
+        List<Member> replicas = otherReplicas(born.parent());
+        List<String> up =
+                replicas.stream().filter(Member::up).map(Member::address).toList();
+        CheckpointTransfer.ParentRequest request =
+                new CheckpointTransfer.ParentRequest(born.parent(), view.cut().time(), born.edge());
+        context.transfer().searchParent(up, request, outcome -> {
+            if (outcome instanceof Transfers.Search.Found found) {
+                startFrom(Checkpoint.CODEC.decode(found.value()), true);
+            } else if (!closed) {
+                searchOthers(((Transfers.Search.NotFound) outcome).allAnswered() && up.size() == replicas.size());
+            }
+        });
+    }
+
+    private void searchOthers(boolean noneElsewhere) {
         long have = run != null ? run.advancedTo() : own != null ? own.time() : 0;
-        long worthMs = shard.lane().isHeavy() ? WORTH_A_HEAVY_JUMP_MS : WORTH_A_JUMP_MS;
+        long worthMs = shard.isForked() ? WORTH_A_FORKS_JUMP_MS : WORTH_A_JUMP_MS;
         long laterThan = have >= view.cut().time() && have > 0
                 ? have + worthMs
                 : Math.max(have, view.cut().time() - 1);
-        List<Member> others = otherReplicas();
+        List<Member> others = otherReplicas(shard);
         List<String> up =
                 others.stream().filter(Member::up).map(Member::address).toList();
         context.transfer().search(up, new CheckpointTransfer.CheckpointRequest(shard, laterThan), outcome -> {
@@ -195,17 +275,17 @@ final class Replica {
             } else if (run == null) {
                 boolean nobodyHasOne =
                         ((Transfers.Search.NotFound) outcome).allAnswered() && up.size() == others.size();
-                startOnOwn(nobodyHasOne);
+                startOnOwn(noneElsewhere && nobodyHasOne);
             }
         });
     }
 
     /** In the order in which to ask them. */
-    private List<Member> otherReplicas() {
-        List<Member> others = new ArrayList<>(view.replicaMembers(shard.partition()));
+    private List<Member> otherReplicas(ShardId of) {
+        List<Member> others = new ArrayList<>(view.replicaMembers(of.partition()));
         others.removeIf(member ->
                 member.address().equals(context.environment().address()) || member.standing() == Member.Standing.LOST);
-        if (others.size() < ClusterView.COPIES) {
+        if (others.size() < ClusterView.COPIES || !of.equals(shard)) {
             Collections.rotate(others, shard.partition());
         }
         others.sort(Comparator.comparing(member -> view.warming().contains(member.id())));
@@ -213,9 +293,12 @@ final class Replica {
     }
 
     private void startOnOwn(boolean nobodyHasOne) {
+        if (!loaded) {
+            return;
+        }
         Checkpoint start = own != null ? own : Checkpoint.beginning(shard.lane(), view);
         if (start.time() >= view.cut().time()) {
-            whenViewReaches(start, () -> startFrom(start));
+            whenViewReaches(start, () -> startFrom(start, false));
         } else if (nobodyHasOne) {
             report("every copy of the windows of shard " + shard + " is gone", "restore a backup");
         }
@@ -230,13 +313,13 @@ final class Replica {
                 theirs,
                 () -> results.save(() -> {
                     if (closed || !couldCarryOnAlone()) {
-                        startFrom(theirs);
+                        startFrom(theirs, false);
                         return;
                     }
                     results.copyAhead(theirs.time(), copied -> {
                         searching = false;
                         if (copied) {
-                            startFrom(theirs);
+                            startFrom(theirs, false);
                         } else if (run == null) {
                             startOnOwn(false);
                         }
@@ -263,33 +346,42 @@ final class Replica {
     }
 
     /** Past a cut, the catalog may have forgotten a query that was live at the checkpoint. */
-    private void startFrom(Checkpoint start) {
+    private void startFrom(Checkpoint start, boolean isParents) {
         searching = false;
         if (closed || start.time() < view.cut().time() || (run != null && start.time() <= run.advancedTo())) {
             return;
         }
-        if (run != null) {
-            // The old run may have merged some of the inbox's partials, and has already counted its batches.
-            stopRun();
-            inbox = inbox.reopenedAfter(start.time());
-        }
+        stopRun();
         own = null;
-        Windows.Output output = new RunOutput(inbox);
-        if (start.state().length() == 0 && start.time() > 0) {
-            // A heavy lane opens late, and has no earlier results for anyone to wait for.
-            output.results(0, start.time(), ResultBlock.EMPTY, List.of());
+        RunHost host = new RunHost();
+        long opensAt = start.time() <= edge() ? edge() : start.state().length() == 0 ? start.time() : 0;
+        if (opensAt > 0) {
+            // It opens late, and has no earlier results for anyone to wait for.
+            host.results(0, opensAt, ResultBlock.EMPTY, List.of());
         }
-        if (saver.hasNone() && start.state().length() > 0) {
-            // A new replica counts once it has a checkpoint on disk, and its own first may be a second away.
-            saver.save(start);
+        ShardRun started = new ShardRun(shard, start, inbox, context, relaxedThrough, host);
+        run = started;
+        copiesUnderWay = 1;
+        if (isParents) {
+            started.checkpointStart();
+        } else {
+            if (saver.hasNone() && start.state().length() > 0) {
+                // A new replica counts once it has a checkpoint on disk, and its own first may be a second away.
+                saver.save(start);
+            }
+            started.afterSteps(host::onCopyDone);
         }
-        run = new ShardRun(shard, start, inbox, context, output);
-        run.run();
+        started.run();
     }
 
+    /** The run may have merged some of the inbox's partials, and has already counted its batches. */
     private void stopRun() {
         if (run != null) {
             run.stop();
+            run = null;
+            runs++;
+            copiesUnderWay = 0;
+            inbox.reopen();
         }
     }
 
@@ -301,20 +393,25 @@ final class Replica {
         results.reportDataLost(problem);
     }
 
-    /** A run is known by its inbox. What a replaced run still had in its queue is dropped. */
-    private final class RunOutput implements Windows.Output {
-        private final Inbox runsInbox;
+    /** What a replaced run still had in its queue is dropped. */
+    private final class RunHost implements ShardRun.Host {
+        private final int number = runs;
 
-        RunOutput(Inbox runsInbox) {
-            this.runsInbox = runsInbox;
-        }
-
+        /** A run that starts before its edge, or again from its checkpoint, first gives what is not wanted. */
         @Override
         public void results(long from, long to, ResultBlock block, List<QueryStop> stops) {
-            if (isCurrent()) {
-                problem = null;
+            if (!isCurrent()) {
+                return;
+            }
+            problem = null;
+            inbox.onResultsThrough(from == 0 ? 0 : to);
+            if (to > resultsThrough) {
+                ResultBlock fresh = from < resultsThrough
+                        ? new BlockBuilder().addAfter(block, resultsThrough).build()
+                        : block;
+                long after = Math.max(from, resultsThrough);
                 resultsThrough = to;
-                results.append(from, to, block, stops);
+                results.append(after, to, fresh, stops);
             }
         }
 
@@ -323,11 +420,41 @@ final class Replica {
             if (isCurrent()) {
                 Objects.requireNonNull(run).onCheckpointSize(checkpoint.state().length());
                 saver.save(checkpoint);
+                onCopyDone();
+            }
+        }
+
+        @Override
+        public boolean hasRoomForResults() {
+            return !context.share(MemoryUse.RESULTS).isFull();
+        }
+
+        @Override
+        public boolean admitCheckpoint(long stateBytes) {
+            boolean admitted = mayCopy(2 * stateBytes);
+            copiesUnderWay += admitted ? 1 : 0;
+            return admitted;
+        }
+
+        @Override
+        public void restart(long relaxed) {
+            if (isCurrent()) {
+                relaxedThrough = relaxed;
+                loaded = false;
+                searchAtMs = Long.MIN_VALUE;
+                stopRun();
+            }
+        }
+
+        void onCopyDone() {
+            if (isCurrent()) {
+                copiesUnderWay--;
+                releaseIfIdle();
             }
         }
 
         private boolean isCurrent() {
-            return !closed && runsInbox == inbox;
+            return !closed && number == runs;
         }
     }
 }

@@ -1,16 +1,39 @@
 package dev.millrace.cluster.shards;
 
 import dev.millrace.cluster.log.TickHistory;
+import dev.millrace.cluster.placement.ShardBudget;
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.tables.TableHost;
 import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.ClusterView;
 
-/** What all of a node's replicas share. */
+/**
+ * What all of a node's replicas share.
+ *
+ * @param pulls for the forks that ask for batches to be folded again
+ * @param copies for the forks that load or make a checkpoint
+ * @param workBudget see {@link ShardBudget}
+ */
 record ShardContext(
         Environment environment,
         Ticks ticks,
         TickHistory history,
         TableHost tables,
         CheckpointTransfer transfer,
-        long inboxBytes,
-        long shardBudget) {}
+        Allowance pulls,
+        Allowance copies,
+        long workBudget) {
+    ClusterView view() {
+        return ticks.view();
+    }
+
+    MemoryAccount.Share share(MemoryUse use) {
+        return environment.memory().share(use);
+    }
+
+    ShardBudget budget() {
+        return new ShardBudget(workBudget, share(MemoryUse.WINDOWS).limitBytes());
+    }
+}

@@ -7,6 +7,8 @@ import dev.millrace.cluster.delivery.Delivery;
 import dev.millrace.cluster.log.Log;
 import dev.millrace.cluster.overview.QueryTally;
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.runtime.Transfers;
 import dev.millrace.cluster.runtime.WorkQueue;
@@ -17,14 +19,20 @@ import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.records.wire.Bytes;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +49,8 @@ public final class ShardHost implements Ticks.Listener {
     private final RerunRequests reruns;
     private final ShardContext context;
     private final WorkQueue checkpointIo;
-    private final Map<ShardId, Replica> replicas = new LinkedHashMap<>();
+    private final Map<ShardId, Replica> replicas = new TreeMap<>(
+            Comparator.comparing(ShardId::isForked).thenComparing(ShardId::lane).thenComparingInt(ShardId::partition));
     private final CatchUp catchUp = new CatchUp();
     private long layoutVersion = -1;
     private long chaseAtNanos = Long.MIN_VALUE;
@@ -54,15 +63,18 @@ public final class ShardHost implements Ticks.Listener {
             TableHost tables,
             Transfers transfers,
             Delivery delivery,
-            long memoryBytes,
             long shardBudget) {
         this.environment = environment;
         this.ticks = ticks;
         this.delivery = delivery;
         reruns = new RerunRequests(messenger, environment.clock(), ticks.view(), log.batches());
         checkpointIo = environment.newIoQueue();
-        CheckpointTransfer transfer = new CheckpointTransfer(transfers, this::freshCheckpoint);
-        context = new ShardContext(environment, ticks, log.history(), tables, transfer, memoryBytes / 64, shardBudget);
+        CheckpointTransfer transfer = new CheckpointTransfer(
+                transfers, this::freshCheckpoint, new ParentCheckpoints(environment.loop(), this::fileOf));
+        MemoryAccount memory = environment.memory();
+        Allowance pulls = new Allowance(() -> memory.share(MemoryUse.INBOXES).limitBytes() / 4);
+        Allowance copies = new Allowance(() -> memory.share(MemoryUse.WINDOWS).limitBytes() / 4);
+        context = new ShardContext(environment, ticks, log.history(), tables, transfer, pulls, copies, shardBudget);
         tables.onProgress(() -> replicas.values().stream()
                 .map(Replica::run)
                 .filter(Objects::nonNull)
@@ -82,7 +94,7 @@ public final class ShardHost implements Ticks.Listener {
         if (self != null && layoutVersion != ticks.view().layoutVersion()) {
             followPlacement(self);
         }
-        replicas.values().forEach(Replica::onTick);
+        inTurn().forEach(Replica::onTick);
         chaseUnlessResting();
     }
 
@@ -99,9 +111,13 @@ public final class ShardHost implements Ticks.Listener {
                 .toList();
     }
 
-    /** Cheap enough for every tick, which {@link #progress} is not. */
+    /** Of the founding shards. Cheap enough for every tick, which {@link #progress} is not. */
     public void forEachLag(ObjLongConsumer<ShardId> action) {
-        replicas.forEach((shard, replica) -> action.accept(shard, replica.lagMs()));
+        replicas.forEach((shard, replica) -> {
+            if (!shard.isForked()) {
+                action.accept(shard, replica.lagMs());
+            }
+        });
     }
 
     public boolean isCaughtUp() {
@@ -116,10 +132,19 @@ public final class ShardHost implements Ticks.Listener {
                 .toList();
     }
 
+    /** The founding shards, and then the forks, a different one first each tick since they compete for turns. */
+    private List<Replica> inTurn() {
+        List<Replica> all = new ArrayList<>(replicas.values());
+        int forks = (int) replicas.keySet().stream().filter(ShardId::isForked).count();
+        Collections.rotate(all.subList(all.size() - forks, all.size()), (int)
+                (-ticks.view().tickIndex() % Math.max(1, forks)));
+        return all;
+    }
+
     private void chaseUnlessResting() {
         long beganNanos = environment.clock().steadyNanos();
         if (beganNanos >= chaseAtNanos) {
-            replicas.values().forEach(replica -> replica.chase(reruns));
+            inTurn().forEach(replica -> replica.chase(reruns));
             reruns.askWhereDue();
             long endedNanos = environment.clock().steadyNanos();
             chaseAtNanos = endedNanos + Math.min(REST_PER_CHASE * (endedNanos - beganNanos), LONGEST_REST_NANOS);
@@ -153,22 +178,20 @@ public final class ShardHost implements Ticks.Listener {
     private void followPlacement(Member self) {
         boolean first = layoutVersion < 0;
         layoutVersion = ticks.view().layoutVersion();
-        for (ShardId shard : ticks.view().shards()) {
-            boolean wanted = ticks.view().replicas(shard.partition()).contains(self.id());
-            if (wanted && !replicas.containsKey(shard)) {
-                replicas.put(shard, new Replica(shard, context, delivery.open(shard), fileOf(shard)));
-            } else if (!wanted && replicas.containsKey(shard)) {
-                replicas.remove(shard).discard();
+        Set<ShardId> wanted = ticks.view().shards().stream()
+                .filter(shard -> ticks.view().replicas(shard.partition()).contains(self.id()))
+                .collect(Collectors.toCollection(LinkedHashSet::new));
+        replicas.forEach((shard, replica) -> {
+            if (!wanted.contains(shard)) {
+                replica.discard();
             }
-        }
+        });
+        replicas.keySet().retainAll(wanted);
+        wanted.forEach(shard -> replicas.computeIfAbsent(
+                shard, unused -> new Replica(shard, context, delivery.open(shard), fileOf(shard))));
         if (first) {
-            delivery.discardOthers(replicas.keySet());
-            CheckpointFile.deletePresent(
-                    environment.disk(),
-                    checkpointIo,
-                    ticks.view().shards().stream()
-                            .filter(shard -> !replicas.containsKey(shard))
-                            .toList());
+            delivery.discardOthers(wanted);
+            CheckpointFile.deleteOthers(environment.disk(), checkpointIo, wanted);
         }
     }
 

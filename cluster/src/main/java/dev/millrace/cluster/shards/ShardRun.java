@@ -6,23 +6,28 @@ import dev.millrace.cluster.coverage.Epoch;
 import dev.millrace.cluster.coverage.RerunRequests;
 import dev.millrace.cluster.log.TickHistory;
 import dev.millrace.cluster.overview.QueryTally;
+import dev.millrace.cluster.placement.ShardBudget;
 import dev.millrace.cluster.runtime.Clock;
-import dev.millrace.cluster.runtime.WorkQueue;
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Fork;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.ShardMap;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.QueryStop;
-import dev.millrace.engine.RegisteredQuery;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +49,20 @@ final class ShardRun {
 
     private static final long PROGRESS_STEP_MS = 200;
 
+    /** One advance gives no more than this much time's windows, however long the stretch with no records. */
+    private static final long LONGEST_STEP_MS = 1000;
+
+    /** What a run needs of its replica. */
+    interface Host extends Windows.Output {
+        boolean hasRoomForResults();
+
+        /** If so, one is taken. */
+        boolean admitCheckpoint(long stateBytes);
+
+        /** Begins again from a checkpoint. See {@link StepLimits}. */
+        void restart(long relaxedThrough);
+    }
+
     private final ShardId shard;
     private final Ticks ticks;
     private final TickHistory history;
@@ -52,6 +71,13 @@ final class ShardRun {
     private final Inbox inbox;
     private final Windows windows;
     private final ExpectedTables tables;
+    private final ShardContext context;
+    private final ShardMap map;
+    private final @Nullable Fork fork;
+    private final Host host;
+    private final Departures departures;
+    private final StepLimits limiter;
+    private final CostMeter meter;
 
     /** The times of the ticks that have been read and are later than {@code advancedTo}. */
     private final Deque<Long> openTickTimes = new ArrayDeque<>();
@@ -59,12 +85,17 @@ final class ShardRun {
     private long nextTickIndex;
     private long sealedThrough;
     private long advancedTo;
+    private long queryVersion = -1;
+    private long mapChangedAt;
+    private long emptyFrom = Long.MAX_VALUE;
     private boolean readingHistory;
     private boolean awaitsTable;
     private boolean stopped;
 
     /** The view must have reached the checkpoint's time, and the log must not be cut past it. */
-    ShardRun(ShardId shard, Checkpoint start, Inbox inbox, ShardContext context, Windows.Output output) {
+    ShardRun(ShardId shard, Checkpoint start, Inbox inbox, ShardContext context, long relaxedThrough, Host host) {
+        this.context = context;
+        this.host = host;
         this.shard = shard;
         this.inbox = inbox;
         ticks = context.ticks();
@@ -72,11 +103,12 @@ final class ShardRun {
         tables = new ExpectedTables(ticks.view(), context.tables());
         checkpoints = new CheckpointSchedule(shard.partition());
         chaser = new Chaser(shard, ticks, inbox);
-        WorkQueue queue = shard.lane().isHeavy()
-                ? context.environment().newBackgroundQueue()
-                : context.environment().newCpuQueue();
-        windows =
-                new Windows(queue, shard.lane(), new CostMeter(context.shardBudget()), start.time(), output, this::run);
+        map = ticks.view().shardMap();
+        fork = map.fork(shard);
+        departures = new Departures(shard, ticks.view());
+        limiter = new StepLimits(shard, context, relaxedThrough, host::restart);
+        windows = new Windows(shard, context, limiter, start.time(), host, this::run);
+        meter = new CostMeter(shard, context, windows, start.time(), checkpoints::hasten);
         nextTickIndex = start.nextTickIndex();
         sealedThrough = advancedTo = start.time();
         inbox.closeThrough(start.time());
@@ -87,20 +119,36 @@ final class ShardRun {
                     .forEach(hold -> windows.hold(stream.id(), hold));
             ticks.view().spells(stream.id()).marks().all().forEach(spell -> windows.markTimers(stream.id(), spell));
         }
-        for (QueryInfo query : ticks.view().catalog().queries()) {
-            if (isOurs(query.registration())
-                    && query.registration().startsAt() <= start.time()
-                    && start.time() < ticks.view().catalog().worksUntil(query)) {
+        for (QueryInfo query : map.queriesOf(shard)) {
+            if (query.registration().startsAt() <= start.time() && start.time() < namedUntil(query)) {
                 windows.add(query.registration());
                 tables.add(query.registration(), start.nextTickIndex() - 1);
             }
         }
         ticks.view().catalog().stops().stream()
-                .filter(stop -> stop.shard().equals(shard) && stop.time() <= start.time())
+                .filter(stop -> isOurs(stop.queryId(), stop.shard()) && stop.time() <= start.time())
                 .forEach(windows::stop);
+        departures.refresh();
+        // Those that leave at this very time stay for now, since a checkpoint of it must have them.
+        departures.takeDue(start.time() - 1, windows::shed);
         if (start.state().length() > 0) {
             windows.restore(start.state());
         }
+    }
+
+    /** Saves what it has taken from its parent's checkpoint. Call it before the first {@link #run}. */
+    void checkpointStart() {
+        windows.checkpoint(advancedTo, nextTickIndex);
+    }
+
+    /** Runs the action once the steps so far are done. */
+    void afterSteps(Runnable action) {
+        windows.inspect(engine -> true, done -> action.run());
+    }
+
+    /** Whether every query has left it for good, so that nobody is waiting for it. */
+    boolean isEmptied() {
+        return advancedTo >= emptyFrom;
     }
 
     long advancedTo() {
@@ -115,8 +163,8 @@ final class ShardRun {
         return windows.holdingBack();
     }
 
-    List<NodeReport.QueryCount> costs() {
-        return windows.costs();
+    NodeReport.Usage usage(long through) {
+        return meter.usage(through);
     }
 
     @Nullable
@@ -133,7 +181,8 @@ final class ShardRun {
 
     void answer(AskRaised request, Consumer<AskRaised.Reply> reply) {
         long asOf = advancedTo;
-        if (asOf < request.notBefore() || !windows.hasRoom()) {
+        boolean hasLeft = Arrays.stream(request.queryIds()).anyMatch(id -> map.departure(shard, id) != null);
+        if (hasLeft || asOf < request.notBefore() || !windows.hasRoom()) {
             reply.accept(new AskRaised.NotNow());
         } else {
             windows.answer(request, asOf, reply);
@@ -156,22 +205,30 @@ final class ShardRun {
 
     void stop() {
         stopped = true;
+        windows.close();
     }
 
     /** Goes as far as the ticks and partials at hand allow. */
     void run() {
+        if (!stopped) {
+            followView();
+        }
+        // Following the view may have ended this run.
         if (stopped) {
             return;
         }
         do {
             readTicks();
-        } while (windows.hasRoom() && closeNext());
+            departures.takeDue(advancedTo, windows::shed);
+        } while (windows.hasRoom() && (fork == null || host.hasRoomForResults()) && closeNext());
         windows.flush();
+        meter.review(advancedTo);
         // No window ends inside an epoch, so subscribers can be told of progress through a long one.
         long quietThrough = Math.min(sealedThrough, shard.lane().epochEnd(advancedTo) - 1);
         windows.passTime(quietThrough - Math.floorMod(quietThrough, PROGRESS_STEP_MS));
         long epochEnd = shard.lane().epochEnd(advancedTo);
-        if (sealedThrough >= advancedTo + LULL_MS + shard.partition() * TURN_MS && sealedThrough < epochEnd) {
+        if (sealedThrough >= advancedTo + LULL_MS + shard.partition() % ClusterView.PARTITIONS * TURN_MS
+                && sealedThrough < epochEnd) {
             windows.prepare(epochEnd);
         }
     }
@@ -179,6 +236,30 @@ final class ShardRun {
     /** See {@link Chaser#chase}. */
     boolean chase(RerunRequests reruns) {
         return chaser.chase(sealedThrough, reruns);
+    }
+
+    private void followView() {
+        departures.refresh();
+        long version = ticks.view().catalog().queryVersion();
+        if (fork != null && (version != queryVersion || map.changedAt() != mapChangedAt)) {
+            queryVersion = version;
+            mapChangedAt = map.changedAt();
+            List<QueryInfo> queries = map.queriesOf(shard);
+            List<QueryInfo> live = queries.stream()
+                    .filter(query -> map.foldsUntil(shard, query) > advancedTo)
+                    .toList();
+            emptyFrom = queries.stream()
+                    .mapToLong(query -> map.foldsUntil(shard, query))
+                    .max()
+                    .orElse(0);
+            long firstStart = queries.stream()
+                    .mapToLong(query -> query.registration().startsAt())
+                    .min()
+                    .orElse(0);
+            inbox.narrow(firstStart, emptyFrom, live.size());
+            limiter.onQueriesChanged(live);
+        }
+        limiter.review();
     }
 
     private void readTicks() {
@@ -218,8 +299,7 @@ final class ShardRun {
 
     private boolean hasTablesFor(Tick tick) {
         for (Change change : tick.changes()) {
-            if (change instanceof Change.QueryCreated created
-                    && isOurs(created.query().registration())) {
+            if (change instanceof Change.QueryCreated created && map.hasHad(shard, created.query())) {
                 tables.add(created.query().registration(), tick.index());
             }
         }
@@ -230,24 +310,27 @@ final class ShardRun {
     private void read(Tick tick) {
         for (int position = 0; position < tick.batches().size(); position++) {
             TickBatch batch = tick.batches().get(position);
-            if (batch.concerns(shard.lane())) {
-                inbox.epoch(shard.lane().epochEnd(tick.acceptedAt()))
-                        .expect(new BatchRef(tick.index(), position, tick.acceptedAt(), batch));
+            if (map.needs(shard, batch)) {
+                inbox.expect(new BatchRef(tick.index(), position, tick.acceptedAt(), batch));
             }
         }
         List<Long> ended = new ArrayList<>(0);
         for (Change change : tick.changes()) {
-            if (change instanceof Change.QueryCreated created
-                    && isOurs(created.query().registration())) {
+            if (change instanceof Change.QueryCreated created && map.hasHad(shard, created.query())) {
                 windows.add(created.query().registration());
-            } else if (change instanceof Change.QueryDropped dropped
-                    && dropped.shard().equals(shard)) {
+                departures.check(created.query().id());
+            } else if (change instanceof Change.ShardSplit split
+                    && split.child().parent().equals(shard)) {
+                for (long queryId : split.child().queryIds()) {
+                    windows.end(queryId, tick.time());
+                    ended.add(queryId);
+                }
+            } else if (change instanceof Change.QueryDropped dropped && isOurs(dropped.queryId(), dropped.shard())) {
                 windows.end(dropped.queryId(), dropped.endsAt());
                 ended.add(dropped.queryId());
             } else if (change instanceof Change.RulesChanged changed) {
                 windows.changeRulesAt(changed.time());
-            } else if (change instanceof Change.QueryStopped stop
-                    && stop.shard().equals(shard)) {
+            } else if (change instanceof Change.QueryStopped stop && isOurs(stop.queryId(), stop.shard())) {
                 windows.stop(stop);
                 ended.add(stop.queryId());
             } else if (change instanceof Change.TimeSkipped skipped) {
@@ -275,7 +358,11 @@ final class ShardRun {
         Map.Entry<Long, Epoch> first = inbox.epochs().firstEntry();
         long emptyUntil =
                 shard.lane().epochStart(first == null ? sealedThrough : Math.min(sealedThrough, first.getKey() - 1));
-        if (first == null || emptyUntil < shard.lane().epochStart(first.getKey() - 1)) {
+        long pause = Math.min(departures.nextEdge(), farthestStep(emptyUntil));
+        if (pause <= emptyUntil) {
+            return advanceIfLater(pause);
+        }
+        if (first == null || advancedTo == 0 || emptyUntil < shard.lane().epochStart(first.getKey() - 1)) {
             return advanceIfLater(emptyUntil);
         }
         long end = first.getKey();
@@ -285,16 +372,41 @@ final class ShardRun {
         Epoch epoch = first.getValue();
         boolean covered = end <= sealedThrough && epoch.settle().isEmpty();
         // Alerts have no windows that could end between two ticks, which spares them a second advance for each.
-        if (shard.lane().hasWindows() && advanceIfLater(emptyUntil)) {
+        boolean mergesEarly = shard.lane().hasWindows() || (!covered && inbox.isBulky());
+        if (mergesEarly && advanceIfLater(emptyUntil)) {
             return true;
         }
-        if (covered || shard.lane().hasWindows()) {
-            epoch.drainAccepted(nextTickIndex, partial -> windows.merge(end, partial));
+        if (epoch.heldBytes() > 0 && waitsForRoom()) {
+            return false;
+        }
+        if (covered || mergesEarly) {
+
+            inbox.drain(end, nextTickIndex, partial -> windows.merge(end, partial, limiter.limitsAfter(advancedTo)));
         }
         if (covered) {
             epoch.lost().forEach(windows::markLoss);
         }
         return covered && advanceIfLater(end);
+    }
+
+    /** Whether a long stretch is quiet is known only when the queue has caught up, so no second step is queued behind the first. */
+    private long farthestStep(long emptyUntil) {
+        long step = advancedTo + LONGEST_STEP_MS;
+        if (!shard.lane().hasWindows() || advancedTo == 0 || emptyUntil <= step) {
+            return Long.MAX_VALUE;
+        }
+        return windows.isIdle() ? shard.lane().epochStart(Math.max(step, windows.quietUntil())) : advancedTo;
+    }
+
+    /** The placement controller makes room, by moving shards or stopping queries. Small shards go on meanwhile. */
+    private boolean waitsForRoom() {
+        MemoryAccount.Share room = context.share(MemoryUse.WINDOWS);
+        ShardBudget budget = context.budget();
+        return budget.isFullWith(room.usedBytes())
+                && advancedTo >= map.floorOf(shard)
+                && (shard.isForked()
+                        ? windows.retainedBytes() > budget.stateBytes() / 16
+                        : room.isFull() && windows.retainedBytes() > budget.stateBytes());
     }
 
     private boolean isOurTurnFor(long epochEnd) {
@@ -310,16 +422,29 @@ final class ShardRun {
         while (!openTickTimes.isEmpty() && openTickTimes.element() <= time) {
             openTickTimes.remove();
         }
-        Long checkpointTickIndex =
-                checkpoints.takeIfDue(time, ticks.view().cut().time()) ? nextTickIndex - openTickTimes.size() : null;
+        long cutTime = ticks.view().cut().time();
+        Long checkpointTickIndex = null;
+        if (checkpoints.isDue(time, cutTime)
+                && map.mayRaiseFloor(shard, time)
+                && host.admitCheckpoint(windows.retainedBytes())) {
+            checkpoints.onTaken(time);
+            checkpointTickIndex = nextTickIndex - openTickTimes.size();
+        }
         long from = advancedTo;
+
         advancedTo = time;
         inbox.closeThrough(time);
         windows.advance(from, time, checkpointTickIndex);
         return true;
     }
 
-    private boolean isOurs(RegisteredQuery query) {
-        return query.lane() == shard.lane() && query.partition() == shard.partition();
+    private boolean isOurs(long queryId, ShardId foundingShard) {
+        return fork == null ? foundingShard.equals(shard) : fork.has(queryId);
+    }
+
+    /** A folder that has yet to hear of a departure goes on naming the query in its partials. */
+    private long namedUntil(QueryInfo query) {
+        Fork next = map.departure(shard, query.id());
+        return Math.min(ticks.view().catalog().worksUntil(query), next == null ? Long.MAX_VALUE : next.splitAt());
     }
 }

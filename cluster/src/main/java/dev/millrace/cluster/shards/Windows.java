@@ -4,12 +4,15 @@ import dev.millrace.cluster.alarms.AskRaised;
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.overview.QueryTally;
 import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.WorkQueue;
-import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.Engine;
+import dev.millrace.engine.FoldCost;
 import dev.millrace.engine.FollowedTable;
-import dev.millrace.engine.Lane;
+import dev.millrace.engine.Outgrowth;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.ResultBlock;
@@ -22,6 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link WindowShard} behind its own queue. Steps are gathered on the loop, and handed over together. */
@@ -41,30 +46,42 @@ final class Windows {
             List<QueryStop> stops,
             List<Long> holdingBack,
             Map<Long, Long> faults,
-            Map<Long, Long> work) {}
+            List<Outgrowth> outgrown) {}
 
     private final WorkQueue queue;
     private final WindowShard shard;
     private final Stops stops;
-    private final CostMeter meter;
+    private final StepLimits limiter;
+    private final MemoryAccount.Share inboxes;
+
+    /** The queue's own, as is the next. */
+    private final MemoryAccount.Share.Holding state;
+
+    private final List<Outgrowth> outgrown = new ArrayList<>();
+    private volatile long retainedBytes;
     private final Output output;
     private final Runnable onRoom;
     private List<Runnable> steps = new ArrayList<>();
     private boolean changedSinceAdvance = true;
     private long reportedThrough;
     private long preparedFor;
-    private @Nullable QueryTally tally;
-    private Advanced latest = new Advanced(ResultBlock.EMPTY, 0, List.of(), List.of(), Map.of(), Map.of());
+    private boolean wasBusy;
 
-    Windows(WorkQueue queue, Lane lane, CostMeter meter, long startTime, Output output, Runnable onRoom) {
-        this.queue = queue;
+    private @Nullable QueryTally tally;
+    private Advanced latest = new Advanced(ResultBlock.EMPTY, 0, List.of(), List.of(), Map.of(), List.of());
+
+    Windows(ShardId id, ShardContext context, StepLimits limiter, long startTime, Output output, Runnable onRoom) {
+        this.limiter = limiter;
         this.output = output;
         this.onRoom = onRoom;
-        this.meter = meter;
+        queue = id.isForked()
+                ? context.environment().newBackgroundQueue()
+                : context.environment().newCpuQueue();
+        inboxes = context.share(MemoryUse.INBOXES);
+        state = context.share(MemoryUse.WINDOWS).newHolding();
         reportedThrough = startTime;
-        shard = Engine.newShard(lane);
+        shard = Engine.newShard(id.lane(), context.view().shardMap().keysOf(id));
         stops = new Stops(shard);
-        shard.countWorkFrom(meter.leastCountedStep());
     }
 
     void add(RegisteredQuery query) {
@@ -73,6 +90,10 @@ final class Windows {
 
     void end(long queryId, long endsAt) {
         step(() -> shard.end(queryId, endsAt));
+    }
+
+    void shed(long queryId) {
+        step(() -> shard.shed(queryId));
     }
 
     void changeRulesAt(long time) {
@@ -120,12 +141,37 @@ final class Windows {
         step(() -> shard.restore(state));
     }
 
-    void merge(long epochEnd, Bytes partial) {
-        step(() -> shard.merge(epochEnd, partial));
+    void merge(long epochEnd, Bytes partial, StepLimits.Limits limits) {
+        inboxes.take(partial.length());
+        step(() -> {
+            limits.applyTo(shard);
+            shard.merge(epochEnd, partial);
+            inboxes.giveBack(partial.length());
+        });
     }
 
     boolean hasRoom() {
-        return queue.size() < MOST_QUEUED_ADVANCES;
+        return queue.size() < MOST_QUEUED_ADVANCES && !limiter.isHolding();
+    }
+
+    long retainedBytes() {
+        return retainedBytes;
+    }
+
+    /** Whether the engine has had anything to do since the last call. */
+    boolean takeWasBusy() {
+        boolean taken = wasBusy;
+        wasBusy = false;
+        return taken;
+    }
+
+    /** No window ends before this, as far as is known without waiting for the queue. */
+    long quietUntil() {
+        return changedSinceAdvance || queue.size() > 0 ? 0 : latest.nextWindowEnd();
+    }
+
+    boolean isIdle() {
+        return queue.size() == 0;
     }
 
     Map<Long, Long> arithmeticFaults() {
@@ -136,8 +182,10 @@ final class Windows {
         return latest.holdingBack();
     }
 
-    List<NodeReport.QueryCount> costs() {
-        return meter.costliest();
+    void tallyWork(List<FoldCost> folds) {
+        if (tally != null) {
+            tally.addWork(folds);
+        }
     }
 
     /** Gives what was tallied since the last call, if that was recent, and starts again. */
@@ -155,45 +203,63 @@ final class Windows {
     /** With a tick index, it also makes a checkpoint that goes on from that tick. */
     void advance(long from, long to, @Nullable Long checkpointTickIndex) {
         if (!changedSinceAdvance && queue.size() == 0 && to < latest.nextWindowEnd() && checkpointTickIndex == null) {
-            measure(from, to, ResultBlock.EMPTY, Map.of());
+            count(from, to, ResultBlock.EMPTY);
             report(to, ResultBlock.EMPTY);
             return;
         }
-        List<Runnable> first = takeSteps();
+        StepLimits.Limits applied = limiter.limitsAfter(from);
         changedSinceAdvance = false;
-        queue.submit(
+        wasBusy = true;
+        submit(
                 () -> {
-                    first.forEach(Runnable::run);
+                    applied.applyTo(shard);
                     ResultBlock results = shard.advanceTo(to);
+                    outgrown.addAll(shard.takeOutgrown());
+                    List<Outgrowth> givenUp = List.copyOf(outgrown);
+                    outgrown.clear();
                     return new Advanced(
                             results,
                             shard.nextWindowEnd(),
                             stops.asOf(to),
                             shard.holdingBack(),
                             new TreeMap<>(shard.arithmeticFaults()),
-                            shard.takeWork());
+                            givenUp);
                 },
                 advanced -> {
-                    latest = advanced;
-                    measure(from, to, advanced.results(), advanced.work());
-                    report(to, advanced.results());
-                    onRoom.run();
+                    limiter.add(from, advanced.outgrown(), applied);
+                    limiter.release(() -> {
+                        latest = advanced;
+                        count(from, to, advanced.results());
+                        report(to, advanced.results());
+                    });
                 });
         if (checkpointTickIndex != null) {
-            queue.submit(shard::checkpoint, state -> {
-                output.checkpoint(new Checkpoint(to, checkpointTickIndex, state));
-                onRoom.run();
-            });
+            checkpoint(to, checkpointTickIndex);
         }
     }
 
+    /** Only straight after an advance to this time, or a restore. */
+    void checkpoint(long time, long nextTickIndex) {
+        submit(
+                shard::checkpoint,
+                bytes -> limiter.release(() -> output.checkpoint(new Checkpoint(time, nextTickIndex, bytes))));
+    }
+
     /** Reads the shard as it stands after the steps so far. */
+    <T> void inspect(Function<WindowShard, T> reader, Consumer<T> then) {
+        submit(() -> reader.apply(shard), then);
+    }
+
+    /** An alarm that has been given up would seem to have nothing raised. */
     void answer(AskRaised request, long asOf, Consumer<AskRaised.Reply> then) {
-        flush();
-        queue.submit(() -> request.answerFrom(shard, asOf, stops.asOf(asOf)), value -> {
-            then.accept(value);
-            onRoom.run();
-        });
+        this.<AskRaised.Reply>submit(
+                () -> {
+                    outgrown.addAll(shard.takeOutgrown());
+                    return outgrown.isEmpty()
+                            ? request.answerFrom(shard, asOf, stops.asOf(asOf))
+                            : new AskRaised.NotNow();
+                },
+                reply -> then.accept(limiter.isHolding() ? new AskRaised.NotNow() : reply));
     }
 
     /** Uses a lull inside an epoch to shorten its close. It acts once for each. */
@@ -206,7 +272,7 @@ final class Windows {
 
     /** Reports that no window ends between the last advance and this time. */
     void passTime(long time) {
-        if (queue.size() == 0 && time > reportedThrough) {
+        if (queue.size() == 0 && !limiter.isHolding() && time > reportedThrough) {
             report(time, ResultBlock.EMPTY);
         }
     }
@@ -215,16 +281,45 @@ final class Windows {
     void flush() {
         if (!steps.isEmpty()) {
             List<Runnable> all = takeSteps();
-            queue.post(() -> all.forEach(Runnable::run));
+            queue.post(() -> {
+                all.forEach(Runnable::run);
+                chargeState();
+            });
         }
     }
 
-    private void measure(long from, long to, ResultBlock results, Map<Long, Long> work) {
-        meter.add(from, to, work);
+    /** Gives the memory back, once the tasks under way are done. */
+    void close() {
+        flush();
+        queue.post(() -> state.resize(0));
+    }
+
+    private <T> void submit(Supplier<T> task, Consumer<T> then) {
+        List<Runnable> first = takeSteps();
+        queue.submit(
+                () -> {
+                    first.forEach(Runnable::run);
+                    T result = task.get();
+                    chargeState();
+                    return result;
+                },
+                result -> {
+                    then.accept(result);
+                    onRoom.run();
+                });
+    }
+
+    private void chargeState() {
+        long bytes = shard.retainedBytes();
+        retainedBytes = bytes;
+        state.resize(bytes);
+    }
+
+    private void count(long from, long to, ResultBlock results) {
         if (tally != null && tally.hasLapsed()) {
             tally = null;
         } else if (tally != null) {
-            tally.add(to - from, results, work);
+            tally.add(to - from, results);
         }
     }
 

@@ -4,15 +4,17 @@ import dev.millrace.cluster.sequencer.Reports;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.ShardId;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 
-/** Names the queries that are heavy, those that cannot keep up, and those that are holding the log back. */
+/** Names the queries that have been split off, those that cannot keep up, and those that are holding the log back. */
 final class Culprits {
     private static final int MOST_LISTED = 100;
+    private static final int MOST_PROBLEMS = 10;
     private static final int MOST_NAMED_IN_PROBLEM = 5;
     private static final long BEHIND_MS = 2000;
     private static final long HOLDING_BACK_MS = 60_000;
@@ -27,9 +29,8 @@ final class Culprits {
 
     /** The costliest first. */
     List<ClusterStatus.HeavyQuery> heavyQueries() {
-        List<ShardId> heavy =
-                view.shards().stream().filter(shard -> shard.lane().isHeavy()).toList();
-        return heavy.stream()
+        return view.shards().stream()
+                .filter(ShardId::isForked)
                 .flatMap(shard -> describeQueries(shard).stream())
                 .sorted(Comparator.comparingLong(ClusterStatus.HeavyQuery::cost).reversed())
                 .limit(MOST_LISTED)
@@ -40,7 +41,7 @@ final class Culprits {
         List<String> problems = new ArrayList<>();
         for (ShardId shard : view.shards()) {
             long lagMs = lagMs(shard);
-            if (lagMs > (shard.lane().isHeavy() ? BEHIND_MS : HOLDING_BACK_MS)) {
+            if (lagMs > (shard.isForked() ? BEHIND_MS : HOLDING_BACK_MS)) {
                 String names = describeQueries(shard).stream()
                         .sorted(Comparator.comparingLong(ClusterStatus.HeavyQuery::cost)
                                 .reversed())
@@ -53,7 +54,7 @@ final class Culprits {
                 }
             }
         }
-        return problems;
+        return problems.stream().limit(MOST_PROBLEMS).toList();
     }
 
     /** A dropped query counts until the shard has got past its end. */
@@ -61,13 +62,16 @@ final class Culprits {
         long lagMs = lagMs(shard);
         Map<Long, Long> costs = new HashMap<>();
         reports.furthest(shard, view)
-                .ifPresent(progress -> progress.costs().forEach(cost -> costs.put(cost.queryId(), cost.count())));
-        return view.catalog().queries().stream()
-                .filter(query -> query.shard().equals(shard) && query.endsAt() > view.time() - lagMs)
+                .ifPresent(progress -> progress.usage()
+                        .folds()
+                        .forEach(fold -> Arrays.stream(fold.queryIds())
+                                .forEach(id -> costs.put(id, fold.work() / fold.queryIds().length))));
+        return view.shardMap().queriesOf(shard).stream()
+                .filter(query -> view.shardMap().foldsUntil(shard, query) > view.time() - lagMs)
                 .map(query -> new ClusterStatus.HeavyQuery(
                         query.name().written(),
                         shard.toString(),
-                        query.isUnderstudy(),
+                        query.isUnderstudy() || view.catalog().understudy(query.name()) != null,
                         costs.getOrDefault(query.id(), 0L),
                         lagMs))
                 .toList();

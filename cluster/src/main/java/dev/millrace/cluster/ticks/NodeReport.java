@@ -4,7 +4,9 @@ import dev.millrace.cluster.log.TickHistory;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.ShardId;
+import dev.millrace.engine.FoldCost;
 import dev.millrace.engine.QueryStop;
+import dev.millrace.records.wire.Bytes;
 import java.util.List;
 
 /**
@@ -80,7 +82,7 @@ public record NodeReport(
      *
      * @param lagMs how far its results are behind the node's newest tick
      * @param savedThrough its checkpoint and results are on disk through this time
-     * @param costs the units of work a second of its costliest queries, the highest first
+     *
      * @param stops those that it has come to, and the log has yet to record
      */
     public record ShardProgress(
@@ -88,14 +90,14 @@ public record NodeReport(
             long lagMs,
             long savedThrough,
             List<QueryCount> arithmeticFaults,
-            List<QueryCount> costs,
+            Usage usage,
             List<QueryStop> stops) {
-        public static final int MOST_COSTS = 32;
+
         private static final long CAUGHT_UP_LAG_MS = 1000;
 
-        /** Whether it could carry the shard on alone, from its disk too. A heavy shard may be late on every replica. */
+        /** Whether it could carry the shard on alone, from its disk too. A fork may be late on every replica. */
         public boolean isCaughtUp(long cutTime) {
-            return (lagMs < CAUGHT_UP_LAG_MS || shard.lane().isHeavy()) && savedThrough >= Math.max(1, cutTime);
+            return (lagMs < CAUGHT_UP_LAG_MS || shard.isForked()) && savedThrough >= Math.max(1, cutTime);
         }
     }
 
@@ -107,6 +109,22 @@ public record NodeReport(
      * @param overdueMs by partition, the longest that this node's replicas have lately been past an epoch's end
      */
     public record Strain(long heaviestProducerRate, long stallMs, long[] overdueMs) {}
+
+    /**
+     * What one replica's windows cost.
+     *
+     * @param through it has given its results through this edge of an epoch, or 0 if it is not running
+     * @param roomBytes what its node has for all windows
+     * @param calmMs how much of the log it has worked through since a fold was last large
+     * @param folds the costliest first, with their work in one second. A founding shard names only the large ones, unless its node is full
+     * @param keyBounds if one fold puts it over budget, keys that cut that fold into many equal parts
+     */
+    public record Usage(
+            long through, long stateBytes, long roomBytes, long calmMs, List<FoldCost> folds, List<Bytes> keyBounds) {
+        public static Usage none(long roomBytes) {
+            return new Usage(0, 0, roomBytes, 0, List.of(), List.of());
+        }
+    }
 
     public record QueryCount(long queryId, long count) {}
 }

@@ -37,6 +37,7 @@ public final class Roles {
     private List<Member> relays = List.of();
     private List<Member> combiners = List.of();
     private Set<Integer> owners = Set.of();
+    private final Set<Integer> forkOwners = new HashSet<>();
     private List<List<String>> turns = List.of();
     private Duties duties = Duties.NONE;
 
@@ -89,7 +90,7 @@ public final class Roles {
     /** Whether it is a replica of any shard. */
     public boolean isOwner(Member member) {
         refresh();
-        return owners.contains(member.id());
+        return owners.contains(member.id()) || forkOwners.contains(member.id());
     }
 
     /**
@@ -165,9 +166,14 @@ public final class Roles {
         version = view.layoutVersion();
         active = view.members().stream().filter(Member::isActive).toList();
         owners = new HashSet<>();
+        forkOwners.clear();
         for (int partition = 0; partition < ClusterView.PARTITIONS; partition++) {
             owners.addAll(view.replicas(partition));
         }
+        boolean hasFronts = owners.size() > MOST_OWNERS_TAKING_TURNS;
+        view.shardMap()
+                .forks()
+                .forEach(fork -> forkOwners.addAll(view.replicas(fork.shard().partition())));
         turns = shareOutTurns();
         // Until there are nodes to spare, one without a shard has only just joined, and its code is not yet compiled.
         boolean roomy = active.size() > ClusterView.PARTITIONS * ClusterView.COPIES;
@@ -181,6 +187,6 @@ public final class Roles {
         combiners = active.size() > DIRECT_PARTIAL_NODES ? leastBusyFirst.subList(width, 2 * width) : List.of();
         List<Member> messengers =
                 Stream.concat(relays.stream(), combiners.stream().limit(1)).toList();
-        duties = owners.size() > MOST_OWNERS_TAKING_TURNS ? Duties.shareOut(view, active, messengers) : Duties.NONE;
+        duties = hasFronts ? Duties.shareOut(view, active, messengers) : Duties.NONE;
     }
 }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardMap {
     /** A cluster has at most this many forks that are not retired. */
-    public static final int MOST_FORKS = 2048;
+    public static final int MOST_FORKS = 0;
 
     private final ClusterView view;
     private final TreeMap<Integer, Fork> forks = new TreeMap<>();
@@ -41,6 +41,29 @@ public final class ShardMap {
     /** Those that are not retired, oldest first. */
     public List<Fork> forks() {
         return unretired;
+    }
+
+    /** Those that still have a query that is neither dropped, stopped nor split off. */
+    public List<Fork> workingForks() {
+        return unretired.stream()
+                .filter(fork ->
+                        !foldedAfter(fork.shard(), fork.queryIds(), view.time()).isEmpty())
+                .toList();
+    }
+
+    /** Those of the queries that have not been split off the shard, and need records that are accepted from this time on. */
+    public List<QueryInfo> foldedAfter(ShardId shard, long[] queryIds, long time) {
+        List<QueryInfo> queries = new ArrayList<>();
+        for (long id : queryIds) {
+            QueryInfo query = view.catalog().query(id);
+            if (query != null
+                    && hasHad(shard, query)
+                    && departure(shard, id) == null
+                    && foldsUntil(shard, query) > time) {
+                queries.add(query);
+            }
+        }
+        return queries;
     }
 
     /** Null unless the shard came from a split. */
@@ -71,6 +94,17 @@ public final class ShardMap {
     public long floorOf(ShardId shard) {
         Fork fork = fork(shard);
         return floors.getOrDefault(shard, fork == null ? 0 : fork.edge());
+    }
+
+    /** Whether a child would find a checkpoint to start from. */
+    public boolean hasCheckpoints(ShardId shard) {
+        Fork fork = fork(shard);
+        return (fork == null || stageOf(fork) == Fork.Stage.ESTABLISHED)
+                && floorOf(shard) >= Math.max(1, view.cut().time());
+    }
+
+    public boolean hasNewborn() {
+        return unretired.stream().anyMatch(fork -> stageOf(fork) == Fork.Stage.NEWBORN);
     }
 
     /** Whether the shard may save a checkpoint of this time, once its floor is raised to it. */

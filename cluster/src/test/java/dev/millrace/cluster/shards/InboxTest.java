@@ -3,6 +3,11 @@ package dev.millrace.cluster.shards;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.coverage.LanePartial;
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.runtime.MemoryUse;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.Tick;
 import dev.millrace.engine.Lane;
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
@@ -10,40 +15,72 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class InboxTest {
-    private static final int PARTIAL_BYTES = 10;
+    private static final int PARTIAL_BYTES = 100;
 
-    private final Inbox inbox = new Inbox(0, 5 * PARTIAL_BYTES);
+    /** The inboxes have 1,000 bytes. */
+    private final MemoryAccount memory = new MemoryAccount(25_000);
+
+    private final ClusterView view = new ClusterView();
+    private final Allowance pulls = new Allowance(() -> 1);
+    private final Inbox inbox = inboxOf(0);
 
     @Test
-    void itFillsToItsBudgetAndHasRoomAgainOnceEpochsClose() {
-        LongStream.rangeClosed(11, 20).forEach(this::offer);
-        assertThat(inbox.epochs()).containsOnlyKeys(11L, 12L, 13L, 14L, 15L);
-        assertThat(inbox.reopenedAfter(0).takes(16)).isFalse();
-        assertThat(inbox.reopenedAfter(11).takes(16)).isTrue();
+    void laterEpochsLeaveRoomForEarlierOnesAndTheFirstIsAlwaysOpen() {
+        LongStream.rangeClosed(1, 9).forEach(step -> offer(inbox, 0, step * 10_000, 0));
+        assertThat(inbox.epochs()).hasSize(5);
+        LongStream.rangeClosed(1, 9).forEach(end -> offer(inbox, 0, 10_000 + end, 0));
+        assertThat(inbox.epochs()).hasSize(7);
+        offer(inbox, 0, 5, 0);
+        assertThat(inbox.epochs()).hasSize(8);
+        assertThat(usedBytes()).isEqualTo(8 * PARTIAL_BYTES);
 
-        inbox.closeThrough(11);
+        inbox.closeThrough(40_000);
 
-        assertThat(inbox.takes(16)).isTrue();
+        assertThat(usedBytes()).isEqualTo(PARTIAL_BYTES);
+        inbox.discard();
+        assertThat(usedBytes()).isZero();
     }
 
     @Test
-    void earlierEpochsHaveASecondBudgetAndTheFirstTwoAreAlwaysOpen() {
-        LongStream.rangeClosed(11, 15).forEach(this::offer);
-        LongStream.rangeClosed(3, 10).forEach(this::offer);
-        assertThat(inbox.epochs().headMap(11L)).containsOnlyKeys(3L, 4L, 5L, 6L, 7L);
-        assertThat(inbox.takes(4)).isTrue();
-        assertThat(inbox.takes(5)).isFalse();
+    void aPartialWaitsUntilTheViewKnowsWhatItsFolderKnew() {
+        offer(inbox, 0, 5, 20);
+        inbox.onTick();
+        assertThat(inbox.epochs()).isEmpty();
+
+        view.apply(new Tick(1, 20, List.of(), List.of(), List.of()));
+        inbox.onTick();
+
+        assertThat(inbox.epochs()).containsOnlyKeys(5L);
+        assertThat(usedBytes()).isEqualTo(PARTIAL_BYTES);
     }
 
-    private void offer(long epochEnd) {
-        List<Bytes> pieces = List.of(Bytes.of(new byte[PARTIAL_BYTES]));
-        inbox.offer(new LanePartial(
-                Lane.ALERTS,
-                epochEnd,
-                new long[] {epochEnd},
-                new long[0],
-                false,
-                0,
-                List.of(new LanePartial.Piece(0, pieces.get(0)))));
+    @Test
+    void aForkAsksOnlyOnceTheOneBeforeItHasGivenItsResults() {
+        Inbox first = inboxOf(8);
+        Inbox second = inboxOf(9);
+        offer(first, 8, 5, 0);
+        offer(second, 9, 5, 0);
+        assertThat(first.takes(5)).isTrue();
+        first.closeThrough(5);
+        assertThat(second.takes(5)).isFalse();
+        assertThat(inbox.takes(5)).isTrue();
+
+        first.onResultsThrough(5);
+
+        assertThat(second.takes(5)).isTrue();
+    }
+
+    private Inbox inboxOf(int partition) {
+        return new Inbox(new ShardId(Lane.ALERTS, partition), view, memory, pulls);
+    }
+
+    private long usedBytes() {
+        return memory.share(MemoryUse.INBOXES).usedBytes();
+    }
+
+    private static void offer(Inbox to, int partition, long epochEnd, long mapChangedAt) {
+        LanePartial.Piece piece = new LanePartial.Piece(partition, Bytes.of(new byte[PARTIAL_BYTES]));
+        to.offer(new LanePartial(
+                Lane.ALERTS, epochEnd, new long[] {epochEnd}, new long[0], false, mapChangedAt, List.of(piece)));
     }
 }

@@ -1,0 +1,30 @@
+package dev.millrace.cluster.placement;
+
+import dev.millrace.cluster.ticks.NodeReport;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.ShardId;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What the leader has heard from the nodes. */
+public interface Evidence {
+    /** Null unless the member's current start has reported on the shard. */
+    NodeReport.@Nullable ShardProgress progressOf(Member member, ShardId shard);
+
+    long silenceMs(String address);
+
+    /** Of the cores that it reported, or 0. */
+    int coresOf(Member member);
+
+    /** What the replicas that are up last said, the furthest first. */
+    default List<NodeReport.ShardProgress> standings(ShardId shard, ClusterView view) {
+        return view.replicaMembers(shard.partition()).stream()
+                .filter(Member::up)
+                .flatMap(member -> Stream.ofNullable(progressOf(member, shard)))
+                .sorted(Comparator.comparingLong(NodeReport.ShardProgress::lagMs))
+                .toList();
+    }
+}

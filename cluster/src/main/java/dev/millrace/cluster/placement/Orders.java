@@ -1,0 +1,17 @@
+package dev.millrace.cluster.placement;
+
+import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.Submission;
+import dev.millrace.engine.QueryStop;
+
+/** What the controller asks of the sequencer. An order that has become stale by its tick has no effect. */
+public interface Orders {
+    void make(Change change);
+
+    void split(Submission.Outgrown request);
+
+    /** Registers an understudy in the query's founding shard. */
+    void rejoin(long queryId);
+
+    void stop(QueryStop stop);
+}

@@ -1,0 +1,207 @@
+package dev.millrace.cluster.placement;
+
+import dev.millrace.cluster.ticks.NodeReport;
+import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Fork;
+import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.ShardMap;
+import dev.millrace.cluster.view.Stay;
+import dev.millrace.cluster.view.Submission;
+import dev.millrace.engine.FoldCost;
+import dev.millrace.engine.QueryStop;
+import dev.millrace.records.wire.Bytes;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** Decides, from the view and the newest reports alone, which shards split, move, rejoin and retire, and which queries stop. */
+public final class PlacementController {
+    /** A child works the log again from its parent's floor, so a split that is not urgent waits for a recent one. */
+    private static final long RECENT_FLOOR_MS = 2500;
+
+    /** A slice is cut to this much of its budget, so that it can grow a little. */
+    private static final long SLICE_WEIGHT = ShardBudget.WHOLE * 6 / 10;
+
+    /** With more, a split for work would only share out the same cores again. */
+    private static final int MOST_REPLICAS_PER_CORE = 2;
+
+    /** Storms come back, and each way out of a founding shard disturbs its other queries. */
+    private static final long LONGEST_CALM_MS = 60_000;
+
+    private static final long SHORTEST_CALM_MS = 2000;
+    private static final long LATE_MS = 2000;
+
+    private final ClusterView view;
+    private final ShardMap map;
+    private final Evidence evidence;
+    private final Predicate<Member> shunned;
+    private final long workBudget;
+
+    /** Shards leave a node that is {@code shunned} for being slow. */
+    public PlacementController(ClusterView view, Evidence evidence, Predicate<Member> shunned, long workBudget) {
+        this.shunned = shunned;
+        this.view = view;
+        this.evidence = evidence;
+        this.workBudget = workBudget;
+        map = view.shardMap();
+    }
+
+    /**
+     * Call a few times a second, once the view has the last call's orders.
+     *
+     * @param mayMove false if the log is cut in the same tick, since the cut may rest on the very replica that would be removed
+     */
+    public void review(Orders orders, boolean mayMove) {
+        long spareForks = spareForks();
+        for (ShardId shard : view.shards()) {
+            List<NodeReport.ShardProgress> standings = evidence.standings(shard, view);
+            if (!standings.isEmpty()) {
+                NodeReport.ShardProgress furthest = standings.get(0);
+                furthest.stops().stream()
+                        .filter(stop -> view.catalog().stop(stop.queryId()) == null)
+                        .forEach(orders::stop);
+                spareForks -= splitIfOverBudget(furthest, spareForks, orders);
+                if (shard.isForked()) {
+                    reviewQueries(furthest, orders);
+                }
+            }
+        }
+        map.forks().forEach(fork -> reviewStage(fork, orders));
+        Rooms rooms = new Rooms(view, evidence);
+        rooms.stops().forEach(orders::stop);
+        if (mayMove) {
+            ReplicaMoves moves = new ReplicaMoves(view, evidence, shunned);
+            moves.ofFoundingShards().forEach(orders::make);
+            moves.ofForks(rooms).forEach(orders::make);
+        }
+    }
+
+    /** Whether every founding partition has its full number of nodes, and none is about to move. */
+    public boolean isSettled() {
+        return new ReplicaMoves(view, evidence, shunned).ofFoundingShards().isEmpty()
+                && IntStream.range(0, ClusterView.PARTITIONS)
+                        .allMatch(partition -> view.replicas(partition).size() == ReplicaMoves.copies(view));
+    }
+
+    private long spareForks() {
+        long cores = view.roles().active().stream().mapToLong(evidence::coresOf).sum();
+        return cores * MOST_REPLICAS_PER_CORE / Math.max(1, ReplicaMoves.copies(view))
+                - map.workingForks().size();
+    }
+
+    /** Returns about how many more forks will be at work. */
+    private long splitIfOverBudget(NodeReport.ShardProgress progress, long spareForks, Orders orders) {
+        ShardId shard = progress.shard();
+        NodeReport.Usage usage = progress.usage();
+        ShardBudget budget = new ShardBudget(workBudget, usage.roomBytes());
+        long floor = map.floorOf(shard);
+        List<FoldCost> folds = usage.folds().stream()
+                .filter(fold -> budget.isLarge(fold)
+                        && !map.foldedAfter(shard, fold.queryIds(), floor).isEmpty())
+                .toList();
+        long weight = folds.stream().mapToLong(budget::weigh).sum();
+        long stateWeight = folds.stream().mapToLong(budget::weighState).sum();
+        boolean isUrgent = weight > 2 * ShardBudget.WHOLE;
+        if (weight <= ShardBudget.WHOLE
+                || (!isUrgent && usage.through() - floor > RECENT_FLOOR_MS)
+                || (shard.isForked() && stateWeight <= ShardBudget.WHOLE && spareForks <= 0)
+                || (shard.isForked() && folds.size() == 1 && usage.keyBounds().isEmpty() && stateWeight == weight)) {
+            return 0;
+        }
+        long parts = Math.max(stateWeight / SLICE_WEIGHT + 1, Math.min(weight / SLICE_WEIGHT + 1, spareForks + 1));
+        List<Bytes> bounds = folds.size() == 1 ? everyNth(usage.keyBounds(), parts) : List.of();
+        List<Submission.Load> loads = folds.stream()
+                .map(fold -> new Submission.Load(fold.queryIds(), budget.weigh(fold)))
+                .toList();
+        orders.split(new Submission.Outgrown(shard, shard.lane().epochEnd(floor), ShardBudget.WHOLE, loads, bounds));
+        return Math.max(bounds.size(), folds.size() - 1);
+    }
+
+    private static List<Bytes> everyNth(List<Bytes> bounds, long wantedParts) {
+        int parts = (int) Math.min(wantedParts, bounds.size() + 1);
+        return IntStream.range(1, parts)
+                .mapToObj(part -> bounds.get(part * (bounds.size() + 1) / parts - 1))
+                .toList();
+    }
+
+    private void reviewQueries(NodeReport.ShardProgress progress, Orders orders) {
+        ShardId shard = progress.shard();
+        Fork fork = map.fork(shard);
+        long through = Math.max(progress.usage().through(), fork == null ? 0 : fork.edge());
+        boolean isLate = progress.lagMs() > LATE_MS;
+        if (through == 0 || (!isLate && progress.usage().calmMs() < SHORTEST_CALM_MS)) {
+            return;
+        }
+        for (QueryInfo query : map.queriesOf(shard)) {
+            if (map.foldsUntil(shard, query) <= through) {
+                continue;
+            }
+            if (isLate && isLongDropped(query)) {
+                long at = Math.max(through, query.registration().startsAt()) + 1;
+                orders.stop(new QueryStop(
+                        query.id(), at, "it was dropped while it was behind, and its last windows were given up"));
+            } else if (!isLate && map.keysOf(shard).from().length() == 0 && mayRejoin(query, shard)) {
+                orders.rejoin(query.id());
+            }
+        }
+    }
+
+    /** Its shard has had a moment to give the windows up to the DROP. A registration that was handed over counts once its name is dropped. */
+    private boolean isLongDropped(QueryInfo query) {
+        QueryInfo last = query.ending() == QueryInfo.Ending.DROPPED
+                ? query
+                : view.catalog().lives(query.name()).stream()
+                        .filter(life -> life.id() > query.id() && life.ending() == QueryInfo.Ending.DROPPED)
+                        .findFirst()
+                        .orElse(query);
+        return last.ending() == QueryInfo.Ending.DROPPED && last.endsAt() < view.time() - LATE_MS;
+    }
+
+    /** No understudy could rebuild an alarm's keys, or see the rows on measured time that were stamped ahead. */
+    private boolean mayRejoin(QueryInfo query, ShardId shard) {
+        if (map.foldsUntil(shard, query) != Long.MAX_VALUE
+                || query.registration().isAlarm()
+                || query.measured() != null
+                || view.catalog().understudy(query.name()) != null) {
+            return false;
+        }
+        // A budget far below the default is there to keep shards splitting, so they rejoin sooner too.
+        long calmMs = Math.max(SHORTEST_CALM_MS, Math.min(LONGEST_CALM_MS, workBudget / 5)) + query.sizeMs();
+        long weight = 0;
+        for (Stay stay : map.at(query, Stay.STILL_THERE)) {
+            List<NodeReport.ShardProgress> standings = evidence.standings(stay.shard(), view);
+            NodeReport.Usage usage =
+                    standings.isEmpty() ? null : standings.get(0).usage();
+            if (usage == null || usage.calmMs() < calmMs) {
+                return false;
+            }
+            weight += usage.folds().stream()
+                    .mapToLong(new ShardBudget(workBudget, usage.roomBytes())::weigh)
+                    .sum();
+        }
+        return weight < ShardBudget.WHOLE / 4;
+    }
+
+    private void reviewStage(Fork fork, Orders orders) {
+        ShardId shard = fork.shard();
+        if (map.stageOf(fork) == Fork.Stage.NEWBORN) {
+            long disks = evidence.standings(shard, view).stream()
+                    .filter(progress -> progress.isCaughtUp(view.cut().time()))
+                    .count();
+            if (disks >= Math.min(2, ReplicaMoves.copies(view))) {
+                orders.make(new Change.ForkStaged(shard, Fork.Stage.ESTABLISHED));
+            }
+        } else if (map.childrenOf(shard).stream().noneMatch(child -> map.stageOf(child) == Fork.Stage.NEWBORN)
+                && map.queriesOf(shard).stream().allMatch(query -> hasExpiredIn(shard, query))) {
+            orders.make(new Change.ForkStaged(shard, Fork.Stage.RETIRED));
+        }
+    }
+
+    private boolean hasExpiredIn(ShardId shard, QueryInfo query) {
+        Fork next = map.departure(shard, query.id());
+        return next != null && next.edge() <= Math.min(view.cut().time(), view.expiredThrough(query.retentionMs()));
+    }
+}

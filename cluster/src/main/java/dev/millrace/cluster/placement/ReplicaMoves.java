@@ -1,0 +1,156 @@
+package dev.millrace.cluster.placement;
+
+import dev.millrace.cluster.ticks.NodeReport;
+import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Fork;
+import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.ShardId;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Moves a partition in two steps: a replica is added, and once it has caught up and saved its state, the worst of the others is removed. */
+final class ReplicaMoves {
+    /** Each copies a checkpoint and results, and the next reports must be able to show what it did. */
+    private static final int MOST_FORKS_MOVING_FOR_LOAD = 4;
+
+    /** Replicas do the same work, so one that is this far behind the best is on a node with a backlog. */
+    private static final long TRAILING_MS = 5000;
+
+    private final ClusterView view;
+    private final Evidence evidence;
+    private final NodeLoads loads;
+    private final List<Change.ReplicasChanged> steps = new ArrayList<>();
+
+    ReplicaMoves(ClusterView view, Evidence evidence, Predicate<Member> shunned) {
+        this.view = view;
+        this.evidence = evidence;
+        loads = new NodeLoads(view);
+        view.members().stream().filter(shunned).forEach(member -> loads.add(member, NodeLoads.AVOIDED));
+    }
+
+    static int copies(ClusterView view) {
+        return Math.min(ClusterView.COPIES, view.roles().active().size());
+    }
+
+    /** At most one step for each partition. Call it once, before {@link #ofForks}. */
+    List<Change.ReplicasChanged> ofFoundingShards() {
+        Map<Integer, List<ShardId>> byPartition =
+                view.shards().stream().collect(Collectors.groupingBy(ShardId::partition));
+        for (int partition = 0; partition < ClusterView.PARTITIONS; partition++) {
+            step(partition, Objects.requireNonNull(byPartition.get(partition)), NodeLoads.REPLICA, true);
+        }
+        return List.copyOf(steps);
+    }
+
+    List<Change.ReplicasChanged> ofForks(Rooms rooms) {
+        steps.clear();
+        List<Fork> working = view.shardMap().workingForks();
+        loads.addForks(view, working);
+        view.roles().active().stream().filter(rooms::isCrowded).forEach(member -> loads.add(member, NodeLoads.AVOIDED));
+        working.stream()
+                .flatMap(this::trailingReplicas)
+                .distinct()
+                .forEach(member -> loads.add(member, 2 * NodeLoads.REPLICA));
+        long moving = working.stream()
+                .filter(fork -> view.replicas(fork.shard().partition()).size() > copies(view))
+                .count();
+        Set<Fork> weighty = new HashSet<>(working);
+        for (Fork fork : view.shardMap().forks()) {
+            boolean works = weighty.contains(fork);
+            boolean forLoad = works
+                    && moving + steps.size() < MOST_FORKS_MOVING_FOR_LOAD
+                    && view.shardMap().stageOf(fork) == Fork.Stage.ESTABLISHED;
+            step(fork.shard().partition(), List.of(fork.shard()), works ? NodeLoads.REPLICA : 0, forLoad);
+        }
+        return steps;
+    }
+
+    /** One that is being added is last, and is behind through no fault of its own. */
+    private Stream<Member> trailingReplicas(Fork fork) {
+        List<NodeReport.ShardProgress> standings = evidence.standings(fork.shard(), view);
+        return view.replicaMembers(fork.shard().partition()).stream()
+                .limit(ClusterView.COPIES)
+                .filter(member -> {
+                    NodeReport.ShardProgress own = member.up() ? evidence.progressOf(member, fork.shard()) : null;
+                    return own != null
+                            && own.savedThrough() > 0
+                            && own.lagMs() > standings.get(0).lagMs() + TRAILING_MS;
+                });
+    }
+
+    /** Changes the loads to what they will be when the step, and the removal that follows an addition, are done. */
+    private void step(int partition, List<ShardId> shards, int weight, boolean forLoad) {
+        List<Member> before = view.replicaMembers(partition);
+        List<Member> after = before.size() > copies(view)
+                ? removeIfSafe(before, shards, weight)
+                : before.size() < copies(view) ? fill(view, before, loads, weight) : exchange(before, weight, forLoad);
+        if (!after.equals(before)) {
+            steps.add(new Change.ReplicasChanged(
+                    partition, after.stream().map(Member::id).toList()));
+        }
+    }
+
+    static List<Member> fill(ClusterView view, List<Member> replicas, NodeLoads loads, int weight) {
+        List<Member> next = new ArrayList<>(replicas);
+        while (next.size() < copies(view)) {
+            Member added = Candidates.best(view, next, next, loads);
+            if (added == null) {
+                break;
+            }
+            next.add(added);
+            loads.add(added, weight);
+        }
+        return next;
+    }
+
+    private List<Member> removeIfSafe(List<Member> replicas, List<ShardId> shards, int weight) {
+        Member leaving = Candidates.worst(replicas, evidence, loads);
+        List<Member> next = new ArrayList<>(replicas);
+        next.remove(leaving);
+        loads.add(leaving, -weight);
+        long holding = next.stream().filter(member -> holds(member, shards)).count();
+        boolean safe = holding >= Math.min(2, copies(view));
+        return safe && (Candidates.isUnfit(leaving, evidence) || holding == next.size()) ? next : replicas;
+    }
+
+    private List<Member> exchange(List<Member> replicas, int weight, boolean forLoad) {
+        if (replicas.isEmpty()) {
+            return replicas;
+        }
+        Member leaving = Candidates.worst(replicas, evidence, loads);
+        if (!forLoad && !Candidates.isUnfit(leaving, evidence)) {
+            return replicas;
+        }
+        List<Member> next = new ArrayList<>(replicas);
+        next.remove(leaving);
+        Member added = Candidates.best(view, next, replicas, loads);
+        if (added == null
+                || !Candidates.isBetter(
+                        added, leaving, next, evidence, loads.of(leaving) - loads.of(added) >= 2 * NodeLoads.REPLICA)) {
+            return replicas;
+        }
+        // The newcomer asks for a checkpoint in this order, and the one that leaves may be slow.
+        next.add(leaving);
+        next.add(added);
+        loads.add(added, weight);
+        loads.add(leaving, -weight);
+        return next;
+    }
+
+    /** Whether it could carry the shards on by itself, from its disk too. */
+    private boolean holds(Member member, List<ShardId> shards) {
+        return member.up()
+                && shards.stream().allMatch(shard -> {
+                    NodeReport.ShardProgress progress = evidence.progressOf(member, shard);
+                    return progress != null && progress.isCaughtUp(view.cut().time());
+                });
+    }
+}
