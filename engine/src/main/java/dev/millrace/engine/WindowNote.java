@@ -19,7 +19,7 @@ public record WindowNote(long start, long end, boolean gap) {
         return rows.array()[rows.offset() + place] == TAG;
     }
 
-    static WindowNote read(ByteReader in) {
+    public static WindowNote read(ByteReader in) {
         in.getByte();
         long end = in.getUnsigned();
         return new WindowNote(end - in.getUnsigned(), end, in.getByte() != 0);

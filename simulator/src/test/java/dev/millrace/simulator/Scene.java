@@ -17,6 +17,7 @@ import dev.millrace.simulator.fleet.Operator;
 import dev.millrace.simulator.fleet.Shape;
 import dev.millrace.simulator.history.Row;
 import dev.millrace.simulator.history.StreamSpec;
+import dev.millrace.simulator.workload.WholeWindows;
 import dev.millrace.simulator.world.Machine;
 import dev.millrace.simulator.world.World;
 import java.util.ArrayList;
@@ -84,7 +85,7 @@ final class Scene {
             lines.addAll(more);
             sent.run();
         };
-        await(node(node).subscribe(List.of(new Cursor(query, after)), subscriber))
+        await(node(node).subscribe(List.of(new Cursor(query, after)), new WholeWindows(subscriber)))
                 .start();
     }
 

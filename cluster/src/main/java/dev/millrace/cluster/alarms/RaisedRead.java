@@ -1,24 +1,26 @@
 package dev.millrace.cluster.alarms;
 
 import dev.millrace.cluster.delivery.ResultLine;
-import dev.millrace.cluster.results.ReplicaReader;
+import dev.millrace.cluster.results.ReplicaRead;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.Stay;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.RaisedNow;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 
 /** One reading of some alarms. It asks each shard's replicas in turn, until one has got as far as this node's view had. */
 final class RaisedRead {
@@ -52,10 +54,30 @@ final class RaisedRead {
     }
 
     void start() {
-        Map<ShardId, List<QueryInfo>> byShard = alarms.stream()
-                .collect(Collectors.groupingBy(QueryInfo::shard, LinkedHashMap::new, Collectors.toList()));
-        shardsLeft = byShard.size();
-        byShard.forEach((shard, members) -> new ShardRead(shard, members).ask());
+        route(alarms, 0);
+    }
+
+    private void route(List<QueryInfo> unread, long waitedMs) {
+        Map<ShardId, List<QueryInfo>> byShard = new LinkedHashMap<>();
+        for (QueryInfo asked : unread) {
+            QueryInfo alarm = Objects.requireNonNullElse(view.catalog().query(asked.id()), asked);
+            // An alarm is never split by key, so one shard has all that it has raised.
+            Stay stay = view.shardMap().at(alarm, view.time() + 1).get(0);
+            Change.QueryStopped stopped = view.catalog().stop(alarm.id());
+            if (stopped != null && !alarm.isDropped()) {
+                linesById.put(
+                        alarm.id(), new ResultLine.Stopped(alarm, stopped.stop().message()));
+            } else if (alarm.isDropped()) {
+                linesById.put(
+                        alarm.id(),
+                        new ResultLine.Raised(alarm, asOf(alarm, view.time(), RaisedNow.NONE), RaisedNow.NONE));
+            } else {
+                byShard.computeIfAbsent(stay.shard(), shard -> new ArrayList<>())
+                        .add(alarm);
+            }
+        }
+        shardsLeft += byShard.size();
+        byShard.forEach((shard, members) -> new ShardRead(shard, members, waitedMs).ask());
         finishIfDone();
     }
 
@@ -81,15 +103,16 @@ final class RaisedRead {
         private long timeoutMs = FIRST_TIMEOUT_MS;
         private long waitedMs;
 
-        ShardRead(ShardId shard, List<QueryInfo> members) {
+        ShardRead(ShardId shard, List<QueryInfo> members, long waitedMs) {
+            this.waitedMs = waitedMs;
             this.members = members;
             long[] ids = members.stream().mapToLong(QueryInfo::id).distinct().toArray();
             request = new AskRaised(shard, ids, shard.lane().epochStart(view.time()));
-            turn = Math.max(0, ReplicaReader.replicasOf(shard, view).indexOf(messenger.address()));
+            turn = Math.max(0, ReplicaRead.replicasOf(shard, view).indexOf(messenger.address()));
         }
 
         void ask() {
-            List<String> replicas = ReplicaReader.replicasOf(request.shard(), view);
+            List<String> replicas = ReplicaRead.replicasOf(request.shard(), view);
             if (failed || waitedMs >= PATIENCE_MS || replicas.isEmpty()) {
                 fail(
                         ErrorCode.UNAVAILABLE,
@@ -114,9 +137,16 @@ final class RaisedRead {
 
         private void onReply(AskRaised.Reply reply) {
             if (reply instanceof AskRaised.Answer answer) {
-                take(answer);
-                shardsLeft--;
-                finishIfDone();
+                List<QueryInfo> unread = take(answer);
+                if (unread.isEmpty()) {
+                    shardsLeft--;
+                    finishIfDone();
+                } else {
+                    loop.schedule(RETRY_MS, () -> {
+                        shardsLeft--;
+                        route(unread, waitedMs + RETRY_MS);
+                    });
+                }
             } else if (reply instanceof AskRaised.TooLarge) {
                 fail(
                         ErrorCode.LIMIT_EXCEEDED,
@@ -128,31 +158,35 @@ final class RaisedRead {
             }
         }
 
-        /** An alarm that the shard is not running has yet to start or has been dropped, and has nothing raised. */
-        private void take(AskRaised.Answer answer) {
+        /** Returns the alarms that the shard should be running and is not. The view will soon show where they went. */
+        private List<QueryInfo> take(AskRaised.Answer answer) {
+            List<QueryInfo> unread = new ArrayList<>();
             Map<Long, RaisedNow> raised = new HashMap<>();
             answer.alarms().forEach(alarm -> raised.put(alarm.queryId(), alarm.raised()));
             Map<Long, QueryStop> stops = new HashMap<>();
             answer.stops().forEach(stop -> stops.put(stop.queryId(), stop));
             for (QueryInfo alarm : members) {
                 QueryStop stop = stops.get(alarm.id());
-                RaisedNow rows = alarm.isDropped() ? RaisedNow.NONE : raised.getOrDefault(alarm.id(), RaisedNow.NONE);
-                linesById.put(
-                        alarm.id(),
-                        stop != null
-                                ? new ResultLine.Stopped(alarm, stop.message())
-                                : new ResultLine.Raised(alarm, asOf(alarm, answer, rows), rows));
+                RaisedNow rows = raised.getOrDefault(alarm.id(), RaisedNow.NONE);
+                if (stop != null) {
+                    linesById.put(alarm.id(), new ResultLine.Stopped(alarm, stop.message()));
+                } else if (raised.containsKey(alarm.id())
+                        || answer.asOf() <= alarm.registration().startsAt()) {
+                    linesById.put(alarm.id(), new ResultLine.Raised(alarm, asOf(alarm, answer.asOf(), rows), rows));
+                } else {
+                    unread.add(alarm);
+                }
             }
+            return unread;
         }
+    }
 
-        /** The cursor that follows on from the rows, on the alarm's own clock. */
-        private long asOf(QueryInfo alarm, AskRaised.Answer answer, RaisedNow rows) {
-            if (alarm.measured() == null) {
-                return Math.max(answer.asOf(), alarm.isDropped() ? alarm.endsAt() : alarm.startsAt());
-            }
-            return Math.max(
-                    alarm.givesEndsAfter(),
-                    alarm.isDropped() ? alarm.clock().endAt(view.time(), view) : rows.watermark());
+    /** The cursor that follows on from the rows, on the alarm's own clock. */
+    private long asOf(QueryInfo alarm, long place, RaisedNow rows) {
+        if (alarm.measured() == null) {
+            return Math.max(place, alarm.isDropped() ? alarm.endsAt() : alarm.startsAt());
         }
+        return Math.max(
+                alarm.givesEndsAfter(), alarm.isDropped() ? alarm.clock().endAt(view.time(), view) : rows.watermark());
     }
 }

@@ -18,34 +18,30 @@ public final class Delivery {
     /** A subscription ends when its node has been cut off from something that it needs for this long. */
     static final long CUT_OFF_MS = Ticks.CUT_OFF_MS;
 
-    private static final long MOST_BYTES_PER_SHARD = 8 << 20;
-
     private final Environment environment;
     private final Messenger messenger;
     private final Ticks ticks;
     private final Publisher publisher;
     private final Subscriptions subscriptions;
-    private final long bytesPerShard;
+
     /** They outlast the stores, so that a shard which leaves and returns is deleted before it is loaded. */
     private final Map<ShardId, WorkQueue> diskQueues = new HashMap<>();
 
-    /** Half of the memory is for recent results, and half for stored ones on their way to subscribers. */
-    public Delivery(Environment environment, Messenger messenger, Ticks ticks, long memoryBytes) {
+    public Delivery(Environment environment, Messenger messenger, Ticks ticks, long unused) {
         this.environment = environment;
         this.messenger = messenger;
         this.ticks = ticks;
         Feeds feeds = new Feeds(environment, messenger, ticks.view());
         publisher = new Publisher(environment, messenger, span -> feeds.onSpan(messenger.address(), span));
-        subscriptions = new Subscriptions(environment, messenger, ticks, feeds, memoryBytes / 2);
-        bytesPerShard = Math.min(MOST_BYTES_PER_SHARD, memoryBytes / 2 / ShardId.ORDINARY.size());
+        subscriptions = new Subscriptions(environment, messenger, ticks, feeds);
         ticks.addListener(subscriptions);
     }
 
     /** Call it when this node is, or becomes, a replica of the shard. It keeps what the disk has. */
     public ShardResults open(ShardId shard) {
-        ResultStore store =
-                new ResultStore(shard, environment, messenger, ticks.view(), diskQueue(shard), bytesPerShard);
-        HostedShard hosted = new HostedShard(shard, store, publisher);
+        ResultStore store = new ResultStore(shard, environment, messenger, ticks.view(), diskQueue(shard));
+        HostedShard hosted = new HostedShard(
+                shard, store, publisher, !ticks.view().shardMap().keysOf(shard).isAll());
         publisher.add(shard, hosted);
         return hosted;
     }

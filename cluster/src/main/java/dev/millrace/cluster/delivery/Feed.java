@@ -2,6 +2,7 @@ package dev.millrace.cluster.delivery;
 
 import dev.millrace.cluster.delivery.FeedMessages.FollowShard;
 import dev.millrace.cluster.delivery.FeedMessages.ResultSpan;
+import dev.millrace.cluster.results.StoredWindow;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
@@ -26,14 +27,23 @@ import java.util.function.LongSupplier;
  */
 final class Feed {
     private static final long NOWHERE = -1;
+    private static final int MOST_EARLY_SPANS = 64;
+
+    private record Early(String replica, ResultSpan span) {}
 
     private final ShardId shard;
     private final Loop loop;
     private final Messenger messenger;
     private final LongSupplier newVersion;
+    private final ClusterView view;
     private final Sources sources;
     private final Set<Leg> legs = new LinkedHashSet<>();
-    private final QueryIndex<Track> tracks = new QueryIndex<>();
+    private final QueryIndex<Strand> strands = new QueryIndex<>();
+    private final Set<Strand> slices = new LinkedHashSet<>();
+
+    /** From replicas that know of a split or a stop that this node has yet to hear of. */
+    private final List<Early> early = new ArrayList<>(0);
+
     private List<Leg> waiting = new ArrayList<>();
 
     private long position = NOWHERE;
@@ -48,7 +58,8 @@ final class Feed {
         loop = environment.loop();
         this.messenger = messenger;
         this.newVersion = newVersion;
-        sources = new Sources(shard, view, environment);
+        this.view = view;
+        sources = new Sources(shard, view, environment.clock(), messenger);
         version = newVersion.getAsLong();
         oldestAcceptedVersion = version;
     }
@@ -71,18 +82,22 @@ final class Feed {
     }
 
     /** Returns the version that includes the leg's queries. */
-    long add(Leg leg, Collection<Track> legTracks) {
+    long add(Leg leg, Collection<Strand> legStrands) {
         legs.add(leg);
-        for (Track track : legTracks) {
-            if (tracks.add(track.queryId(), track)) {
+        for (Strand strand : legStrands) {
+            if (strand.isSlice()) {
+                slices.add(strand);
+            }
+            if (strands.add(strand.queryId(), strand)) {
                 onQueriesChanged();
             }
         }
         return version;
     }
 
-    void remove(Track track) {
-        if (tracks.remove(track.queryId(), track)) {
+    void remove(Strand strand) {
+        slices.remove(strand);
+        if (strands.remove(strand.queryId(), strand)) {
             onQueriesChanged();
         }
     }
@@ -99,7 +114,24 @@ final class Feed {
         return confirmedVersion >= wanted;
     }
 
+    boolean hasEarlySpans() {
+        return !early.isEmpty();
+    }
+
+    void takeEarlySpans() {
+        List<Early> all = List.copyOf(early);
+        early.clear();
+        all.forEach(each -> onSpan(each.replica(), each.span()));
+    }
+
     void onSpan(String replica, ResultSpan span) {
+        if (span.knownAt() > view.time()) {
+            // One that is dropped leaves a gap, which is asked for again.
+            if (early.size() < MOST_EARLY_SPANS) {
+                early.add(new Early(replica, span));
+            }
+            return;
+        }
         boolean current = span.version() >= oldestAcceptedVersion && span.version() <= version;
         boolean continues = span.from() <= position || span.jumped();
         sources.onSpan(replica, span, !current || continues);
@@ -120,15 +152,16 @@ final class Feed {
             position = span.to();
         }
         for (QueryStop stop : span.stops()) {
-            tracks.of(stop.queryId()).forEach(track -> track.onStop(stop));
+            strands.of(stop.queryId()).forEach(strand -> strand.onStop(stop));
         }
+        slices.forEach(Strand::onMoved);
         passed.forEach(Leg::advance);
         wakeWaiting();
     }
 
     /** Looks after the sources, and ends the subscriptions that they cannot serve. */
     void review() {
-        sources.review();
+        sources.review(position);
         ask();
         String dataLost = sources.dataLost();
         if (dataLost != null) {
@@ -143,9 +176,13 @@ final class Feed {
     private void dispatch(ResultBlock block, long after, long through) {
         for (int window = 0; window < block.windowCount(); window++) {
             long end = block.windowEnds()[window];
-            if (end > after && end <= through) {
-                for (Track track : tracks.of(block.queryIds()[window])) {
-                    track.onLiveWindow(block, window);
+            List<Strand> wanting = end > after && end <= through ? strands.of(block.queryIds()[window]) : List.of();
+            if (!wanting.isEmpty()) {
+                StoredWindow found = StoredWindow.of(block, window)
+                        .within(StoredWindow.LARGE_BYTES)
+                        .detached();
+                for (Strand strand : wanting) {
+                    strand.onLiveWindow(found);
                 }
             }
         }
@@ -183,7 +220,7 @@ final class Feed {
             return;
         }
         for (String replica : sources.takeDue(version)) {
-            long[] queryIds = replica.equals(messenger.address()) ? new long[0] : tracks.queryIds();
+            long[] queryIds = replica.equals(messenger.address()) ? new long[0] : strands.queryIds();
             messenger.send(replica, new FollowShard(shard, version, position, queryIds));
         }
     }

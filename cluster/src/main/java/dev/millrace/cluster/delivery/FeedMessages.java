@@ -1,5 +1,6 @@
 package dev.millrace.cluster.delivery;
 
+import dev.millrace.cluster.results.ReadReply;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.ResultBlock;
@@ -30,7 +31,7 @@ final class FeedMessages {
      * Every result with {@code from < window_end <= to} of the queries in that version, and perhaps others.
      *
      * @param jumped the replica cannot give what came before, so asking again will not help
-     * @param head how far the replica has come, which may be less than {@code to} if the follower is ahead of it
+     * @param knownAt as for a {@link ReadReply.Page}
      * @param dataLost why the replica cannot go on, if it cannot
      */
     record ResultSpan(
@@ -41,7 +42,7 @@ final class FeedMessages {
             boolean jumped,
             List<ResultBlock> blocks,
             List<QueryStop> stops,
-            long head,
+            long knownAt,
             @Nullable String dataLost) {}
 
     record ResultSpans(List<ResultSpan> spans) {}

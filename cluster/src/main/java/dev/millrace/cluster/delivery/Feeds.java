@@ -43,8 +43,14 @@ final class Feeds {
 
     /** The shard's replicas, the likeliest to answer first. */
     List<String> rankedReplicas(ShardId shard) {
-        Feed feed = feeds.get(shard);
-        return (feed == null ? new Sources(shard, view, environment) : feed.sources()).ranked();
+        return Sources.ranked(shard, view, messenger);
+    }
+
+    /** Call it when the subscriptions have seen the new view. */
+    void onViewAdvanced() {
+        if (feeds.values().stream().anyMatch(Feed::hasEarlySpans)) {
+            List.copyOf(feeds.values()).forEach(Feed::takeEarlySpans);
+        }
     }
 
     void onSpan(String replica, ResultSpan span) {

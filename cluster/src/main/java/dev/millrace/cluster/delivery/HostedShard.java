@@ -4,6 +4,7 @@ import dev.millrace.cluster.delivery.FeedMessages.FollowShard;
 import dev.millrace.cluster.delivery.FeedMessages.ResultSpan;
 import dev.millrace.cluster.results.ReadReply;
 import dev.millrace.cluster.results.ReadResults;
+import dev.millrace.cluster.results.ReadRows;
 import dev.millrace.cluster.results.ResultStore;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.QueryStop;
@@ -19,11 +20,16 @@ final class HostedShard implements ShardResults {
     private final ShardId shard;
     private final ResultStore store;
     private final Publisher publisher;
+
+    /** A slice's windows wait for the other slices, so even its silence is news. */
+    private final boolean isSlice;
+
     private final Map<String, Watch> watches = new LinkedHashMap<>();
     private final QueryIndex<Watch> watchesByQuery = new QueryIndex<>();
     private @Nullable String dataLost;
 
-    HostedShard(ShardId shard, ResultStore store, Publisher publisher) {
+    HostedShard(ShardId shard, ResultStore store, Publisher publisher, boolean isSlice) {
+        this.isSlice = isSlice;
         this.shard = shard;
         this.store = store;
         this.publisher = publisher;
@@ -41,11 +47,15 @@ final class HostedShard implements ShardResults {
         store.addStops(stops);
         for (Watch watch : watches.values()) {
             watch.cover(from, to);
+            if (isSlice && !isLocal(watch)) {
+                publisher.sendSoon(watch.follower);
+            }
         }
         for (int window = 0; window < results.windowCount() && !watchesByQuery.isEmpty(); window++) {
             for (Watch watch : watchesByQuery.of(results.queryIds()[window])) {
                 boolean wasEmpty = !watch.hasResults();
-                if (watch.add(results, window) && wasEmpty) {
+                watch.add(results, window);
+                if (wasEmpty && watch.hasResults()) {
                     publisher.sendSoon(watch.follower);
                 }
             }
@@ -56,6 +66,15 @@ final class HostedShard implements ShardResults {
             local.addWhole(results);
             publisher.handOver(take(local));
         }
+    }
+
+    @Override
+    public boolean hasRoom() {
+        return store.hasRoom();
+    }
+
+    void trim() {
+        store.trim();
     }
 
     @Override
@@ -86,6 +105,10 @@ final class HostedShard implements ShardResults {
 
     void read(ReadResults request, Consumer<ReadReply> reply) {
         store.read(request, dataLost != null, reply);
+    }
+
+    void read(ReadRows request, Consumer<ReadReply> reply) {
+        store.read(request, reply);
     }
 
     /** Starts from where the follower is if the results since are in memory, and else from the newest. */
@@ -134,7 +157,9 @@ final class HostedShard implements ShardResults {
     }
 
     ResultSpan take(Watch watch) {
-        return watch.take(store.stopsOf(queryId -> isLocal(watch) || watch.wants(queryId)), store.head(), dataLost);
+        // The disk may have been loaded, or a gap copied, since the last append.
+        watch.cover(store.head(), store.head());
+        return watch.take(store.stopsOf(queryId -> isLocal(watch) || watch.wants(queryId)), store.knownAt(), dataLost);
     }
 
     private boolean isLocal(Watch watch) {

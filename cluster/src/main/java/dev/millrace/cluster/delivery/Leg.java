@@ -1,6 +1,7 @@
 package dev.millrace.cluster.delivery;
 
 import dev.millrace.cluster.results.ReadReply;
+import dev.millrace.cluster.results.StoredWindow;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.ResultBlock;
@@ -11,7 +12,8 @@ import java.util.List;
 
 /**
  * Some queries of one subscription, all on one shard. It reads stored pages until it reaches the feed, is then live,
- * and goes back to reading if its subscriber is slow or the feed jumps.
+ * and goes back to reading if its subscriber is slow or the feed jumps. A slice has a leg to itself, since it may have to
+ * wait for the others.
  */
 final class Leg {
     private enum State {
@@ -28,20 +30,20 @@ final class Leg {
     private final Feed feed;
     private final StoredReader reader;
     /** In rising order of query id. */
-    private final Long2ObjectLinkedOpenHashMap<Track> tracks = new Long2ObjectLinkedOpenHashMap<>();
+    private final Long2ObjectLinkedOpenHashMap<Strand> strands = new Long2ObjectLinkedOpenHashMap<>();
 
     private final long feedVersion;
     private State state = State.PAUSED;
-    /** The earliest of the tracks' cursors. */
+    /** The earliest of the strands' cursors. */
     private long readThrough;
 
-    Leg(OpenSubscription subscription, Feed feed, StoredReader reader, List<Track> members) {
+    Leg(OpenSubscription subscription, Feed feed, StoredReader reader, List<Strand> members) {
         this.subscription = subscription;
         this.feed = feed;
         this.reader = reader;
-        members.stream().sorted(Comparator.comparingLong(Track::queryId)).forEach(track -> {
-            tracks.put(track.queryId(), track);
-            track.joinLeg(this);
+        members.stream().sorted(Comparator.comparingLong(Strand::queryId)).forEach(strand -> {
+            strands.put(strand.queryId(), strand);
+            strand.joinLeg(this);
         });
         readThrough = earliestCursor();
         feedVersion = feed.add(this, members);
@@ -64,7 +66,7 @@ final class Leg {
     void detach() {
         if (isLive()) {
             readThrough = through();
-            tracks.values().forEach(track -> track.skipThrough(readThrough));
+            strands.values().forEach(strand -> strand.skipThrough(readThrough));
             state = State.PAUSED;
         }
     }
@@ -74,11 +76,11 @@ final class Leg {
         if (state != State.PAUSED && state != State.JOINING) {
             return;
         }
-        if (subscription.isBacklogged()) {
+        if (subscription.isBacklogged() || strands.get(strands.firstLongKey()).isFarAhead()) {
             state = State.PAUSED;
             return;
         }
-        // The earliest track may have left since the last page.
+        // The earliest strand may have left since the last page.
         readThrough = earliestCursor();
         if (readThrough < feed.position()) {
             read();
@@ -94,10 +96,10 @@ final class Leg {
         }
     }
 
-    void remove(Track track) {
-        tracks.remove(track.queryId());
-        feed.remove(track);
-        if (tracks.isEmpty()) {
+    void remove(Strand strand) {
+        strands.remove(strand.queryId());
+        feed.remove(strand);
+        if (strands.isEmpty()) {
             state = State.CLOSED;
             feed.remove(this);
         }
@@ -111,9 +113,16 @@ final class Leg {
 
     private void read() {
         state = State.READING;
-        List<QueryInfo> queries = tracks.values().stream().map(Track::life).toList();
-        List<Bookmark> bookmarks = tracks.values().stream().map(Track::bookmark).toList();
-        reader.read(queries, bookmarks, subscription.pageBytes(), page -> onPage(queries, page), this::fail);
+        List<QueryInfo> queries = strands.values().stream().map(Strand::life).toList();
+        List<Bookmark> bookmarks =
+                strands.values().stream().map(Strand::bookmark).toList();
+        reader.read(
+                feed.shard(),
+                queries,
+                bookmarks,
+                subscription.pageBytes(strands.size()),
+                page -> onPage(queries, page),
+                this::fail);
     }
 
     private void onPage(List<QueryInfo> queries, ReadReply.Page page) {
@@ -122,30 +131,31 @@ final class Leg {
         }
         ResultBlock block = page.results();
         for (int window = 0; window < block.windowCount(); window++) {
-            Track track = tracks.get(block.queryIds()[window]);
-            if (track != null) {
-                track.send(block, window);
+            Strand strand = strands.get(block.queryIds()[window]);
+            if (strand != null) {
+                strand.take(StoredWindow.of(block, window).detached());
             }
         }
         for (int query = 0; query < queries.size(); query++) {
-            Track track = tracks.get(queries.get(query).id());
-            if (track != null) {
-                track.skipThrough(page.throughs()[query]);
+            Strand strand = strands.get(queries.get(query).id());
+            if (strand != null) {
+                strand.skipThrough(page.throughs()[query]);
             }
         }
         for (QueryStop stop : page.stops()) {
-            Track track = tracks.get(stop.queryId());
-            if (track != null) {
-                track.onStop(stop);
+            Strand strand = strands.get(stop.queryId());
+            if (strand != null) {
+                strand.onStop(stop);
             }
         }
         readThrough = earliestCursor();
         state = State.PAUSED;
+        strands.get(strands.firstLongKey()).onMoved();
         subscription.settle();
         advance();
     }
 
     private long earliestCursor() {
-        return tracks.values().stream().mapToLong(Track::after).min().orElseThrow();
+        return strands.values().stream().mapToLong(Strand::after).min().orElseThrow();
     }
 }

@@ -1,75 +1,216 @@
 package dev.millrace.cluster.delivery;
 
+import dev.millrace.cluster.results.ReadRows;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
+import dev.millrace.records.wire.Bytes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** A subscription's lines on their way out. It hands them over once a turn, and knows how many have yet to leave. */
+/**
+ * A subscription's lines on their way out. It hands them over once a turn, and knows how many have yet to leave. The rows of a stub
+ * are fetched a few pieces ahead of the subscriber, so a large window is never here whole.
+ */
 final class LineOutbox {
-    /** A subscriber that has not taken a delivery in this time is slow. */
+    /** A subscriber that has not taken a line in this time is slow. */
     private static final long LATE_MS = 500;
 
-    private static final int BYTES_PER_LINE = 64;
+    private static final long BYTES_PER_LINE = 64;
+    private static final int LARGEST_PIECE_BYTES = 512 << 10;
 
-    private record Handover(long atMs, long bytes) {}
+    /** Where the rows of stubs come from. It calls back on a later turn, or fails the subscription. */
+    interface RowSource {
+        void read(ReadRows request, Consumer<Bytes> then);
+    }
+
+    private static final class Piece {
+        @Nullable
+        Bytes bytes;
+    }
+
+    /** A line, or else a stub with the pieces that have been asked for and not handed over. */
+    private static final class Entry {
+        final long atMs;
+        final @Nullable ResultLine line;
+        final @Nullable WindowPart stub;
+        final ArrayDeque<Piece> pieces = new ArrayDeque<>(0);
+        int unaskedBytes;
+
+        Entry(long atMs, @Nullable ResultLine line, @Nullable WindowPart stub) {
+            this.atMs = atMs;
+            this.line = line;
+            this.stub = stub;
+            unaskedBytes = stub == null ? 0 : stub.window().length();
+        }
+    }
+
+    private record Handover(long atMs, long lineBytes, long pieceBytes) {}
 
     private final Subscriber subscriber;
     private final Loop loop;
     private final Clock clock;
+    private final Allowance allowance;
+    private final RowSource rows;
     private final Runnable onSent;
-    private final ArrayDeque<Handover> unsent = new ArrayDeque<>();
-    private List<ResultLine> lines = new ArrayList<>();
-    private long linesBytes;
-    private long unsentBytes;
 
-    LineOutbox(Subscriber subscriber, Environment environment, Runnable onSent) {
+    /** The lines before the first stub. */
+    private List<ResultLine> ready = new ArrayList<>();
+
+    /** The first stub, and all that follows it. */
+    private final ArrayDeque<Entry> behind = new ArrayDeque<>(0);
+
+    private final ArrayDeque<Entry> unasked = new ArrayDeque<>(0);
+    private final ArrayDeque<Handover> unsent = new ArrayDeque<>(4);
+    private long readyLineBytes;
+    private long readyPieceBytes;
+    private long lineBytes;
+    private long pieceBytes;
+    private long unaskedBytes;
+    private boolean closed;
+
+    LineOutbox(Subscriber subscriber, Environment environment, Allowance allowance, RowSource rows, Runnable onSent) {
         this.subscriber = subscriber;
         loop = environment.loop();
         clock = environment.clock();
+        this.allowance = allowance;
+        this.rows = rows;
         this.onSent = onSent;
     }
 
     void add(ResultLine line) {
-        if (lines.isEmpty()) {
-            loop.execute(this::handOver);
+        if (closed) {
+            return;
         }
-        lines.add(line);
-        linesBytes += BYTES_PER_LINE
-                + (line instanceof ResultLine.Window window ? window.rows().length() : 0);
+        long bytes = bytesOf(line);
+        lineBytes += bytes;
+        allowance.hold(bytes);
+        if (behind.isEmpty()) {
+            readyLineBytes += bytes;
+            makeReady(line);
+        } else {
+            behind.add(new Entry(clock.steadyMs(), line, null));
+        }
     }
 
-    /** Drops the lines that the subscriber has not been given. */
-    void clear() {
-        lines.clear();
-        linesBytes = 0;
+    /** Adds more rows to the window that was added last. */
+    void addRows(WindowPart part) {
+        if (!part.window().isStub()) {
+            add(new ResultLine.MoreRows(part.window().body()));
+        } else if (!closed) {
+            Entry entry = new Entry(clock.steadyMs(), null, part);
+            behind.add(entry);
+            unasked.add(entry);
+            unaskedBytes += entry.unaskedBytes;
+            fetch();
+        }
     }
 
+    /** Gives up the first stub and what follows it. Without a last line, the subscriber is gone and gets nothing more. */
+    void close(ResultLine.@Nullable Failed last) {
+        if (last == null) {
+            ready.clear();
+        } else if (!closed) {
+            makeReady(last);
+        }
+        closed = true;
+        behind.clear();
+        unasked.clear();
+        allowance.hold(-lineBytes - pieceBytes);
+        lineBytes = pieceBytes = 0;
+    }
+
+    /** Of all that the subscriber has yet to take, fetched or not. */
     long bytes() {
-        return linesBytes + unsentBytes;
+        return lineBytes + pieceBytes + unaskedBytes;
     }
 
     boolean isLate() {
-        return !unsent.isEmpty() && clock.steadyMs() - unsent.element().atMs() >= LATE_MS;
+        long sinceMs = clock.steadyMs() - LATE_MS;
+        return (!unsent.isEmpty() && unsent.element().atMs() <= sinceMs)
+                || (!behind.isEmpty() && behind.element().atMs <= sinceMs);
+    }
+
+    private static long bytesOf(ResultLine line) {
+        return BYTES_PER_LINE
+                + (line instanceof ResultLine.Window window
+                        ? window.rows().length()
+                        : line instanceof ResultLine.MoreRows more ? more.rows().length() : 0);
+    }
+
+    private void fetch() {
+        while (!unasked.isEmpty() && pieceBytes < allowance.bytes()) {
+            Entry entry = unasked.element();
+            WindowPart stub = Objects.requireNonNull(entry.stub);
+            int offset = stub.window().length() - entry.unaskedBytes;
+            ReadRows request =
+                    ReadRows.of(stub.shard(), stub.window(), offset, Math.min(LARGEST_PIECE_BYTES, allowance.bytes()));
+            Piece piece = new Piece();
+            entry.pieces.add(piece);
+            entry.unaskedBytes -= request.length();
+            unaskedBytes -= request.length();
+            pieceBytes += request.length();
+            allowance.hold(request.length());
+            if (entry.unaskedBytes == 0) {
+                unasked.remove();
+            }
+            rows.read(request, bytes -> {
+                piece.bytes = bytes;
+                takeArrived();
+            });
+        }
+    }
+
+    private void takeArrived() {
+        for (Entry first = behind.peek(); first != null; first = behind.peek()) {
+            if (first.line != null) {
+                readyLineBytes += bytesOf(first.line);
+                makeReady(first.line);
+            }
+            for (Piece piece = first.pieces.peek(); piece != null && piece.bytes != null; piece = first.pieces.peek()) {
+                readyPieceBytes += piece.bytes.length();
+                makeReady(new ResultLine.MoreRows(piece.bytes));
+                first.pieces.remove();
+            }
+            if (first.unaskedBytes > 0 || !first.pieces.isEmpty()) {
+                return;
+            }
+            behind.remove();
+        }
+    }
+
+    private void makeReady(ResultLine line) {
+        if (ready.isEmpty()) {
+            loop.execute(this::handOver);
+        }
+        ready.add(line);
     }
 
     private void handOver() {
-        if (lines.isEmpty()) {
+        if (ready.isEmpty()) {
             return;
         }
-        List<ResultLine> batch = lines;
-        lines = new ArrayList<>();
-        unsent.add(new Handover(clock.steadyMs(), linesBytes));
-        unsentBytes += linesBytes;
-        linesBytes = 0;
+        List<ResultLine> batch = ready;
+        ready = new ArrayList<>();
+        unsent.add(new Handover(clock.steadyMs(), readyLineBytes, readyPieceBytes));
+        readyLineBytes = readyPieceBytes = 0;
         subscriber.deliver(batch, () -> loop.execute(this::sent));
     }
 
     /** Deliveries leave in order, so this is the oldest. */
     private void sent() {
-        unsentBytes -= unsent.remove().bytes();
-        onSent.run();
+        Handover oldest = unsent.remove();
+        if (!closed) {
+            lineBytes -= oldest.lineBytes();
+            pieceBytes -= oldest.pieceBytes();
+            allowance.hold(-oldest.lineBytes() - oldest.pieceBytes());
+            allowance.onSent(oldest.lineBytes() + oldest.pieceBytes());
+            fetch();
+            onSent.run();
+        }
     }
 }

@@ -1,32 +1,36 @@
 package dev.millrace.cluster.delivery;
 
+import dev.millrace.cluster.results.StoredWindow;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
+import dev.millrace.engine.WindowNote;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
+import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /** One subscription: its names, the legs that bring their windows, and its progress. */
 final class OpenSubscription implements Subscription {
-    private static final int SMALLEST_PAGE_BYTES = 16 << 10;
+    private static final int SMALLEST_PAGE_BYTES = 1 << 10;
+    private static final int PAGE_BYTES_PER_QUERY = 128;
     private static final int LARGEST_PAGE_BYTES = 1 << 20;
 
     private final Subscriptions all;
     private final Loop loop;
     private final ClusterView view;
+    private final Allowance allowance;
     private final LineOutbox outbox;
     private final List<Track> tracks = new ArrayList<>();
     private final List<Leg> legs = new ArrayList<>();
-    /** Those with a Stopped or Ended line to come, or a new life to begin. */
+    /** Those with a Stopped or Ended line to come, or a new life or stay to begin. */
     private final Set<Track> ending = new LinkedHashSet<>();
 
     private final boolean opensWithProgress;
@@ -39,7 +43,13 @@ final class OpenSubscription implements Subscription {
         this.all = all;
         loop = environment.loop();
         this.view = view;
-        outbox = new LineOutbox(subscriber, environment, () -> legs.forEach(Leg::resume));
+        allowance = all.newAllowance();
+        outbox = new LineOutbox(
+                subscriber,
+                environment,
+                allowance,
+                (request, then) -> all.reader().read(request, then, this::fail),
+                () -> legs.forEach(Leg::resume));
         starts.forEach(start -> tracks.add(new Track(this, start.lives(), start.after())));
         progress = new Progress(view, tracks, starts);
         opensWithProgress = starts.stream().anyMatch(Start::fromNow) || progress.isMeasured();
@@ -57,7 +67,6 @@ final class OpenSubscription implements Subscription {
                 send(progress.opening());
             }
             refresh();
-            openLegs(tracks);
         });
     }
 
@@ -73,8 +82,8 @@ final class OpenSubscription implements Subscription {
     @Override
     public void cancel() {
         loop.execute(() -> {
+            outbox.close(null);
             close();
-            outbox.clear();
         });
     }
 
@@ -82,30 +91,70 @@ final class OpenSubscription implements Subscription {
         return tracks;
     }
 
+    Allowance allowance() {
+        return allowance;
+    }
+
     void send(ResultLine line) {
-        if (!closed) {
-            outbox.add(line);
+        outbox.add(line);
+    }
+
+    void sendWindow(QueryInfo life, List<WindowPart> parts) {
+        StoredWindow first = parts.get(0).window();
+        int rowCount = 0;
+        long length = 0;
+        long start = first.end() - life.sizeMs();
+        boolean gap = false;
+        for (WindowPart part : parts) {
+            StoredWindow window = part.window();
+            WindowNote note = window.note();
+            if (note != null) {
+                gap |= note.gap();
+            }
+            // A loss may span several windows, so one that has rows knows its start better.
+            if (rowCount == 0) {
+                start = note == null ? first.end() - life.sizeMs() : note.start();
+            }
+            rowCount += window.rowCount();
+            length += window.length();
+        }
+        if (rowCount == 0) {
+            send(new ResultLine.Lost(life, start, first.end()));
+        } else if (parts.size() == 1 && !allowance.fit(first).isStub()) {
+            send(new ResultLine.Window(life, start, first.end(), gap, rowCount, first.body()));
+        } else {
+            send(new ResultLine.Window(life, start, first.end(), gap, rowCount, Bytes.EMPTY, length));
+            parts.stream()
+                    .filter(part -> part.window().length() > 0)
+                    .forEach(part -> outbox.addRows(new WindowPart(part.shard(), allowance.fit(part.window()))));
         }
     }
 
     void fail(MillraceException error) {
-        send(new ResultLine.Failed(error));
+        outbox.close(new ResultLine.Failed(error));
         close();
+    }
+
+    /** Whether it keeps memory from others for a subscriber that does not read. */
+    boolean isHoarding() {
+        return outbox.isLate() && allowance.isOverItsPart();
     }
 
     /** Whether to wait for the subscriber before fetching more. */
     boolean isBacklogged() {
-        return outbox.isLate() || outbox.bytes() >= all.bytesEach();
+        return outbox.isLate() || outbox.bytes() >= allowance.bytes();
     }
 
     /** Every leg may have a page on its way, so they share the subscription's memory. */
-    int pageBytes() {
-        return (int) Math.max(SMALLEST_PAGE_BYTES, Math.min(LARGEST_PAGE_BYTES, all.bytesEach() / legs.size()));
+    int pageBytes(int queries) {
+        int least = Math.max(SMALLEST_PAGE_BYTES, PAGE_BYTES_PER_QUERY * queries);
+        return Math.min(LARGEST_PAGE_BYTES, Math.max(least, allowance.bytes() / legs.size()));
     }
 
     /** Reads every name's lives from the catalog again. */
     void refresh() {
         tracks.forEach(track -> track.refresh(view.catalog()));
+        settle();
     }
 
     ClusterView view() {
@@ -135,7 +184,11 @@ final class OpenSubscription implements Subscription {
             return;
         }
         List<Track> candidates = List.copyOf(ending);
-        ending.removeIf(track -> !track.settle());
+        for (Track track : candidates) {
+            if (!track.settle()) {
+                ending.remove(track);
+            }
+        }
         legs.removeIf(Leg::isClosed);
         openLegs(candidates);
     }
@@ -155,20 +208,29 @@ final class OpenSubscription implements Subscription {
     }
 
     private void openLegs(List<Track> candidates) {
-        if (closed) {
-            return;
+        Map<ShardId, List<Strand>> byShard = new LinkedHashMap<>();
+        List<List<Strand>> groups = new ArrayList<>();
+        for (Track track : candidates) {
+            for (Strand strand : closed ? List.<Strand>of() : track.route()) {
+                if (strand.isSlice()) {
+                    groups.add(List.of(strand));
+                } else {
+                    byShard.computeIfAbsent(strand.stay().shard(), shard -> new ArrayList<>())
+                            .add(strand);
+                }
+            }
         }
-        Map<ShardId, List<Track>> byShard = candidates.stream()
-                .filter(Track::needsLeg)
-                .collect(Collectors.groupingBy(track -> track.life().shard(), LinkedHashMap::new, Collectors.toList()));
-        byShard.forEach((shard, members) -> legs.add(all.newLeg(this, shard, members)));
-        legs.forEach(Leg::resume);
+        groups.addAll(byShard.values());
+        if (!closed) {
+            groups.forEach(group -> legs.add(all.newLeg(this, group)));
+            legs.forEach(Leg::resume);
+        }
     }
 
     private void close() {
         if (started && !closed) {
             all.remove(this);
-            tracks.forEach(Track::leaveLeg);
+            tracks.forEach(Track::leaveLegs);
         }
         closed = true;
     }

@@ -6,6 +6,7 @@ import dev.millrace.cluster.delivery.FeedMessages.ResultSpan;
 import dev.millrace.cluster.delivery.FeedMessages.ResultSpans;
 import dev.millrace.cluster.results.ReadReply;
 import dev.millrace.cluster.results.ReadResults;
+import dev.millrace.cluster.results.ReadRows;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
@@ -20,10 +21,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** The replica's end of the feeds. One message carries the spans of all the shards that a node follows here. */
 final class Publisher {
     private static final long LEASE_MS = 3 * FeedMessages.RENEWAL_MS;
+
+    /** A shard that waits for room appends nothing, so something else must have its results saved. */
+    private static final long TRIM_MS = 250;
 
     private final Loop loop;
     private final Clock clock;
@@ -32,6 +37,7 @@ final class Publisher {
     private final Map<ShardId, HostedShard> shards = new LinkedHashMap<>();
     private final Set<String> dueFollowers = new LinkedHashSet<>();
     private final Pulse heartbeat;
+    private final Pulse trimming;
 
     Publisher(Environment environment, Messenger messenger, Consumer<ResultSpan> localFeeds) {
         loop = environment.loop();
@@ -39,14 +45,27 @@ final class Publisher {
         this.messenger = messenger;
         this.localFeeds = localFeeds;
         heartbeat = new Pulse(loop, FeedMessages.HEARTBEAT_MS, this::beat);
+        trimming = new Pulse(loop, TRIM_MS, () -> {
+            shards.values().forEach(HostedShard::trim);
+            return !shards.isEmpty();
+        });
         messenger.on(FollowShard.class, this::onFollow);
         messenger.on(KeepFollowing.class, this::onKeepFollowing);
-        messenger.answer(ReadResults.class, ReadReply.class, (from, request, reply) -> {
-            HostedShard shard = shards.get(request.shard());
+        answerReads(ReadResults.class, ReadResults::shard, HostedShard::read);
+        answerReads(ReadRows.class, ReadRows::shard, HostedShard::read);
+    }
+
+    private interface Reading<Q> {
+        void read(HostedShard shard, Q request, Consumer<ReadReply> reply);
+    }
+
+    private <Q extends Record> void answerReads(Class<Q> type, Function<Q, ShardId> shardOf, Reading<Q> reading) {
+        messenger.answer(type, ReadReply.class, (from, request, reply) -> {
+            HostedShard shard = shards.get(shardOf.apply(request));
             if (shard == null) {
                 reply.accept(new ReadReply.NotNow());
             } else {
-                shard.read(request, reply);
+                reading.read(shard, request, reply);
             }
         });
     }
@@ -68,6 +87,7 @@ final class Publisher {
 
     void add(ShardId shard, HostedShard hosted) {
         Invariants.check(shards.put(shard, hosted) == null, "a shard's results are open only once");
+        trimming.start();
     }
 
     void remove(ShardId shard, HostedShard hosted) {
@@ -94,7 +114,8 @@ final class Publisher {
             List<ResultSpan> spans = new ArrayList<>();
             for (HostedShard shard : shards.values()) {
                 Watch watch = shard.watchOf(follower);
-                if (watch != null) {
+                if (watch != null && (watch.owesHeartbeat || watch.hasMoved())) {
+                    watch.owesHeartbeat = false;
                     spans.add(shard.take(watch));
                 }
             }
@@ -133,6 +154,7 @@ final class Publisher {
                 if (nowMs - watch.renewedAtMs > LEASE_MS) {
                     shard.unfollow(watch.follower);
                 } else {
+                    watch.owesHeartbeat = true;
                     sendSoon(watch.follower);
                 }
             }

@@ -11,14 +11,25 @@ import org.jspecify.annotations.Nullable;
 /** One line of a subscription. The HTTP reference gives the meaning of each. */
 public sealed interface ResultLine
         permits ResultLine.Window,
+                ResultLine.MoreRows,
                 ResultLine.Lost,
                 ResultLine.Raised,
                 ResultLine.Progress,
                 ResultLine.Ended,
                 ResultLine.Stopped,
                 ResultLine.Failed {
-    /** The rows are in the encoding of {@link ResultValues}. */
-    record Window(QueryInfo query, long start, long end, boolean gap, int rowCount, Bytes rows) implements ResultLine {
+    /**
+     * The rows are in the encoding of {@link ResultValues}.
+     *
+     * @param moreBytes so much more of the rows comes in the next lines, unless a {@link Failed} line cuts the window off
+     */
+    record Window(QueryInfo query, long start, long end, boolean gap, int rowCount, Bytes rows, long moreBytes)
+            implements ResultLine {
+        /** A window that is all here. */
+        public Window(QueryInfo query, long start, long end, boolean gap, int rowCount, Bytes rows) {
+            this(query, start, end, gap, rowCount, rows, 0);
+        }
+
         /** A window of its query's usual size, with no gap. */
         public Window(QueryInfo query, long end, int rowCount, Bytes rows) {
             this(query, end - query.sizeMs(), end, false, rowCount, rows);
@@ -28,6 +39,9 @@ public sealed interface ResultLine
             return start < query.completeFrom();
         }
     }
+
+    /** The next piece of a large window. It may begin and end inside a row. */
+    record MoreRows(Bytes rows) implements ResultLine {}
 
     /** Lost records could have given results over this stretch, which has none. Like a window's end, {@code to} is a cursor. */
     record Lost(QueryInfo query, long from, long to) implements ResultLine {}

@@ -16,6 +16,9 @@ public interface ShardResults {
      */
     void append(long from, long to, ResultBlock results, List<QueryStop> stops);
 
+    /** False while this node has no room for more of the shard's results. The shard then closes nothing, and asks again later. */
+    boolean hasRoom();
+
     /** Syncs what has been appended. */
     void save(Runnable then);
 

@@ -1,11 +1,10 @@
 package dev.millrace.cluster.delivery;
 
 import dev.millrace.cluster.delivery.FeedMessages.ResultSpan;
-import dev.millrace.cluster.results.ReplicaReader;
+import dev.millrace.cluster.results.ReplicaRead;
 import dev.millrace.cluster.runtime.Clock;
-import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.view.ClusterView;
-import dev.millrace.cluster.view.HeavyLane;
 import dev.millrace.cluster.view.ShardId;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,70 +17,79 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which replicas one feed follows. While one is timely, that is the only one. When none is, the feed follows them all,
- * and so goes at the pace of the fastest. A replica on this node costs nothing, so it is always followed. So is the one
- * whose turn it is to close windows first.
+ * Which replicas one feed follows. It follows two and takes whichever span comes first, so one that freezes costs nothing. While the
+ * feed is late all the same, it follows them all.
  */
 final class Sources {
-    /** A replica that has been silent for this long is not timely, and is asked again. */
+    private static final int FOLLOWED = 2;
+
+    /** A replica that has been silent for this long is asked again. */
     private static final long SILENCE_MS = 2 * FeedMessages.HEARTBEAT_MS;
-    /** How far a replica may be behind the view, beyond its lane's epoch and the wait for its next heartbeat. */
-    private static final long LAG_MS = 150;
-    /** Trouble comes in bursts, so the others stay for this long after a replica is timely again. */
-    private static final long CALM_MS = 1_000;
+
+    /** How far the feed may be behind the view, beyond its lane's epoch. That includes the wait for a heartbeat. */
+    private static final long LAG_MS = 250;
+
+    /** Trouble comes in bursts, so the others stay for this long after the feed is on time again. */
+    private static final long CALM_MS = 5_000;
+
     /** The spans that were on their way show the same gap again. */
     private static final long REPAIR_GAP_MS = 30;
 
     private static final class Source {
+        final long chosenAtMs;
         long askedAtMs;
         long askedVersion;
         long heardAtMs;
         long heardVersion;
-        long head;
-        boolean heard;
         boolean broken;
 
         @Nullable
         String dataLost;
+
+        Source(long chosenAtMs) {
+            this.chosenAtMs = chosenAtMs;
+        }
     }
 
     private final ShardId shard;
     private final ClusterView view;
     private final Clock clock;
-    private final String self;
-    private final int rotation;
-    private final long openedAtMs;
+    private final Messenger messenger;
     private final Map<String, Source> followed = new LinkedHashMap<>();
+    private final long openedAtMs;
     private long heardAtMs;
-    private long troubleAtMs;
+    private long lateAtMs;
 
-    Sources(ShardId shard, ClusterView view, Environment environment) {
+    Sources(ShardId shard, ClusterView view, Clock clock, Messenger messenger) {
         this.shard = shard;
         this.view = view;
-        clock = environment.clock();
-        self = environment.address();
-        // The same for all of a node's shards, so that they share messages, and different between nodes.
-        rotation = self.hashCode();
+        this.clock = clock;
+        this.messenger = messenger;
         openedAtMs = clock.steadyMs();
         heardAtMs = openedAtMs;
-        troubleAtMs = openedAtMs - CALM_MS;
-        ranked().stream().limit(1).forEach(first -> followed.put(first, new Source()));
+        lateAtMs = openedAtMs - CALM_MS;
+        choose();
+    }
+
+    /** All of a shard's replicas. One on this node costs nothing, so it is first, and the primary is next. */
+    static List<String> ranked(ShardId shard, ClusterView view, Messenger messenger) {
+        String self = messenger.address();
+        String primary = view.roles().primaryOf(shard);
+        List<String> replicas = new ArrayList<>(ReplicaRead.replicasOf(shard, view));
+        // The same for all of a node's shards, so that they share messages, and different between nodes.
+        Collections.rotate(replicas, self.hashCode());
+        List<String> prompt =
+                replicas.stream().filter(messenger.health()::isPrompt).toList();
+        replicas.sort(Comparator.comparing((String address) -> !address.equals(self))
+                .thenComparing(
+                        address -> !Objects.requireNonNull(view.member(address)).up())
+                .thenComparing(address -> !prompt.contains(address))
+                .thenComparing(address -> !address.equals(primary)));
+        return replicas;
     }
 
     Set<String> followed() {
         return followed.keySet();
-    }
-
-    /** All replicas, the likeliest to answer first. */
-    List<String> ranked() {
-        List<String> replicas = new ArrayList<>(ReplicaReader.replicasOf(shard, view));
-        Collections.rotate(replicas, rotation);
-        replicas.sort(Comparator.comparing((String address) -> !isTimely(address))
-                .thenComparing(address -> view.roles().turnOf(address, shard))
-                .thenComparing(address -> !address.equals(self))
-                .thenComparing(
-                        address -> !Objects.requireNonNull(view.member(address)).up()));
-        return replicas;
     }
 
     /** {@code usable} is false if the span does not continue the feed, so that the replica must be asked again. */
@@ -89,42 +97,26 @@ final class Sources {
         Source source = followed.get(address);
         if (source != null) {
             heardAtMs = clock.steadyMs();
-            source.heard = true;
             source.heardAtMs = heardAtMs;
             source.heardVersion = span.version();
             source.broken = !usable;
             source.dataLost = span.dataLost();
-            if (usable) {
-                source.head = span.head();
-            }
         }
     }
 
-    /** Widens or narrows the choice. */
-    void review() {
+    /** Widens or narrows the choice, for a feed that has come so far. */
+    void review(long position) {
         long nowMs = clock.steadyMs();
-        List<String> replicas = ranked();
-        followed.keySet().retainAll(replicas);
-        if (replicas.contains(self)) {
-            followed.computeIfAbsent(self, address -> new Source());
+        if (position < shard.lane().epochStart(view.time() - LAG_MS)
+                && nowMs - openedAtMs >= FeedMessages.HEARTBEAT_MS) {
+            lateAtMs = nowMs;
         }
-        if (nowMs - openedAtMs < FeedMessages.HEARTBEAT_MS) {
-            return;
-        }
-        String earliest = replicas.stream()
-                .min(Comparator.comparing(address -> view.roles().turnOf(address, shard)))
-                .orElse(null);
-        if (earliest != null) {
-            followed.computeIfAbsent(earliest, address -> new Source());
-        }
-        if (replicas.isEmpty() || !isTimely(replicas.get(0))) {
-            troubleAtMs = nowMs;
-            replicas.forEach(replica -> followed.computeIfAbsent(replica, address -> new Source()));
-        } else if (nowMs - troubleAtMs >= CALM_MS) {
-            followed.keySet()
-                    .removeIf(address ->
-                            !address.equals(replicas.get(0)) && !address.equals(self) && !address.equals(earliest));
-        }
+        followed.forEach((address, source) -> {
+            if (Math.min(nowMs - source.chosenAtMs, messenger.silenceMs(address)) > SILENCE_MS) {
+                messenger.health().suspect(address);
+            }
+        });
+        choose();
     }
 
     /** The replicas that must be sent the feed's wishes now, which the caller does. */
@@ -132,8 +124,7 @@ final class Sources {
         long nowMs = clock.steadyMs();
         List<String> due = new ArrayList<>();
         followed.forEach((address, source) -> {
-            boolean unanswered =
-                    !source.heard || source.heardVersion != version || nowMs - source.heardAtMs > SILENCE_MS;
+            boolean unanswered = source.heardVersion != version || nowMs - source.heardAtMs > SILENCE_MS;
             long waitedMs = nowMs - source.askedAtMs;
             if (source.askedVersion != version
                     || (source.broken && waitedMs >= REPAIR_GAP_MS)
@@ -156,7 +147,7 @@ final class Sources {
     @Nullable
     String dataLost() {
         String reason = null;
-        for (String address : ReplicaReader.replicasOf(shard, view)) {
+        for (String address : ReplicaRead.replicasOf(shard, view)) {
             Source source = followed.get(address);
             if (source == null || source.dataLost == null) {
                 return null;
@@ -166,20 +157,12 @@ final class Sources {
         return reason;
     }
 
-    private boolean isTimely(String address) {
-        Source source = followed.get(address);
-        if (source == null || !source.heard) {
-            return false;
+    private void choose() {
+        List<String> replicas = ranked(shard, view, messenger);
+        if (clock.steadyMs() - lateAtMs >= CALM_MS) {
+            replicas = replicas.subList(0, Math.min(FOLLOWED, replicas.size()));
         }
-        long allowedMs = LAG_MS + (address.equals(self) ? 0 : FeedMessages.HEARTBEAT_MS);
-        return clock.steadyMs() - source.heardAtMs <= SILENCE_MS
-                && (source.head >= shard.lane().epochStart(view.time() - allowedMs)
-                        || (isLateEverywhere() && source.dataLost == null));
-    }
-
-    /** Then following more replicas would gain little, and bring a heavy shard's large results several times. */
-    private boolean isLateEverywhere() {
-        HeavyLane heavy = view.heavyLane(shard.lane());
-        return heavy != null && heavy.isBehind(shard.partition());
+        followed.keySet().retainAll(replicas);
+        replicas.forEach(replica -> followed.computeIfAbsent(replica, address -> new Source(clock.steadyMs())));
     }
 }

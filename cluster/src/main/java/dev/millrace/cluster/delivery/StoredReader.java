@@ -2,7 +2,8 @@ package dev.millrace.cluster.delivery;
 
 import dev.millrace.cluster.results.ReadReply;
 import dev.millrace.cluster.results.ReadResults;
-import dev.millrace.cluster.results.ReplicaReader;
+import dev.millrace.cluster.results.ReadRows;
+import dev.millrace.cluster.results.ReplicaRead;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.view.ClusterView;
@@ -10,23 +11,23 @@ import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
+import dev.millrace.records.wire.Bytes;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Reads one shard's stored results for a subscriber: it keeps trying for a while, and names what went wrong. */
+/** Reads stored results for a subscriber: it keeps trying for a while, and names what went wrong. */
 final class StoredReader {
-    private static final long RETRY_MS = 25;
 
     private final Environment environment;
     private final ClusterView view;
     private final Feeds feeds;
-    private final ReplicaReader replicas;
+    private final Messenger messenger;
 
     StoredReader(Environment environment, Messenger messenger, ClusterView view, Feeds feeds) {
         this.environment = environment;
         this.view = view;
         this.feeds = feeds;
-        replicas = new ReplicaReader(messenger);
+        this.messenger = messenger;
     }
 
     static MillraceException unreachable(ShardId shard) {
@@ -41,6 +42,7 @@ final class StoredReader {
      * @param queries in rising order of id
      */
     void read(
+            ShardId shard,
             List<QueryInfo> queries,
             List<Bookmark> bookmarks,
             int maxBytes,
@@ -48,8 +50,8 @@ final class StoredReader {
             Consumer<MillraceException> onError) {
         long[] afters = bookmarks.stream().mapToLong(Bookmark::place).toArray();
         long[] queryIds = queries.stream().mapToLong(QueryInfo::id).toArray();
-        ReadResults request = new ReadResults(queries.get(0).shard(), queryIds, afters, maxBytes);
-        long deadlineMs = environment.clock().steadyMs() + Delivery.CUT_OFF_MS;
+        ReadResults request = new ReadResults(shard, queryIds, afters, maxBytes);
+
         Consumer<ReadReply.Page> checked = page -> {
             for (int query = 0; query < afters.length; query++) {
                 // A life that is forgotten meanwhile counts as all deleted, which is nothing to a cursor past its end.
@@ -61,7 +63,12 @@ final class StoredReader {
             }
             onPage.accept(page);
         };
-        attempt(request, deadlineMs, checked, onError);
+        ask(shard, request, reply -> checked.accept((ReadReply.Page) reply), onError);
+    }
+
+    /** Rows that have been deleted since their stub was sent count as out of reach. The subscriber learns more when it resumes. */
+    void read(ReadRows request, Consumer<Bytes> onPiece, Consumer<MillraceException> onError) {
+        ask(request.shard(), request, reply -> onPiece.accept(((ReadReply.Piece) reply).bytes()), onError);
     }
 
     static MillraceException pastRetention(QueryInfo query, long after) {
@@ -71,27 +78,20 @@ final class StoredReader {
                         + query.retentionMs() + " ms, and were deleted");
     }
 
-    private void attempt(
-            ReadResults request,
-            long deadlineMs,
-            Consumer<ReadReply.Page> onPage,
-            Consumer<MillraceException> onError) {
-        List<String> candidates = feeds.rankedReplicas(request.shard());
-        long layout = view.layoutVersion();
-        replicas.read(candidates, request, reply -> {
-            if (reply instanceof ReadReply.Page page) {
-                onPage.accept(page);
-            } else if (reply instanceof ReadReply.Missing missing
-                    && !candidates.isEmpty()
-                    && layout == view.layoutVersion()) {
+    private void ask(ShardId shard, Record request, Consumer<ReadReply> then, Consumer<MillraceException> onError) {
+        ReplicaRead.Context context =
+                new ReplicaRead.Context(environment, messenger, view, () -> feeds.rankedReplicas(shard));
+        ReplicaRead.start(context, request, Delivery.CUT_OFF_MS, reply -> {
+            if (reply instanceof ReadReply.Missing missing
+                    && !view.replicas(shard.partition()).isEmpty()) {
                 onError.accept(new MillraceException(
                         ErrorCode.DATA_LOST,
-                        "every replica of shard " + request.shard() + " has lost results that end before "
+                        "every replica of shard " + shard + " has lost results that end before "
                                 + Math.min(missing.until(), view.time())));
-            } else if (environment.clock().steadyMs() >= deadlineMs) {
-                onError.accept(unreachable(request.shard()));
+            } else if (reply instanceof ReadReply.Missing || reply instanceof ReadReply.NotNow) {
+                onError.accept(unreachable(shard));
             } else {
-                environment.loop().schedule(RETRY_MS, () -> attempt(request, deadlineMs, onPage, onError));
+                then.accept(reply);
             }
         });
     }

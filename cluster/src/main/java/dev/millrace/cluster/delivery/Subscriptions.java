@@ -1,13 +1,17 @@
 package dev.millrace.cluster.delivery;
 
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Fork;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.Stay;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
@@ -28,29 +32,30 @@ import java.util.function.Consumer;
 /** The subscriptions on this node: how they begin, and what ticks and time do to them. */
 final class Subscriptions implements Ticks.Listener {
     private static final long PROGRESS_MS = 100;
-    private static final long MOST_BYTES_EACH = 8 << 20;
+
     private static final long RETRY_AFTER_MS = 1_000;
 
     private final Environment environment;
-    private final Messenger messenger;
+
     private final Ticks ticks;
     private final ClusterView view;
     private final Feeds feeds;
-    private final long memoryBytes;
+    private final StoredReader reader;
+    private final MemoryAccount.Share memory;
     private final Set<OpenSubscription> open = new LinkedHashSet<>();
     private final Map<String, List<Track>> tracksByName = new HashMap<>();
     private final Pulse progress;
     private long trackCount;
     private boolean straggler;
 
-    /** The memory is for stored results on their way to subscribers. */
-    Subscriptions(Environment environment, Messenger messenger, Ticks ticks, Feeds feeds, long memoryBytes) {
+    Subscriptions(Environment environment, Messenger messenger, Ticks ticks, Feeds feeds) {
         this.environment = environment;
-        this.messenger = messenger;
+
         this.ticks = ticks;
         view = ticks.view();
         this.feeds = feeds;
-        this.memoryBytes = memoryBytes;
+        reader = new StoredReader(environment, messenger, view, feeds);
+        memory = environment.memory().share(MemoryUse.SUBSCRIBERS);
         progress = new Pulse(environment.loop(), PROGRESS_MS, this::beat);
     }
 
@@ -74,23 +79,26 @@ final class Subscriptions implements Ticks.Listener {
             return;
         }
         shedIfStraggler();
+        Set<OpenSubscription> touched = new LinkedHashSet<>();
         for (Change change : tick.changes()) {
-            QueryInfo query = null;
-            if (change instanceof Change.QueryCreated created) {
-                query = created.query();
-            } else if (change instanceof Change.QueryDropped dropped) {
-                query = view.catalog().query(dropped.queryId());
-            }
-            if (query != null) {
-                List.copyOf(tracksByName.getOrDefault(query.name().key(), List.of()))
-                        .forEach(track -> track.refresh(view.catalog()));
+            for (long queryId : queriesIn(change)) {
+                QueryInfo query = view.catalog().query(queryId);
+                for (Track track : query == null
+                        ? List.<Track>of()
+                        : List.copyOf(tracksByName.getOrDefault(query.name().key(), List.of()))) {
+                    track.refresh(view.catalog());
+                    touched.add(track.subscription());
+                }
             }
         }
+        touched.forEach(OpenSubscription::settle);
+        feeds.onViewAdvanced();
     }
 
     @Override
     public void onViewReplaced() {
         List.copyOf(open).forEach(OpenSubscription::refresh);
+        feeds.onViewAdvanced();
     }
 
     boolean anyIsOpen() {
@@ -117,13 +125,32 @@ final class Subscriptions implements Ticks.Listener {
         }
     }
 
-    Leg newLeg(OpenSubscription subscription, ShardId shard, List<Track> tracks) {
-        return new Leg(subscription, feeds.of(shard), newReader(), tracks);
+    Leg newLeg(OpenSubscription subscription, List<Strand> strands) {
+        return new Leg(subscription, feeds.of(strands.get(0).stay().shard()), reader, strands);
     }
 
-    /** How much a subscription may have waiting before it stops reading stored results. */
-    long bytesEach() {
-        return Math.min(MOST_BYTES_EACH, memoryBytes / Math.max(1, open.size()));
+    Allowance newAllowance() {
+        return new Allowance(memory, open::size);
+    }
+
+    StoredReader reader() {
+        return reader;
+    }
+
+    /** Those whose tracks the change may concern. */
+    private long[] queriesIn(Change change) {
+        if (change instanceof Change.QueryCreated created) {
+            return new long[] {created.query().id()};
+        } else if (change instanceof Change.QueryDropped dropped) {
+            return new long[] {dropped.queryId()};
+        } else if (change instanceof Change.QueryStopped stopped) {
+            return new long[] {stopped.queryId()};
+        } else if (change instanceof Change.ShardSplit split) {
+            return split.child().queryIds();
+        }
+        Fork staged =
+                change instanceof Change.ForkStaged stage ? view.shardMap().fork(stage.shard()) : null;
+        return staged == null ? new long[0] : staged.queryIds();
     }
 
     /** Each is sent away only once: one that comes back may know no other node. */
@@ -136,10 +163,6 @@ final class Subscriptions implements Ticks.Listener {
                     .forEach(subscription -> subscription.fail(new MillraceException(
                             ErrorCode.UNAVAILABLE, "this node is short of CPU; resume on another node")));
         }
-    }
-
-    private StoredReader newReader() {
-        return new StoredReader(environment, messenger, view, feeds);
     }
 
     private void checkRoomFor(int names) {
@@ -159,31 +182,51 @@ final class Subscriptions implements Ticks.Listener {
             for (QueryInfo life : start.lives()) {
                 Bookmark bookmark = Bookmark.of(life, start.after(), view);
                 long after = bookmark.place();
-                if (after < view.expiredThrough(life.retentionMs())
-                        && after < Math.min(view.cut().time(), life.endsAt())) {
+                if (after
+                        >= Math.min(
+                                view.expiredThrough(life.retentionMs()),
+                                Math.min(view.cut().time(), life.endsAt()))) {
+                    continue;
+                }
+                Change.QueryStopped stopped = view.catalog().stop(life.id());
+                long lastPlace = stopped == null
+                        ? life.endsAt()
+                        : Math.min(life.endsAt(), stopped.stop().at() - 1);
+                for (Stay stay : view.shardMap().stays(life)) {
+                    long from = Math.max(after, stay.after());
+                    if (from >= Math.min(stay.through(), lastPlace)) {
+                        continue;
+                    }
+                    if (stay.retired()) {
+                        otherwise.accept(StoredReader.pastRetention(life, bookmark.end()));
+                        return;
+                    }
                     doubtful.computeIfAbsent(
-                                    life.shard(), shard -> new TreeMap<>(Comparator.comparingLong(QueryInfo::id)))
-                            .put(life, bookmark);
+                                    stay.shard(), shard -> new TreeMap<>(Comparator.comparingLong(QueryInfo::id)))
+                            .put(life, new Bookmark(from, bookmark.end()));
                 }
             }
         }
-        tryEach(doubtful.values().iterator(), then, otherwise);
+        tryEach(doubtful.entrySet().iterator(), then, otherwise);
     }
 
     private void tryEach(
-            Iterator<Map<QueryInfo, Bookmark>> shards, Runnable then, Consumer<MillraceException> otherwise) {
+            Iterator<Map.Entry<ShardId, Map<QueryInfo, Bookmark>>> shards,
+            Runnable then,
+            Consumer<MillraceException> otherwise) {
         if (!shards.hasNext()) {
             then.run();
             return;
         }
-        Map<QueryInfo, Bookmark> cursors = shards.next();
-        newReader()
-                .read(
-                        List.copyOf(cursors.keySet()),
-                        List.copyOf(cursors.values()),
-                        1,
-                        page -> tryEach(shards, then, otherwise),
-                        otherwise);
+        Map.Entry<ShardId, Map<QueryInfo, Bookmark>> next = shards.next();
+        Map<QueryInfo, Bookmark> cursors = next.getValue();
+        reader.read(
+                next.getKey(),
+                List.copyOf(cursors.keySet()),
+                List.copyOf(cursors.values()),
+                1,
+                page -> tryEach(shards, then, otherwise),
+                otherwise);
     }
 
     private boolean beat() {
@@ -192,6 +235,11 @@ final class Subscriptions implements Ticks.Listener {
             if (cutOff) {
                 subscription.fail(new MillraceException(
                         ErrorCode.UNAVAILABLE, "this node has had no tick for 2 s; resume on another node"));
+            } else if (memory.isFull() && subscription.isHoarding()) {
+                subscription.fail(new MillraceException(
+                        ErrorCode.OVERLOADED,
+                        "this subscriber is not reading, and this node has no more memory for it; resume when ready",
+                        RETRY_AFTER_MS));
             } else {
                 subscription.beat();
             }

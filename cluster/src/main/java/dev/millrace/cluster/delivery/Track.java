@@ -1,11 +1,13 @@
 package dev.millrace.cluster.delivery;
 
+import dev.millrace.cluster.results.StoredWindow;
 import dev.millrace.cluster.view.Catalog;
+import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.ShardMap;
+import dev.millrace.cluster.view.Stay;
 import dev.millrace.cluster.view.WindowClock;
 import dev.millrace.engine.QueryStop;
-import dev.millrace.engine.ResultBlock;
-import dev.millrace.engine.WindowNote;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
@@ -21,13 +23,16 @@ final class Track {
 
     private QueryInfo life;
     private long newestId;
-    /** No window whose place is at or before this is wanted. It is not kept up while the leg is live. */
+    /** No window whose place is at or before this is wanted. It is not kept up while there are strands. */
     private long after;
 
     /** Nor is any that ends at or before this. It matters only on measured time, where windows share places. */
     private long afterEnd;
 
-    private @Nullable Leg leg;
+    /** Those that give the next window, in order of key. */
+    private List<Strand> strands = List.of();
+
+    private @Nullable SliceJoin join;
     private @Nullable QueryStop stop;
     private boolean stopped;
 
@@ -42,6 +47,10 @@ final class Track {
         beginLife();
     }
 
+    OpenSubscription subscription() {
+        return subscription;
+    }
+
     String key() {
         return key;
     }
@@ -50,16 +59,12 @@ final class Track {
         return life;
     }
 
-    long queryId() {
-        return life.id();
-    }
-
     long after() {
         return after;
     }
 
-    Bookmark bookmark() {
-        return new Bookmark(after, life.measured() == null ? after : afterEnd);
+    Bookmark bookmarkAt(long place) {
+        return new Bookmark(place, life.measured() == null ? place : afterEnd);
     }
 
     /** A cursor that gives what this track has yet to give. */
@@ -76,37 +81,38 @@ final class Track {
         }
     }
 
-    void skipThrough(long time) {
-        after = Math.max(after, time);
-    }
-
-    /** Whether it has windows to come and no leg to bring them. */
-    boolean needsLeg() {
-        return leg == null && !stopped && lives.containsKey(life.id());
-    }
-
-    void joinLeg(Leg newLeg) {
-        leg = newLeg;
-    }
-
-    void onLiveWindow(ResultBlock block, int window) {
-        if (leg != null && leg.isLive() && block.windowEnds()[window] > after) {
-            send(block, window);
+    /** Gives new strands, if it has windows to come and none to bring them. */
+    List<Strand> route() {
+        if (!strands.isEmpty() || stopped || !lives.containsKey(life.id()) || after >= lastPlace()) {
+            return List.of();
         }
+        List<Stay> stays = subscription.view().shardMap().at(life, after + 1);
+        if (stays.stream().anyMatch(Stay::retired)) {
+            subscription.fail(StoredReader.pastRetention(life, afterEnd));
+            return List.of();
+        }
+        SliceJoin slices = stays.size() == 1 ? null : new SliceJoin(this, subscription.allowance());
+        join = slices;
+        strands = stays.stream()
+                .map(stay -> new Strand(this, stay, after, slices))
+                .toList();
+        if (slices != null) {
+            strands.forEach(slices::include);
+        }
+        if (staysThrough() != Stay.STILL_THERE) {
+            subscription.watchForEnd(this);
+        }
+        return strands;
     }
 
-    void send(ResultBlock block, int window) {
-        WindowNote note = block.describe(window, life.sizeMs());
-        if (note.end() <= afterEnd) {
+    /** The parts are one window's, in order of key. Those with no rows tell of a loss. */
+    void send(List<WindowPart> parts) {
+        StoredWindow first = parts.get(0).window();
+        if (first.end() <= afterEnd || (stop != null && first.place() >= stop.at())) {
             return;
         }
-        afterEnd = note.end();
-        int rowCount = block.rowCounts()[window];
-        subscription.send(
-                rowCount == 0
-                        ? new ResultLine.Lost(life, note.start(), note.end())
-                        : new ResultLine.Window(
-                                life, note.start(), note.end(), note.gap(), rowCount, block.rowsOf(window)));
+        afterEnd = first.end();
+        subscription.sendWindow(life, parts);
     }
 
     void onStop(QueryStop newStop) {
@@ -116,7 +122,7 @@ final class Track {
         }
     }
 
-    /** Takes in the drops and new lives that the catalog shows. */
+    /** Takes in the drops, stops, splits and new lives that the view shows. */
     void refresh(Catalog catalog) {
         for (QueryInfo known : catalog.rememberedLives(life.name())) {
             if (known.id() > newestId || lives.containsKey(known.id())) {
@@ -133,22 +139,29 @@ final class Track {
                 return;
             }
         }
-        if (life.isDropped()) {
+        takeRecordedStop();
+        if (hasOtherStays()) {
+            leaveLegs();
+        }
+        if (life.isDropped() || strands.isEmpty()) {
             subscription.watchForEnd(this);
         }
     }
 
     /** Sends the Stopped and Ended lines that are due, and moves to the next life. Returns whether more are pending. */
     boolean settle() {
-        long through = leg == null ? after : Math.max(after, leg.through());
+        long through = through();
+        if (through >= staysThrough()) {
+            leaveLegs();
+        }
         if (stop != null && !stopped && stop.at() <= life.endsAt() && through >= stop.at() - 1) {
             stopped = true;
-            leaveLeg();
+            leaveLegs();
             subscription.send(new ResultLine.Stopped(life, stop.message()));
         }
         if (life.isDropped() && (stopped || through >= life.endsAt()) && lives.remove(life.id()) != null) {
-            leaveLeg();
-            if (life.ending() == QueryInfo.Ending.DROPPED) {
+            leaveLegs();
+            if (life.ending() == QueryInfo.Ending.DROPPED && !wasAbandoned()) {
                 subscription.send(new ResultLine.Ended(life));
             }
         }
@@ -164,8 +177,54 @@ final class Track {
             subscription.checkNotPassed(life, afterEnd);
             stop = null;
             stopped &= sameQuery;
+            takeRecordedStop();
+            // The new life may have nothing to give.
+            return settle();
         }
-        return life.isDropped() || (stop != null && !stopped);
+        return life.isDropped() || (stop != null && !stopped) || staysThrough() != Stay.STILL_THERE;
+    }
+
+    private void takeRecordedStop() {
+        Change.QueryStopped recorded = subscription.view().catalog().stop(life.id());
+        if (recorded != null) {
+            onStop(recorded.stop());
+        }
+    }
+
+    /** Whether it was dropped with work still to do, which was then not done. */
+    private boolean wasAbandoned() {
+        Change.QueryStopped recorded = subscription.view().catalog().stop(life.id());
+        return stopped && recorded != null && recorded.time() >= life.endsAt();
+    }
+
+    private long lastPlace() {
+        return stop == null ? life.endsAt() : Math.min(life.endsAt(), stop.at() - 1);
+    }
+
+    /** Every window through this time has been sent, or waits in the join to be released. */
+    private long through() {
+        long through = strands.isEmpty() ? after : Long.MAX_VALUE;
+        for (Strand strand : strands) {
+            through = Math.min(through, strand.through());
+        }
+        return through;
+    }
+
+    /** Where the first of the strands ends. */
+    private long staysThrough() {
+        return strands.stream()
+                .mapToLong(strand -> strand.stay().through())
+                .min()
+                .orElse(Stay.STILL_THERE);
+    }
+
+    /** A split is dated in the past, but what the parent has given since is right, so the children go on from there. */
+    private boolean hasOtherStays() {
+        ShardMap map = subscription.view().shardMap();
+        return map.hasForked(life.id())
+                && !strands.isEmpty()
+                && !map.at(life, through() + 1)
+                        .equals(strands.stream().map(Strand::stay).toList());
     }
 
     private void beginLife() {
@@ -174,10 +233,14 @@ final class Track {
         afterEnd = first.end();
     }
 
-    void leaveLeg() {
-        if (leg != null) {
-            leg.remove(this);
-            leg = null;
+    void leaveLegs() {
+        if (join != null) {
+            join.release();
+            join.discard();
+            join = null;
         }
+        after = through();
+        strands.forEach(Strand::leaveLeg);
+        strands = List.of();
     }
 }

@@ -2,6 +2,7 @@ package dev.millrace.cluster.delivery;
 
 import dev.millrace.cluster.delivery.FeedMessages.FollowShard;
 import dev.millrace.cluster.delivery.FeedMessages.ResultSpan;
+import dev.millrace.cluster.results.StoredWindow;
 import dev.millrace.engine.BlockBuilder;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.ResultBlock;
@@ -12,10 +13,15 @@ import org.jspecify.annotations.Nullable;
 
 /** What one node follows of one shard here, and the span that is gathering for it. */
 final class Watch {
+    /** Spans share a connection with ticks. Past this size a span jumps, and the follower reads pages at its own pace. */
+    private static final int SPAN_BYTES = 4 << 20;
+
+    private static final int FORKED_SPAN_BYTES = 256 << 10;
+
     final String follower;
     final FollowShard request;
     long renewedAtMs;
-
+    boolean owesHeartbeat = true;
     private long from;
     private long to;
     private boolean jumped;
@@ -47,16 +53,23 @@ final class Watch {
         blocks.add(block);
     }
 
-    /** Returns whether the follower still needs the window. */
-    boolean add(ResultBlock block, int window) {
+    void add(ResultBlock block, int window) {
         if (block.windowEnds()[window] <= from) {
-            return false;
+            return;
         }
         if (picked == null) {
             picked = new BlockBuilder();
         }
-        picked.add(block, window);
-        return true;
+        StoredWindow.of(block, window).within(StoredWindow.LARGE_BYTES).addTo(picked);
+        if (picked.bytes() > (request.shard().isForked() ? FORKED_SPAN_BYTES : SPAN_BYTES)) {
+            picked = new BlockBuilder();
+            from = to;
+            jumped = true;
+        }
+    }
+
+    boolean hasMoved() {
+        return to > from || jumped;
     }
 
     boolean hasResults() {
@@ -64,12 +77,12 @@ final class Watch {
     }
 
     /** Takes what has gathered. */
-    ResultSpan take(List<QueryStop> stops, long head, @Nullable String dataLost) {
+    ResultSpan take(List<QueryStop> stops, long knownAt, @Nullable String dataLost) {
         if (picked != null) {
             blocks.add(picked.build());
         }
         ResultSpan span =
-                new ResultSpan(request.shard(), request.version(), from, to, jumped, blocks, stops, head, dataLost);
+                new ResultSpan(request.shard(), request.version(), from, to, jumped, blocks, stops, knownAt, dataLost);
         from = to;
         jumped = false;
         blocks = new ArrayList<>();

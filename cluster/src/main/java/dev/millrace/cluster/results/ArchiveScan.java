@@ -2,11 +2,8 @@ package dev.millrace.cluster.results;
 
 import dev.millrace.cluster.results.Manifest.Segment;
 import dev.millrace.cluster.results.SegmentFile.DamagedException;
-import dev.millrace.engine.BlockBuilder;
-import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -31,8 +28,6 @@ final class ArchiveScan implements AutoCloseable {
     private final PriorityQueue<OpenChunk> chunks =
             new PriorityQueue<>(Comparator.comparingLong(open -> open.chunk().from()));
     private final List<SegmentFile> files = new ArrayList<>();
-    private final BlockBuilder results = new BlockBuilder();
-    private final long[] throughs;
 
     /** The segments must hold everything from the request's start through {@code end}. */
     ArchiveScan(ReadResults request, long end, List<Segment> allSegments, LongFunction<SegmentFile> opener) {
@@ -40,27 +35,44 @@ final class ArchiveScan implements AutoCloseable {
         this.start = request.start();
         this.end = end;
         this.opener = opener;
-        throughs = request.afters().clone();
+
         allSegments.stream()
                 .filter(segment -> matters(segment.from(), segment.to()))
                 .forEach(segments::add);
     }
 
     ReadReply.Page run(LastWindows deleted) throws DamagedException {
-        long reached = end;
+        PageBuilder results = new PageBuilder(request);
         int visited = 0;
         for (OpenChunk next = nextChunk(); next != null; next = nextChunk()) {
             boolean enough = ++visited > CHUNKS_PER_READ && next.chunk().from() > start;
-            if (enough || !read(next.file(), next.chunk())) {
-                reached = next.chunk().from();
-                break;
+            if (enough || !read(next.file(), next.chunk(), results)) {
+                return results.build(next.chunk().from(), deleted);
             }
         }
-        for (int query = 0; query < throughs.length; query++) {
-            throughs[query] = Math.max(throughs[query], reached);
+        return results.build(end, deleted);
+    }
+
+    /** For a scan of the window's place alone. */
+    ReadReply find(ReadRows wanted) throws DamagedException {
+        for (OpenChunk next = nextChunk(); next != null; next = nextChunk()) {
+            for (Chunk.Page page : next.chunk().pages(next.file())) {
+                if (page.firstQueryId() > wanted.queryId() || page.lastQueryId() < wanted.queryId()) {
+                    continue;
+                }
+                for (StoredWindow window : next.chunk().read(next.file(), page, id -> id == wanted.queryId())) {
+                    if (wanted.names(window)) {
+                        return new ReadReply.Piece(
+                                window.isStub()
+                                        ? next.file().read(window.blocks(), wanted.offset(), wanted.length())
+                                        : Bytes.of(window.body()
+                                                .slice(wanted.offset(), wanted.length())
+                                                .toArray()));
+                    }
+                }
+            }
         }
-        long[] lastDeleted = Arrays.stream(request.queryIds()).map(deleted::of).toArray();
-        return new ReadReply.Page(results.build(), throughs, lastDeleted, List.of());
+        return new ReadReply.NotNow();
     }
 
     @Override
@@ -89,42 +101,32 @@ final class ArchiveScan implements AutoCloseable {
     }
 
     /** False if the page became full before the chunk's end. */
-    private boolean read(SegmentFile file, Chunk chunk) throws DamagedException {
+    private boolean read(SegmentFile file, Chunk chunk, PageBuilder results) throws DamagedException {
         long through = Math.min(chunk.to(), end);
         long[] queryIds = request.queryIds();
-        int query = 0;
-        for (Chunk.Page page :
-                file.read(Chunk.Directory.class, chunk.directory()).pages()) {
-            while (query < queryIds.length && (queryIds[query] < page.firstQueryId() || throughs[query] >= through)) {
-                query++;
+        int next = 0;
+        for (Chunk.Page page : chunk.pages(file)) {
+            while (next < queryIds.length
+                    && (queryIds[next] < page.firstQueryId() || results.through(next) >= through)) {
+                next++;
             }
-            if (query < queryIds.length && queryIds[query] <= page.lastQueryId()) {
-                if (results.bytes() >= request.maxBytes()) {
-                    return false;
-                }
-                readRuns(new ByteReader(file.read(page.runs())), chunk.from(), through);
-            }
-        }
-        return true;
-    }
-
-    private void readRuns(ByteReader page, long chunkFrom, long through) {
-        while (page.remaining() > 0) {
-            long queryId = page.getUnsigned();
-            Bytes run = page.getBytes();
-            int query = request.indexOf(queryId);
-            if (query < 0 || throughs[query] >= through) {
+            if (next == queryIds.length || queryIds[next] > page.lastQueryId()) {
                 continue;
             }
-            for (ByteReader windows = new ByteReader(run); windows.remaining() > 0; ) {
-                long windowEnd = chunkFrom + windows.getUnsigned();
-                int rowCount = (int) windows.getUnsigned();
-                Bytes rows = windows.getBytes();
-                if (windowEnd > throughs[query] && windowEnd <= through) {
-                    results.add(queryId, windowEnd, rowCount, rows);
+            if (results.isFull()) {
+                return false;
+            }
+            for (StoredWindow window : chunk.read(file, page, queryId -> request.indexOf(queryId) >= 0)) {
+                int query = request.indexOf(window.queryId());
+                if (window.place() > results.through(query) && window.place() <= through) {
+                    results.offer(query, window);
                 }
             }
-            throughs[query] = through;
+            if (results.hasRefused()) {
+                return false;
+            }
+            results.passThoseTaken(through);
         }
+        return true;
     }
 }

@@ -58,9 +58,14 @@ final class ArchiveScrub {
 
     private void check(Chunk chunk, SegmentFile file) throws DamagedException {
         bytesLeft -= LEAST_READ_BYTES + file.read(chunk.lastWindows()).length();
-        for (Chunk.Page page :
-                file.read(Chunk.Directory.class, chunk.directory()).pages()) {
-            bytesLeft -= file.read(page.runs()).length();
+        for (Chunk.Page page : chunk.pages(file)) {
+            bytesLeft -= page.runs().length();
+            for (StoredWindow window : chunk.read(file, page, queryId -> true)) {
+                for (int at = 0; window.isStub() && at < window.length(); at += STEP_BYTES) {
+                    bytesLeft -= file.read(window.blocks(), at, Math.min(STEP_BYTES, window.length() - at))
+                            .length();
+                }
+            }
         }
     }
 }

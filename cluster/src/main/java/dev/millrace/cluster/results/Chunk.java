@@ -1,6 +1,10 @@
 package dev.millrace.cluster.results;
 
+import dev.millrace.cluster.results.SegmentFile.DamagedException;
+import dev.millrace.records.wire.ByteReader;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /**
  * All results with {@code from < window_end <= to} of the queries in one class of retention, sorted by query.
@@ -10,6 +14,8 @@ import java.util.List;
  * run    = query id | length | window*
  * window = end - from | row count | length | rows
  * </pre>
+ *
+ * Large rows lie before the pages, and their window has a {@linkplain StoredWindow stub}.
  *
  * @param directory points to a {@link Directory}
  * @param lastWindows points to the {@link LastWindows} of its queries, which are needed when it is deleted
@@ -22,4 +28,23 @@ record Chunk(long from, long to, SegmentFile.Extent directory, SegmentFile.Exten
 
     /** Whole runs, in rising order of query id. */
     record Page(long firstQueryId, long lastQueryId, SegmentFile.Extent runs) {}
+
+    /** The windows of the wanted queries in one of this chunk's pages. */
+    List<StoredWindow> read(SegmentFile file, Page page, LongPredicate wanted) throws DamagedException {
+        List<StoredWindow> found = new ArrayList<>();
+        for (ByteReader runs = new ByteReader(file.read(page.runs())); runs.remaining() > 0; ) {
+            long queryId = runs.getUnsigned();
+            ByteReader windows = new ByteReader(runs.getBytes());
+            boolean isWanted = wanted.test(queryId);
+            while (isWanted && windows.remaining() > 0) {
+                found.add(StoredWindow.of(
+                        queryId, from + windows.getUnsigned(), (int) windows.getUnsigned(), windows.getBytes()));
+            }
+        }
+        return found;
+    }
+
+    List<Page> pages(SegmentFile file) throws DamagedException {
+        return file.read(Directory.class, directory).pages();
+    }
 }

@@ -1,8 +1,7 @@
 package dev.millrace.cluster.results;
 
-import dev.millrace.engine.ResultBlock;
-import dev.millrace.engine.WindowNote;
 import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -19,32 +18,36 @@ final class ChunkWriter {
         long lastEnd;
     }
 
+    private final SegmentFile file;
     private final Spans.Span span;
     private final Long2ObjectMap<Run> runs = new Long2ObjectOpenHashMap<>();
-    private long expiresAt;
+    private final ByteWriter note = new ByteWriter();
 
-    ChunkWriter(Spans.Span span) {
+    ChunkWriter(SegmentFile file, Spans.Span span) {
+        this.file = file;
         this.span = span;
     }
 
     /** Each query's windows must come in order. */
-    void add(ResultBlock block, int window, long retentionMs) {
-        Run run = runs.computeIfAbsent(block.queryIds()[window], queryId -> new Run());
-        long place = block.windowEnds()[window];
-        WindowNote note = block.noteOf(window);
-        run.lastEnd = note == null ? place : note.end();
+    void add(StoredWindow window) {
+        Run run = runs.computeIfAbsent(window.queryId(), queryId -> new Run());
+        run.lastEnd = window.end();
+        Bytes body = window.length() > StoredWindow.LARGE_BYTES
+                ? window.lyingAt(file.appendInBlocks(window.body())).body()
+                : window.body();
+        note.truncate(0);
+        if (window.note() != null) {
+            window.note().write(note);
+        }
         run.windows
-                .putUnsigned(place - span.from())
-                .putUnsigned(block.rowCounts()[window])
-                .putBytes(block.storedOf(window));
-        expiresAt = Math.max(expiresAt, place + Math.min(retentionMs, Long.MAX_VALUE - place));
+                .putUnsigned(window.place() - span.from())
+                .putUnsigned(window.rowCount())
+                .putUnsigned(note.size() + body.length())
+                .putRaw(note.view())
+                .putRaw(body);
     }
 
-    long expiresAt() {
-        return expiresAt;
-    }
-
-    Chunk writeTo(SegmentFile file) {
+    Chunk finish() {
         long[] queryIds = runs.keySet().toLongArray();
         Arrays.sort(queryIds);
         List<Chunk.Page> pages = new ArrayList<>();

@@ -4,10 +4,8 @@ import java.util.function.Consumer;
 
 /** A copy of results that this replica could also compute, and so gives up on quickly. */
 final class CopyAhead implements SpanCopy.Owner {
-    private static final int MOST_DELAYS = 2;
 
     private final Consumer<Boolean> then;
-    private int delays;
 
     CopyAhead(Consumer<Boolean> then) {
         this.then = then;
@@ -25,10 +23,6 @@ final class CopyAhead implements SpanCopy.Owner {
 
     @Override
     public void onDelay(Runnable tryAgain) {
-        if (++delays > MOST_DELAYS) {
-            then.accept(false);
-        } else {
-            tryAgain.run();
-        }
+        then.accept(false);
     }
 }

@@ -68,7 +68,7 @@ final class GapFiller implements SpanCopy.Owner {
         for (QueryInfo query : context.view().catalog().queries()) {
             long from = Math.max(part.from(), query.givesAfter());
             long to = Math.min(part.to(), query.endsAt());
-            if (from < to && query.shard().equals(context.shard())) {
+            if (from < to && context.view().shardMap().hasHad(context.shard(), query)) {
                 reported = reported.plus(from, to);
                 reportUntil = Math.max(reportUntil, context.view().running().at(to) + query.retentionMs());
             }

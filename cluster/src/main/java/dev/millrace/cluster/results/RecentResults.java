@@ -1,7 +1,9 @@
 package dev.millrace.cluster.results;
 
+import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.engine.BlockBuilder;
 import dev.millrace.engine.ResultBlock;
+import dev.millrace.records.wire.Bytes;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
@@ -11,14 +13,18 @@ final class RecentResults {
     /** A read runs on the loop, so it stops after looking at about this many windows. */
     private static final int WINDOWS_PER_READ = 32_768;
 
-    private record Entry(long to, ResultBlock block) {}
+    private record Entry(long from, long to, ResultBlock block) {}
 
     /** Only blocks with windows, oldest first. */
     private final ArrayDeque<Entry> entries = new ArrayDeque<>();
 
     private long from;
     private long to;
-    private long bytes;
+    private final MemoryAccount.Share.Holding memory;
+
+    RecentResults(MemoryAccount.Share share) {
+        memory = share.newHolding();
+    }
 
     long from() {
         return from;
@@ -30,28 +36,25 @@ final class RecentResults {
 
     void restartAt(long time) {
         entries.clear();
-        bytes = 0;
+        memory.resize(0);
         from = time;
         to = time;
     }
 
     /** The block has all results after {@link #to} and through the new time. */
     void extend(long newTo, ResultBlock block) {
-        to = newTo;
         if (block.windowCount() > 0) {
-            entries.add(new Entry(newTo, block));
-            bytes += BlockBuilder.bytesOf(block);
+            entries.add(new Entry(to, newTo, block));
+            memory.resize(memory.bytes() + BlockBuilder.bytesOf(block));
         }
+        to = newTo;
     }
 
-    /** Forgets what ends by {@code stale}, and more if it takes over the limit, but nothing after {@code saved}. */
-    void evict(long saved, long stale, long limitBytes) {
-        while (!entries.isEmpty() && entries.element().to() <= saved) {
-            if (entries.element().to() > stale && bytes <= limitBytes) {
-                return;
-            }
+    /** Forgets the blocks that end by this time. */
+    void evict(long through) {
+        while (!entries.isEmpty() && entries.element().to() <= through) {
             Entry oldest = entries.remove();
-            bytes -= BlockBuilder.bytesOf(oldest.block());
+            memory.resize(memory.bytes() - BlockBuilder.bytesOf(oldest.block()));
             from = oldest.to();
         }
     }
@@ -63,28 +66,36 @@ final class RecentResults {
 
     /** The read must start inside the span. */
     ReadReply.Page read(ReadResults request) {
-        BlockBuilder page = new BlockBuilder();
-        long through = to;
+        PageBuilder page = new PageBuilder(request);
         int visited = 0;
         for (Entry entry : entriesAfter(request.start())) {
             ResultBlock block = entry.block();
             for (int window = 0; window < block.windowCount(); window++) {
                 int query = request.indexOf(block.queryIds()[window]);
                 if (query >= 0 && block.windowEnds()[window] > request.afters()[query]) {
-                    page.add(block, window);
+                    page.offer(query, StoredWindow.of(block, window));
                 }
             }
             visited += block.windowCount();
-            if (page.bytes() >= request.maxBytes() || visited >= WINDOWS_PER_READ) {
-                through = entry.to();
-                break;
+            if (page.isFull() || visited >= WINDOWS_PER_READ) {
+                return page.build(page.hasRefused() ? entry.from() : entry.to(), LastWindows.NONE);
             }
         }
-        long[] throughs = request.afters().clone();
-        for (int query = 0; query < throughs.length; query++) {
-            throughs[query] = Math.max(throughs[query], through);
+        return page.build(to, LastWindows.NONE);
+    }
+
+    ReadReply read(ReadRows request) {
+        Entry entry = entriesAfter(request.place() - 1).peek();
+        ResultBlock block = entry == null ? ResultBlock.EMPTY : entry.block();
+        for (int window = 0; window < block.windowCount(); window++) {
+            if (block.queryIds()[window] == request.queryId() && request.names(StoredWindow.of(block, window))) {
+                // A copy, since a slow subscriber on this node would otherwise keep the whole block alive.
+                return new ReadReply.Piece(Bytes.of(block.rowsOf(window)
+                        .slice(request.offset(), request.length())
+                        .toArray()));
+            }
         }
-        return new ReadReply.Page(page.build(), throughs, new long[throughs.length], List.of());
+        return new ReadReply.NotNow();
     }
 
     private ArrayDeque<Entry> entriesAfter(long after) {

@@ -8,6 +8,8 @@ import dev.millrace.cluster.view.RunningTime;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.ResultBlock;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -25,7 +27,9 @@ import org.slf4j.LoggerFactory;
 /** One shard's results on disk. Every call blocks, and all come from one queue. Changes last from {@link #commit}. */
 final class ResultArchive {
     private static final Logger LOG = LoggerFactory.getLogger(ResultArchive.class);
-    private static final int FORMAT = 1;
+    /** Format 1 had no stubs, and nothing after the manifest. */
+    private static final int FORMAT = 2;
+
     private static final String MANIFEST = "manifest";
     /** Bounds a segment's index, which each save writes again. */
     private static final int CHUNKS_PER_SEGMENT = 256;
@@ -41,6 +45,7 @@ final class ResultArchive {
     private long nextSegmentId;
     private LastWindows deleted = LastWindows.NONE;
     private List<QueryStop> stops = List.of();
+    private long knownAt;
     private boolean hasStrayFiles;
 
     ResultArchive(Disk disk, ShardId shard) {
@@ -51,8 +56,10 @@ final class ResultArchive {
 
     void load() {
         Bytes stored = manifestFile.readIfIntact();
+        ByteReader in = new ByteReader(stored == null ? Bytes.EMPTY : stored);
         Manifest manifest =
-                stored == null ? Manifest.EMPTY : Codec.of(Manifest.class).decode(stored);
+                stored == null ? Manifest.EMPTY : Codec.of(Manifest.class).read(in);
+        knownAt = in.remaining() > 0 ? in.getUnsigned() : 0;
         held = manifest.held();
         segments.addAll(manifest.segments());
         nextSegmentId = manifest.nextSegmentId();
@@ -72,21 +79,26 @@ final class ResultArchive {
         return new Manifest(held, List.copyOf(segments), nextSegmentId, deleted, stops);
     }
 
+    /** See {@link ReadReply.Page}. It outlasts a restart, after which the node's view may be older for a while. */
+    long knownAt() {
+        return knownAt;
+    }
+
     /** Takes from the blocks, which have all results in the span, whatever it does not hold yet. */
     void store(Spans.Span span, List<ResultBlock> blocks, Long2LongMap retentionsMs) {
         for (Spans.Span gap : held.gapsIn(span.from(), span.to())) {
-            Map<Long, ChunkWriter> byClass = new TreeMap<>();
+            Map<Long, List<StoredWindow>> byClass = new TreeMap<>();
             for (ResultBlock block : blocks) {
                 for (int window = 0; window < block.windowCount(); window++) {
                     long windowEnd = block.windowEnds()[window];
                     if (windowEnd > gap.from() && windowEnd <= gap.to()) {
                         long retentionMs = retentionsMs.get(block.queryIds()[window]);
-                        byClass.computeIfAbsent(Long.highestOneBit(retentionMs), classMs -> new ChunkWriter(gap))
-                                .add(block, window, retentionMs);
+                        byClass.computeIfAbsent(Long.highestOneBit(retentionMs), classMs -> new ArrayList<>())
+                                .add(StoredWindow.of(block, window));
                     }
                 }
             }
-            byClass.forEach((classMs, writer) -> append(classMs, gap, writer));
+            byClass.forEach((classMs, windows) -> append(classMs, gap, windows, retentionsMs));
             held = held.plus(gap.from(), gap.to());
         }
     }
@@ -129,9 +141,12 @@ final class ResultArchive {
         }
     }
 
-    void commit(List<QueryStop> allStops) {
+    void commit(List<QueryStop> allStops, long nowKnownAt) {
         stops = allStops;
-        manifestFile.write(Codec.of(Manifest.class).encode(manifest()));
+        knownAt = Math.max(knownAt, nowKnownAt);
+        manifestFile.write(
+                Codec.of(Manifest.class).encode(manifest()),
+                new ByteWriter().putUnsigned(knownAt).view());
         if (hasStrayFiles) {
             deleteStrayFiles();
         }
@@ -151,6 +166,17 @@ final class ResultArchive {
         }
     }
 
+    ReadReply read(ReadRows request) {
+        ReadResults place =
+                new ReadResults(request.shard(), new long[] {request.queryId()}, new long[] {request.place() - 1}, 0);
+        try (ArchiveScan scan = new ArchiveScan(place, request.place(), segments, this::open)) {
+            return scan.find(request);
+        } catch (DamagedException e) {
+            dropDamaged(e.segmentId());
+            return new ReadReply.NotNow();
+        }
+    }
+
     /** The manifest goes first, so that a crash leaves nothing that claims to be whole. */
     void deleteAll() {
         if (!disk.list(folder).isEmpty()) {
@@ -159,7 +185,7 @@ final class ResultArchive {
         }
     }
 
-    private void append(long classMs, Spans.Span span, ChunkWriter writer) {
+    private void append(long classMs, Spans.Span span, List<StoredWindow> windows, Long2LongMap retentionsMs) {
         Segment old = segments.stream()
                 .filter(segment -> segment.retentionClassMs() == classMs && hasRoomFor(segment, span))
                 .max(Comparator.comparingLong(Segment::to))
@@ -170,15 +196,22 @@ final class ResultArchive {
             if (old != null) {
                 chunks.addAll(file.read(Chunk.Index.class, old.chunks()).chunks());
             }
-            chunks.add(writer.writeTo(file));
+            ChunkWriter writer = new ChunkWriter(file, span);
+            long expiresAt = old == null ? 0 : old.expiresAt();
+            for (StoredWindow window : windows) {
+                writer.add(window);
+                long keptMs = Math.min(retentionsMs.get(window.queryId()), Long.MAX_VALUE - window.place());
+                expiresAt = Math.max(expiresAt, window.place() + keptMs);
+            }
+            chunks.add(writer.finish());
             SegmentFile.Extent index = file.append(Chunk.Index.class, new Chunk.Index(chunks));
             file.sync();
-            long expiresAt = Math.max(writer.expiresAt(), old == null ? 0 : old.expiresAt());
+
             segments.remove(old);
             segments.add(new Segment(id, classMs, chunks.get(0).from(), span.to(), expiresAt, chunks.size(), index));
         } catch (DamagedException e) {
             dropDamaged(e.segmentId());
-            append(classMs, span, writer);
+            append(classMs, span, windows, retentionsMs);
         }
     }
 

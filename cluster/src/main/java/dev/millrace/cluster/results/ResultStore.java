@@ -2,6 +2,8 @@ package dev.millrace.cluster.results;
 
 import dev.millrace.cluster.runtime.Disk;
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.view.ClusterView;
@@ -21,6 +23,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,15 +33,18 @@ public final class ResultStore {
     /** Saved results stay in memory this long, so that a reader who changes replica needs no disk. */
     private static final long LINGER_MS = 3_000;
 
+    /** With so much unsaved, it saves unasked. That also bounds a chunk. */
+    private static final long UNSAVED_BYTES = 4 << 20;
+
     private static final int QUEUED_READS = 256;
 
     private final ClusterView view;
     private final WorkQueue io;
     private final ResultArchive archive;
-    private final long limitBytes;
+    private final MemoryAccount.Share memory;
     private final SpanCopy.Context copying;
     private final GapFiller filler;
-    private final RecentResults recent = new RecentResults();
+    private final RecentResults recent;
     /** Kept until the query is forgotten, since a later subscriber must learn why its windows end. */
     private final Map<Long, QueryStop> stops = new TreeMap<>();
 
@@ -49,7 +55,9 @@ public final class ResultStore {
 
     private long unsavedFrom;
     private long unsavedBytes;
+    private int savesUnderWay;
     private long writtenThrough;
+    private long knownOnDiskAt;
     private boolean loaded;
     private boolean discarded;
 
@@ -57,22 +65,16 @@ public final class ResultStore {
      * Starts to load what the disk has, and can be used at once.
      *
      * @param io the one queue for this shard's folder, which earlier stores of the shard used too
-     * @param limitBytes how much it may keep in memory before it saves unasked
      */
-    public ResultStore(
-            ShardId shard,
-            Environment environment,
-            Messenger messenger,
-            ClusterView view,
-            WorkQueue io,
-            long limitBytes) {
+    public ResultStore(ShardId shard, Environment environment, Messenger messenger, ClusterView view, WorkQueue io) {
         this.view = view;
         this.io = io;
-        this.limitBytes = limitBytes;
+        memory = environment.memory().share(MemoryUse.RESULTS);
+        recent = new RecentResults(memory);
         archive = new ResultArchive(environment.disk(), shard);
-        copying = new SpanCopy.Context(shard, this, environment.loop(), messenger, view, limitBytes);
+        copying = new SpanCopy.Context(shard, this, environment, messenger, view);
         filler = new GapFiller(copying);
-        useDisk(archive::load, () -> {
+        changeDisk(archive::load, () -> {
             loaded = true;
             addStops(onDisk.stops());
         });
@@ -89,7 +91,7 @@ public final class ResultStore {
      * @return the results, less any that an earlier call gave
      */
     public ResultBlock append(long from, long to, ResultBlock results) {
-        if (to <= recent.to()) {
+        if (to <= recent.to() || discarded) {
             return ResultBlock.EMPTY;
         }
         if (from > recent.to()) {
@@ -106,11 +108,28 @@ public final class ResultStore {
         if (fresh.windowCount() > 0) {
             unsavedBytes += BlockBuilder.bytesOf(fresh);
         }
-        if (unsavedBytes >= limitBytes) {
+        trim();
+        return fresh;
+    }
+
+    /** Saves, and forgets what is saved, as far as memory and age call for. */
+    public void trim() {
+        boolean crowded = memory.usedBytes() > memory.limitBytes() / 2;
+        boolean wouldHelp = memory.isFull() ? unsavedBytes > 0 : crowded && unsavedBytes > memory.usedBytes() / 32;
+        if (unsavedBytes >= UNSAVED_BYTES || (wouldHelp && savesUnderWay == 0)) {
             save(() -> {});
         }
-        recent.evict(writtenThrough, to - LINGER_MS, limitBytes);
-        return fresh;
+        recent.evict(crowded ? writtenThrough : Math.min(writtenThrough, view.time() - LINGER_MS));
+    }
+
+    /** When memory is full, each shard waits for its own results to be saved, and not for others'. */
+    public boolean hasRoom() {
+        return !memory.isFull() || (savesUnderWay == 0 && !copying.shard().isForked());
+    }
+
+    /** See {@link ReadReply.Page}. */
+    public long knownAt() {
+        return Math.max(knownOnDiskAt, view.shardMap().changedAt());
     }
 
     public void addStops(List<QueryStop> newStops) {
@@ -130,8 +149,11 @@ public final class ResultStore {
         Spans.Span span = new Spans.Span(unsavedFrom, recent.to());
         unsavedFrom = span.to();
         unsavedBytes = 0;
+        savesUnderWay++;
         write(span, recent.blocksAfter(span.from()), LastWindows.NONE, () -> {
+            savesUnderWay--;
             onWritten(span.to());
+            trim();
             then.run();
         });
     }
@@ -161,22 +183,31 @@ public final class ResultStore {
         long start = request.start();
         if (start >= recent.from() && start < recent.to() && loaded) {
             then.accept(withStops(request, recent.read(request)));
-        } else if (io.size() >= QUEUED_READS) {
+        } else if (io.size() >= QUEUED_READS || (loaded && start >= head() && !stuck)) {
             then.accept(new ReadReply.NotNow());
         } else {
             boolean stillToCompute = start >= recent.to() && !stuck;
             long inMemoryFrom = start < recent.to() ? recent.from() : Long.MAX_VALUE;
-            io.submit(() -> Map.entry(archive.read(request), archive.manifest()), outcome -> {
-                onDiskChanged(outcome.getValue());
-                if (outcome.getKey() instanceof ReadReply.Missing missing) {
+            useDisk(() -> archive.read(request), reply -> {
+                if (reply instanceof ReadReply.Missing missing) {
                     long until = Math.min(missing.until(), inMemoryFrom);
                     then.accept(
                             stillToCompute || until <= start ? new ReadReply.NotNow() : new ReadReply.Missing(until));
-                } else if (outcome.getKey() instanceof ReadReply.Page page) {
+                } else if (reply instanceof ReadReply.Page page) {
                     markForgotten(request, page.lastDeleted());
                     then.accept(withStops(request, page));
                 }
             });
+        }
+    }
+
+    public void read(ReadRows request, Consumer<ReadReply> then) {
+        if (request.place() > recent.from() && request.place() <= recent.to()) {
+            then.accept(recent.read(request));
+        } else if (io.size() >= QUEUED_READS || (loaded && request.place() > head())) {
+            then.accept(new ReadReply.NotNow());
+        } else {
+            useDisk(() -> archive.read(request), then);
         }
     }
 
@@ -221,7 +252,8 @@ public final class ResultStore {
         long now = view.time();
         long cutTime = view.cut().time();
         RunningTime running = view.running();
-        useDisk(
+        long knownAt = knownAt();
+        changeDisk(
                 () -> {
                     archive.store(span, blocks, retentionsMs);
                     archive.noteDeleted(deleted);
@@ -231,26 +263,28 @@ public final class ResultStore {
                     List<QueryStop> unseen =
                             knowsAllStops ? List.of() : archive.manifest().stops();
                     archive.commit(
-                            Stream.concat(knownStops.stream(), unseen.stream()).toList());
+                            Stream.concat(knownStops.stream(), unseen.stream()).toList(), knownAt);
                 },
                 then);
     }
 
-    private void useDisk(Runnable task, Runnable then) {
-        io.submit(
+    private void changeDisk(Runnable task, Runnable then) {
+        useDisk(
                 () -> {
                     task.run();
-                    return archive.manifest();
+                    return true;
                 },
-                manifest -> {
-                    onDiskChanged(manifest);
-                    then.run();
-                });
+                done -> then.run());
     }
 
-    private void onDiskChanged(Manifest manifest) {
-        onDisk = manifest;
-        filler.wake();
+    private <T> void useDisk(Supplier<T> task, Consumer<T> then) {
+        record Outcome<T>(T result, Manifest manifest, long knownAt) {}
+        io.submit(() -> new Outcome<>(task.get(), archive.manifest(), archive.knownAt()), outcome -> {
+            onDisk = outcome.manifest();
+            knownOnDiskAt = outcome.knownAt();
+            filler.wake();
+            then.accept(outcome.result());
+        });
     }
 
     private void onWritten(long through) {
@@ -305,6 +339,6 @@ public final class ResultStore {
 
     private ReadReply.Page withStops(ReadResults request, ReadReply.Page page) {
         List<QueryStop> wanted = stopsOf(queryId -> request.indexOf(queryId) >= 0);
-        return new ReadReply.Page(page.results(), page.throughs(), page.lastDeleted(), wanted);
+        return new ReadReply.Page(page.results(), page.throughs(), page.lastDeleted(), wanted, knownAt());
     }
 }

@@ -1,14 +1,19 @@
 package dev.millrace.cluster.results;
 
+import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.BlockBuilder;
 import dev.millrace.engine.ResultBlock;
+import dev.millrace.records.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 
 /** Copies one span from the other replicas. A page may take only some queries forward, so pages gather until all have moved. */
@@ -17,10 +22,22 @@ final class SpanCopy {
     static final long PAUSE_MS = 10;
 
     private static final int PAGE_BYTES = 512 << 10;
+    private static final int GATHERED_BYTES = 4 << 20;
+    private static final long PATIENCE_MS = 2_000;
 
     /** What a store's copies share. */
-    record Context(
-            ShardId shard, ResultStore store, Loop loop, Messenger messenger, ClusterView view, long limitBytes) {}
+    record Context(ShardId shard, ResultStore store, Environment environment, Messenger messenger, ClusterView view) {
+        Loop loop() {
+            return environment.loop();
+        }
+
+        List<String> otherReplicas() {
+            List<String> others = new ArrayList<>(ReplicaRead.replicasOf(shard, view));
+            others.remove(messenger.address());
+            others.sort(Comparator.comparing(address -> !messenger.health().isPrompt(address)));
+            return others;
+        }
+    }
 
     /** What the owner of a copy decides. */
     interface Owner {
@@ -36,14 +53,15 @@ final class SpanCopy {
     private final Context context;
     private final ResultStore store;
     private final ClusterView view;
-    private final ReplicaReader reader;
+    private final ReplicaRead.Context replicas;
+    private final MemoryAccount.Share.Holding memory;
     private final Owner owner;
     private final long to;
     private final long[] queryIds;
     private long[] afters;
     private long from;
     private List<ResultBlock> gathered = new ArrayList<>();
-    private long gatheredBytes;
+
     private LastWindows deleted = LastWindows.NONE;
 
     /** The view must have reached the span's end. Only then does the catalog have every query with results in it. */
@@ -52,12 +70,13 @@ final class SpanCopy {
         this.owner = owner;
         store = context.store();
         view = context.view();
-        reader = new ReplicaReader(context.messenger());
+        replicas = new ReplicaRead.Context(context.environment(), context.messenger(), view, context::otherReplicas);
+        memory = context.environment().memory().share(MemoryUse.RESULTS).newHolding();
         from = span.from();
         to = span.to();
         List<QueryInfo> queries = view.catalog()
                 .rememberedQueries()
-                .filter(query -> query.shard().equals(context.shard())
+                .filter(query -> view.shardMap().hasHad(context.shard(), query)
                         && query.registration().startsAt() < to
                         && query.endsAt() > from)
                 .toList();
@@ -70,36 +89,77 @@ final class SpanCopy {
     void step() {
         long reached = Math.min(to, Arrays.stream(afters).min().orElse(to));
         if (from == to || store.isDiscarded() || store.savedThrough() >= to) {
+            memory.resize(0);
             owner.onCopied();
-        } else if (reached == to || (reached > from && gatheredBytes >= context.limitBytes() / 2)) {
+        } else if (reached == to || (reached > from && gatheredBytes() >= mostBytes())) {
             write(reached, this::step);
         } else {
             readPage(reached);
         }
     }
 
+    private long mostBytes() {
+        return Math.min(
+                GATHERED_BYTES,
+                context.environment().memory().share(MemoryUse.RESULTS).limitBytes() / 16);
+    }
+
+    private long gatheredBytes() {
+        return gathered.stream().mapToLong(BlockBuilder::bytesOf).sum();
+    }
+
     private void readPage(long reached) {
-        List<String> others = new ArrayList<>(ReplicaReader.replicasOf(context.shard(), view));
-        others.remove(context.messenger().address());
-        long layout = view.layoutVersion();
-        reader.read(others, new ReadResults(context.shard(), queryIds, afters, PAGE_BYTES), reply -> {
+        memory.resize(gatheredBytes());
+        ReadResults request = new ReadResults(context.shard(), queryIds, afters, PAGE_BYTES);
+        ReplicaRead.start(replicas, request, PATIENCE_MS, reply -> {
             if (reply instanceof ReadReply.Page page) {
-                gather(page);
-            } else if (reply instanceof ReadReply.Missing missing && layout == view.layoutVersion()) {
-                write(reached, () -> owner.onMissing(new Spans.Span(reached, Math.min(missing.until(), to))));
+                fillStubs(page, 0, new BlockBuilder(), new ByteWriter());
+            } else if (reply instanceof ReadReply.Missing missing) {
+                write(reached, () -> {
+                    memory.resize(0);
+                    owner.onMissing(new Spans.Span(reached, Math.min(missing.until(), to)));
+                });
             } else {
-                owner.onDelay(this::step);
+                delay();
             }
         });
     }
 
-    private void gather(ReadReply.Page page) {
+    /** Goes through the page from a window on, of whose rows it has some already. */
+    private void fillStubs(ReadReply.Page page, int first, BlockBuilder filled, ByteWriter rows) {
+        for (int next = first; next < page.results().windowCount(); next++) {
+            StoredWindow window = StoredWindow.of(page.results(), next);
+            if (window.isStub() && rows.size() < window.length()) {
+                int stub = next;
+                memory.resize(gatheredBytes() + filled.bytes() + window.length());
+                ReplicaRead.start(
+                        replicas, ReadRows.of(context.shard(), window, rows.size(), PAGE_BYTES), PATIENCE_MS, reply -> {
+                            if (reply instanceof ReadReply.Piece piece && !store.isDiscarded()) {
+                                rows.putRaw(piece.bytes());
+                                context.loop()
+                                        .schedule(
+                                                PAUSE_MS * piece.bytes().length() / PAGE_BYTES,
+                                                () -> fillStubs(page, stub, filled, rows));
+                            } else {
+                                delay();
+                            }
+                        });
+                return;
+            }
+            (window.isStub() ? window.with(rows.view()) : window).addTo(filled);
+            rows.truncate(0);
+        }
         afters = page.throughs();
-        gathered.add(page.results());
-        gatheredBytes += BlockBuilder.bytesOf(page.results());
+        gathered.add(filled.build());
         deleted = deleted.merge(new LastWindows(queryIds, page.lastDeleted()));
         store.addStops(page.stops());
         context.loop().schedule(PAUSE_MS, this::step);
+    }
+
+    /** The owner may never try again. */
+    private void delay() {
+        memory.resize(0);
+        owner.onDelay(this::step);
     }
 
     private void write(long through, Runnable then) {
@@ -107,7 +167,6 @@ final class SpanCopy {
         BlockBuilder rest = new BlockBuilder();
         gathered.forEach(block -> rest.addAfter(block, through));
         gathered = new ArrayList<>(List.of(rest.build()));
-        gatheredBytes = rest.bytes();
         from = through;
     }
 }

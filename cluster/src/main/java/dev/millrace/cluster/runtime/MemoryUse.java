@@ -25,9 +25,9 @@ public enum MemoryUse {
     /** Partials that await their shard. */
     INBOXES(4),
     /** Results and checkpoints that are not yet on disk, and the newest results that are. */
-    RESULTS(6),
+    RESULTS(5),
     /** Results on their way to subscribers. */
-    SUBSCRIBERS(1),
+    SUBSCRIBERS(2),
 
     CATALOG(25, true),
     TABLES(25, true),

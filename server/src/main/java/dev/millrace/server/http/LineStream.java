@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The body of a streamed reply. Text is rendered one chunk at a time, and the next only once the socket has taken the
@@ -24,6 +25,7 @@ import java.util.concurrent.Executor;
 final class LineStream {
     private static final int CHUNK_BYTES = 128 << 10;
     private static final int FIRST_CHUNK_BYTES = 4 << 10;
+    private static final long LAST_LINES_MS = 2_000;
 
     /** Text that is rendered a little at a time. */
     interface Source {
@@ -39,6 +41,7 @@ final class LineStream {
     private final JsonGenerator json;
     private final ArrayDeque<Sending> waiting = new ArrayDeque<>();
     private boolean writing;
+    private boolean ended;
 
     LineStream(Channel channel, Runnable onEnd) throws IOException {
         this.channel = channel;
@@ -62,7 +65,21 @@ final class LineStream {
 
     /** Marks the reply as whole. Nothing may be waiting. */
     void end() {
+        ended = true;
         onEnd.run();
+    }
+
+    /** So that a client that does not read cannot keep what waits for it in memory. */
+    void closeUnlessEndedSoon() {
+        channel.eventLoop()
+                .schedule(
+                        () -> {
+                            if (!ended) {
+                                channel.close();
+                            }
+                        },
+                        LAST_LINES_MS,
+                        TimeUnit.MILLISECONDS);
     }
 
     /** Sends a last line with the error, and closes without the final chunk, so that clients see the reply is cut. */

@@ -1,14 +1,13 @@
 package dev.millrace.server.http;
 
 import dev.millrace.cluster.delivery.ResultLine;
-import java.util.HashMap;
 import java.util.List;
 
 /** Streams what alarms have raised, in the lines with which a subscription would begin. */
 record RaisedReply(List<ResultLine> lines) implements Reply.Streamed {
     @Override
     public void start(LineStream out) {
-        out.send(new ResultText(lines, new HashMap<>()), out::end);
+        out.send(new ResultText().sourceOf(lines), out::end);
     }
 
     @Override

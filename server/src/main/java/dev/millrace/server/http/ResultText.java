@@ -7,19 +7,22 @@ import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
+import dev.millrace.records.RowPieces;
 import dev.millrace.records.text.JsonValues;
 import dev.millrace.records.text.WindowJson;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Renders some lines of a subscription. A window is written row by row, as it may hold a million. */
-final class ResultText implements LineStream.Source {
+/** Renders the lines of a subscription. A window is written row by row, as it may hold millions, and may come in several deliveries. */
+final class ResultText {
     private static final SerializableString ROWS = new SerializedString("rows");
 
     record ProgressLine(
@@ -29,41 +32,29 @@ final class ResultText implements LineStream.Source {
 
     record EndLine(String query, long endsAt) {}
 
-    private final Iterator<ResultLine> lines;
-    private final Map<List<String>, SerializableString[]> escapedNames;
+    private final Map<List<String>, SerializableString[]> escapedNames = new HashMap<>();
     private SerializableString[] columns = {};
     private ByteReader values = new ByteReader(Bytes.EMPTY);
-    private int rowsLeft;
 
-    /** The map is a cache of column names, which lasts as long as the subscription. */
-    ResultText(List<ResultLine> lines, Map<List<String>, SerializableString[]> escapedNames) {
-        this.lines = lines.iterator();
-        this.escapedNames = escapedNames;
+    /** Null between lines. */
+    private @Nullable RowPieces pieces;
+
+    /** The sources must be written in the order in which they were made. */
+    LineStream.Source sourceOf(List<ResultLine> lines) {
+        Iterator<ResultLine> next = lines.iterator();
+        return out -> writeNext(next, out);
     }
 
-    @Override
-    public boolean writeNext(JsonGenerator out) throws IOException {
-        if (rowsLeft > 0) {
+    private boolean writeNext(Iterator<ResultLine> lines, JsonGenerator out) throws IOException {
+        if (values.remaining() > 0) {
             JsonValues.writeResultRow(columns, values, out);
-            rowsLeft--;
-        } else if (!lines.hasNext()) {
-            return false;
+        } else if (lines.hasNext()) {
+            begin(lines.next(), out);
         } else {
-            ResultLine line = lines.next();
-            if (line instanceof ResultLine.Window window) {
-                beginWindow(window, out);
-            } else if (line instanceof ResultLine.Raised raised) {
-                beginRaised(raised, out);
-            } else if (line instanceof ResultLine.Lost lost) {
-                WindowJson.writeLoss(lost.query().name().written(), lost.from(), lost.to(), out);
-                out.writeRaw('\n');
-                return true;
-            } else {
-                Json.writeLine(documentOf(line), out);
-                return true;
-            }
+            return false;
         }
-        if (rowsLeft == 0) {
+        if (pieces != null && pieces.isComplete() && values.remaining() == 0) {
+            pieces = null;
             out.writeEndArray();
             out.writeEndObject();
             out.writeRaw('\n');
@@ -71,29 +62,43 @@ final class ResultText implements LineStream.Source {
         return true;
     }
 
-    private void beginWindow(ResultLine.Window window, JsonGenerator out) throws IOException {
-        WindowJson.startWindow(
-                window.query().name().written(), window.start(), window.end(), window.isPartial(), window.gap(), out);
-        out.writeFieldName(ROWS);
-        beginRows(window.query(), window.rowCount(), window.rows(), out);
+    private void begin(ResultLine line, JsonGenerator out) throws IOException {
+        if (line instanceof ResultLine.MoreRows more) {
+            values = new ByteReader(Objects.requireNonNull(pieces).add(more.rows()));
+        } else if (pieces != null) {
+            throw new IOException("the subscription failed in the middle of a window");
+        } else if (line instanceof ResultLine.Window window) {
+            WindowJson.startWindow(
+                    window.query().name().written(),
+                    window.start(),
+                    window.end(),
+                    window.isPartial(),
+                    window.gap(),
+                    out);
+            out.writeFieldName(ROWS);
+            beginRows(window.query(), window.rows(), window.moreBytes(), out);
+        } else if (line instanceof ResultLine.Raised raised) {
+            WindowJson.startRaised(
+                    raised.query().name().written(),
+                    raised.asOf(),
+                    raised.keys().gap(),
+                    raised.keys().heldBack(),
+                    out);
+            out.writeFieldName("raised");
+            beginRows(raised.query(), raised.keys().rows(), 0, out);
+        } else if (line instanceof ResultLine.Lost lost) {
+            WindowJson.writeLoss(lost.query().name().written(), lost.from(), lost.to(), out);
+            out.writeRaw('\n');
+        } else {
+            Json.writeLine(documentOf(line), out);
+        }
     }
 
-    private void beginRaised(ResultLine.Raised raised, JsonGenerator out) throws IOException {
-        WindowJson.startRaised(
-                raised.query().name().written(),
-                raised.asOf(),
-                raised.keys().gap(),
-                raised.keys().heldBack(),
-                out);
-        out.writeFieldName("raised");
-        beginRows(raised.query(), raised.keys().rowCount(), raised.keys().rows(), out);
-    }
-
-    private void beginRows(QueryInfo query, int rowCount, Bytes rows, JsonGenerator out) throws IOException {
+    private void beginRows(QueryInfo query, Bytes rows, long moreBytes, JsonGenerator out) throws IOException {
         out.writeStartArray();
         columns = escapedNames.computeIfAbsent(query.columnNames(), JsonValues::fieldNames);
-        values = new ByteReader(rows);
-        rowsLeft = rowCount;
+        pieces = new RowPieces(columns.length, rows.length() + moreBytes);
+        values = new ByteReader(pieces.add(rows));
     }
 
     private static Record documentOf(ResultLine line) {

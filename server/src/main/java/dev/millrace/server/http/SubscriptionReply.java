@@ -1,14 +1,11 @@
 package dev.millrace.server.http;
 
-import com.fasterxml.jackson.core.SerializableString;
 import dev.millrace.cluster.NodeApi;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.delivery.Subscription;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -17,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Carries a subscription's lines from the node's loop to the connection's thread, and out. */
 final class SubscriptionReply implements Reply.Streamed, Subscriber {
     private final Executor thread;
-    private final Map<List<String>, SerializableString[]> escapedNames = new HashMap<>();
+    private final ResultText text = new ResultText();
     private @Nullable Subscription subscription;
     private @Nullable LineStream stream;
 
@@ -46,7 +43,10 @@ final class SubscriptionReply implements Reply.Streamed, Subscriber {
         boolean isLast = !lines.isEmpty() && lines.get(lines.size() - 1) instanceof ResultLine.Failed;
         thread.execute(() -> {
             LineStream out = Objects.requireNonNull(stream);
-            out.send(new ResultText(lines, escapedNames), () -> {
+            if (isLast) {
+                out.closeUnlessEndedSoon();
+            }
+            out.send(text.sourceOf(lines), () -> {
                 sent.run();
                 if (isLast) {
                     out.end();

@@ -84,7 +84,7 @@ public final class Follower {
                 .toList();
         Connection next = new Connection(host, new Session(host.address(), cursors, world.wallMs(), habits.slow()));
         connection = next;
-        fleet.call("subscribe", host, node -> node.subscribe(cursors, next), next::open, next::fail);
+        fleet.call("subscribe", host, node -> node.subscribe(cursors, new WholeWindows(next)), next::open, next::fail);
     }
 
     private final class Connection implements Subscriber {

@@ -34,14 +34,14 @@ final class LiveDeliveryTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
-    void losingAnyReplicaStallsWindowsOnlyBriefly(int replica) {
+    void losingAnyReplicaCostsNothing(int replica) {
         Reader reader = rig.read(3, names, 0L);
         for (int round = 0; round < 10; round++) {
             rig.world.runFor(3_000 + 10 * round);
             reader.resetMeasures();
             rig.node(replica).machine.pause();
             rig.world.runFor(2_000);
-            assertThat(reader.longestDelayMs).isLessThan(300);
+            assertThat(reader.longestDelayMs).isLessThanOrEqualTo(3);
             assertThat(reader.longestStallMs).isLessThanOrEqualTo(500);
             rig.node(replica).machine.resume();
         }
@@ -49,17 +49,31 @@ final class LiveDeliveryTest {
     }
 
     @Test
-    void aLaggingLocalReplicaIsPassedOverAndLaterTrustedAgain() {
+    void aLaggingLocalReplicaCostsNothing() {
         Reader reader = rig.read(0, names, 0L);
         rig.world.runFor(1_000);
         reader.resetMeasures();
         rig.node(0).stalled.addAll(Rig.SHARDS);
         rig.world.runFor(5_000);
-        assertThat(reader.longestDelayMs).isLessThan(250);
+        assertThat(reader.longestDelayMs).isLessThanOrEqualTo(3);
 
         rig.node(0).stalled.clear();
         rig.world.runFor(2_000);
-        assertThat(framesIn(5_000)).isZero();
+
+        reader.assertComplete();
+    }
+
+    @Test
+    void twoLaggingReplicasArePassedOver() {
+        Reader reader = rig.read(0, names, 0L);
+        for (int other : List.of(1, 2)) {
+            rig.world.runFor(6_000);
+            reader.resetMeasures();
+            List.of(0, other).forEach(id -> rig.node(id).stalled.addAll(Rig.SHARDS));
+            rig.world.runFor(2_000);
+            assertThat(reader.longestDelayMs).isLessThan(350);
+            rig.nodes.forEach(node -> node.stalled.clear());
+        }
         reader.assertComplete();
     }
 
@@ -101,12 +115,12 @@ final class LiveDeliveryTest {
     }
 
     @Test
-    void idleSubscriptionsShareOneHeartbeatAndEndedOnesCostNothing() {
+    void idleSubscriptionsShareOneHeartbeatFromEachReplicaAndEndedOnesCostNothing() {
         names.forEach(name -> rig.script.silence(rig.script.lives(name).get(0)));
         List<Reader> readers =
                 IntStream.range(0, 50).mapToObj(any -> rig.read(3, names, null)).toList();
         rig.world.runFor(2_000);
-        assertThat(framesIn(10_000)).isBetween(100L, 110L);
+        assertThat(framesIn(10_000)).isBetween(2 * 100L, 3 * 110L);
 
         readers.forEach(Reader::cancel);
         rig.world.runFor(300);

@@ -136,7 +136,9 @@ final class Reader {
         if (line instanceof ResultLine.Window window) {
             String name = window.query().name().written();
             assertThat(window.end()).as("%s in %s", name, rig.world).isGreaterThan(Math.max(progress, lastEnd(name)));
-            assertThat(window.rows()).isEqualTo(Script.rows(window.query().id(), window.end()));
+            assertThat(window.rows()).isEqualTo(rig.script.rows(window.query().id(), window.end()));
+            assertThat(window.rowCount())
+                    .isEqualTo(rig.script.rowCount(window.query().id()));
             ends.get(name).add(window.end());
             longestDelayMs = Math.max(longestDelayMs, rig.world.wallMs() - window.end());
         } else if (line instanceof ResultLine.Progress mark && mark.time() > progress) {

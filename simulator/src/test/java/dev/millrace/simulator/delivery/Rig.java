@@ -22,7 +22,7 @@ final class Rig {
     final List<ScriptedNode> nodes = new ArrayList<>();
 
     Rig(long seed, int nodeCount) {
-        this(seed, nodeCount, 16 << 20);
+        this(seed, nodeCount, 64 << 20);
     }
 
     Rig(long seed, int nodeCount, long memoryBytes) {

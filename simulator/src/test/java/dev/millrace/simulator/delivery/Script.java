@@ -2,9 +2,13 @@ package dev.millrace.simulator.delivery;
 
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Fork;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.ShardMap;
 import dev.millrace.cluster.view.Tick;
+import dev.millrace.engine.BlockBuilder;
+import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.RegisteredQuery;
@@ -30,6 +34,7 @@ final class Script {
     private final Map<Long, QueryInfo> queries = new LinkedHashMap<>();
     private final Map<ShardId, List<Long>> idsByShard = new HashMap<>();
     private final Map<Long, Long> silentFrom = new HashMap<>();
+    private final Map<Long, Integer> rowCounts = new HashMap<>();
     private final List<QueryStop> stops = new ArrayList<>();
     private final List<Change> pending = new ArrayList<>();
     private long nextTime;
@@ -70,6 +75,28 @@ final class Script {
         change(new Change.QueryDropped(query.id(), query.shard(), nextTime));
     }
 
+    /** Call it before the query's first window. Its rows' keys are spread evenly over one byte. */
+    void setRowCount(QueryInfo query, int count) {
+        rowCounts.put(query.id(), count);
+    }
+
+    /** Splits the query off its shard, as of a time in the past, into a slice between each two bounds. Call it once a tick at most. */
+    List<ShardId> split(QueryInfo query, ShardId parent, long edge, List<Integer> replicas, int... bounds) {
+        List<ShardId> children = new ArrayList<>();
+        KeyRange all = view.shardMap().keysOf(parent);
+        for (int slice = 0; slice <= bounds.length; slice++) {
+            ShardId child = new ShardId(parent.lane(), view.shardMap().nextPartition() + slice);
+            KeyRange keys = new KeyRange(
+                    slice == 0 ? all.from() : keyOf(bounds[slice - 1]),
+                    slice == bounds.length ? all.until() : keyOf(bounds[slice]));
+            idsByShard.put(child, List.of(query.id()));
+            change(new Change.ShardSplit(new Fork(child, parent, 0, new long[] {query.id()}, keys, edge, nextTime)));
+            change(new Change.ReplicasChanged(child.partition(), replicas));
+            children.add(child);
+        }
+        return children;
+    }
+
     /** The query gives no more rows. */
     void silence(QueryInfo query) {
         silentFrom.put(query.id(), nextTime);
@@ -105,33 +132,53 @@ final class Script {
                 .toArray();
     }
 
-    static Bytes rows(long queryId, long windowEnd) {
-        return new ByteWriter(32)
-                .putByte(ResultValues.INTEGER)
-                .putSigned(queryId)
-                .putByte(ResultValues.DOUBLE)
-                .putDouble((double) windowEnd)
-                .putByte(ResultValues.INTEGER)
-                .putSigned(windowEnd)
-                .view();
+    Bytes rows(long queryId, long windowEnd) {
+        ByteWriter rows = new ByteWriter();
+        writeRows(queryId, windowEnd, KeyRange.ALL, rows);
+        return rows.view();
     }
 
-    ResultBlock results(ShardId shard, long from, long to) {
-        List<long[]> windows = new ArrayList<>();
+    int rowCount(long queryId) {
+        return rowCounts.getOrDefault(queryId, 1);
+    }
+
+    /** As a replica with this map gives them: it sheds a query as soon as it knows of the split. */
+    ResultBlock results(ShardId shard, long from, long to, ShardMap map) {
+        BlockBuilder block = new BlockBuilder();
         for (long id : idsByShard.getOrDefault(shard, List.of())) {
-            for (long end : windowEnds(queries.get(id), from, to)) {
-                windows.add(new long[] {id, end});
+            Fork departure = map.departure(shard, id);
+            for (long end :
+                    windowEnds(queries.get(id), from, departure == null ? to : Math.min(to, departure.edge()))) {
+                ByteWriter rows = new ByteWriter();
+                int count = writeRows(id, end, map.keysOf(shard), rows);
+                if (count > 0) {
+                    block.add(id, end, count, rows.view());
+                }
             }
         }
-        ByteWriter rows = new ByteWriter();
-        int[] rowsEnds = windows.stream()
-                .mapToInt(window -> rows.putRaw(rows(window[0], window[1])).size())
-                .toArray();
-        return new ResultBlock(
-                windows.stream().mapToLong(window -> window[0]).toArray(),
-                windows.stream().mapToLong(window -> window[1]).toArray(),
-                windows.stream().mapToInt(window -> 1).toArray(),
-                rowsEnds,
-                rows.view());
+        return block.build();
+    }
+
+    private int writeRows(long queryId, long windowEnd, KeyRange keys, ByteWriter out) {
+        int from = keys.from().length() == 0 ? 0 : keys.from().array()[0] & 0xFF;
+        int until = keys.until().length() == 0 ? 256 : keys.until().array()[0] & 0xFF;
+        int count = 0;
+        for (int row = 0; row < rowCount(queryId); row++) {
+            int key = 256 * row / rowCount(queryId);
+            if (key >= from && key < until) {
+                out.putByte(ResultValues.INTEGER)
+                        .putSigned(queryId + row)
+                        .putByte(ResultValues.DOUBLE)
+                        .putDouble((double) windowEnd)
+                        .putByte(ResultValues.INTEGER)
+                        .putSigned(windowEnd);
+                count++;
+            }
+        }
+        return count;
+    }
+
+    private static Bytes keyOf(int key) {
+        return Bytes.of(new byte[] {(byte) key});
     }
 }

@@ -6,16 +6,21 @@ import dev.millrace.cluster.delivery.ShardResults;
 import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.delivery.Subscription;
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Fork;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.Tick;
+import dev.millrace.engine.ResultBlock;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
+import dev.millrace.simulator.workload.WholeWindows;
 import dev.millrace.simulator.world.Machine;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,6 +31,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** A {@link Delivery} on a fake machine, with its ticks and its shards' results taken from a {@link Script}. */
 final class ScriptedNode implements Ticks {
@@ -40,7 +46,7 @@ final class ScriptedNode implements Ticks {
     final Set<ShardId> stalled = new HashSet<>();
 
     private final Script script;
-    private final long memoryBytes;
+
     private final Map<ShardId, Long> checkpoints = new HashMap<>();
     private final Map<ShardId, Long> computed = new HashMap<>();
     private final List<Listener> listeners = new ArrayList<>();
@@ -52,7 +58,7 @@ final class ScriptedNode implements Ticks {
     ScriptedNode(Machine machine, Script script, long memoryBytes) {
         this.machine = machine;
         this.script = script;
-        this.memoryBytes = memoryBytes;
+        machine.setMemory(memoryBytes, memoryBytes);
     }
 
     void start() {
@@ -62,7 +68,7 @@ final class ScriptedNode implements Ticks {
         listeners.clear();
         shards.clear();
         tickAtMs = environment.clock().steadyMs();
-        delivery = new Delivery(environment, new Messenger(environment), this, memoryBytes);
+        delivery = new Delivery(environment, new Messenger(environment), this, 0);
         machine.execute(() -> {
             hostShards();
             delivery.discardOthers(shards.keySet());
@@ -77,8 +83,12 @@ final class ScriptedNode implements Ticks {
 
     CompletableFuture<Subscription> subscribe(List<Cursor> cursors, Subscriber subscriber) {
         CompletableFuture<Subscription> reply = new CompletableFuture<>();
-        machine.execute(() -> delivery.subscribe(cursors, subscriber, reply));
+        machine.execute(() -> delivery.subscribe(cursors, new WholeWindows(subscriber), reply));
         return reply;
+    }
+
+    MemoryAccount.Share share(MemoryUse use) {
+        return environment.memory().share(use);
     }
 
     long savedThrough() {
@@ -110,18 +120,25 @@ final class ScriptedNode implements Ticks {
             long to = shard.lane().epochStart(view.time());
             if (to > from && !stalled.contains(shard)) {
                 computed.put(shard, to);
-                results.append(from, to, script.results(shard, from, to), script.stops(shard, to));
+                results.append(from, to, script.results(shard, from, to, view.shardMap()), script.stops(shard, to));
             }
         });
     }
 
     private void hostShards() {
         Member self = view.member(machine.address());
-        for (ShardId shard : Rig.SHARDS) {
+        for (ShardId shard : Stream.concat(
+                        Rig.SHARDS.stream(), view.shardMap().forks().stream().map(Fork::shard))
+                .toList()) {
             boolean hosted = self != null && view.replicas(shard.partition()).contains(self.id());
             if (hosted && !shards.containsKey(shard)) {
                 shards.put(shard, delivery.open(shard));
                 long fresh = view.tickIndex() <= 1 ? 0 : shard.lane().epochStart(view.time());
+                Fork fork = view.shardMap().fork(shard);
+                if (fork != null) {
+                    fresh = fork.edge();
+                    shards.get(shard).append(0, fresh, ResultBlock.EMPTY, List.of());
+                }
                 computed.put(shard, checkpoints.getOrDefault(shard, fresh));
             } else if (!hosted && shards.containsKey(shard)) {
                 shards.remove(shard).discard();

@@ -8,6 +8,7 @@ import dev.millrace.cluster.delivery.Subscription;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ResultValues;
+import dev.millrace.records.RowPieces;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.server.postgres.wire.PgException;
@@ -40,7 +41,9 @@ final class WindowScan implements Source, Subscriber {
     private Delivered delivered = new Delivered(Collections.emptyIterator(), () -> {});
     private ResultLine.@Nullable Window window;
     private ByteReader values = new ByteReader(Bytes.EMPTY);
-    private int rowsLeft;
+
+    /** Null unless more of the window is to come. */
+    private @Nullable RowPieces pieces;
 
     /** Every window through this has come. */
     private long reached;
@@ -64,9 +67,9 @@ final class WindowScan implements Source, Subscriber {
     public int fill(ColumnBatch batch) {
         int count = 0;
         while (count < batch.capacity()) {
-            if (window != null && rowsLeft > 0) {
+            if (window != null && values.remaining() > 0) {
                 readRow(window, batch, count++);
-            } else if (reached >= range.through()) {
+            } else if (reached >= range.through() && pieces == null) {
                 close();
                 break;
             } else if (delivered.lines().hasNext()) {
@@ -97,7 +100,6 @@ final class WindowScan implements Source, Subscriber {
         }
         batch.column(partial).longs[row] = from.isPartial() ? 1 : 0;
         batch.column(partial + 1).longs[row] = from.gap() ? 1 : 0;
-        rowsLeft--;
     }
 
     private void take(ResultLine line) {
@@ -105,9 +107,13 @@ final class WindowScan implements Source, Subscriber {
             reach(next.end());
             if (next.end() <= range.through() && counts(next.query())) {
                 window = next;
-                values = new ByteReader(next.rows());
-                rowsLeft = next.rowCount();
+                pieces = new RowPieces(
+                        next.query().columnNames().size(), next.rows().length() + next.moreBytes());
+                takeRows(next.rows());
             }
+        } else if (line instanceof ResultLine.MoreRows more) {
+            waitedNanos = 0;
+            takeRows(more.rows());
         } else if (line instanceof ResultLine.Lost lost) {
             note(lost);
             reach(lost.to());
@@ -117,6 +123,13 @@ final class WindowScan implements Source, Subscriber {
             throw Select.stopped(stopped);
         } else if (line instanceof ResultLine.Failed failed) {
             throw PgException.of(failed.error());
+        }
+    }
+
+    private void takeRows(Bytes piece) {
+        if (pieces != null) {
+            values = new ByteReader(pieces.add(piece));
+            pieces = pieces.isComplete() ? null : pieces;
         }
     }
 

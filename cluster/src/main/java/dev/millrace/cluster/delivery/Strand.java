@@ -1,0 +1,117 @@
+package dev.millrace.cluster.delivery;
+
+import dev.millrace.cluster.results.StoredWindow;
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.Stay;
+import dev.millrace.engine.QueryStop;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What one shard gives of one {@link Track}: the windows of one stay. */
+final class Strand {
+    private final Track track;
+    private final Stay stay;
+    private final @Nullable SliceJoin join;
+    private @Nullable Leg leg;
+
+    /** No window whose place is at or before this is wanted. It is not kept up while the leg is live. */
+    private long after;
+
+    /** With a join, it is one slice of several. */
+    Strand(Track track, Stay stay, long after, @Nullable SliceJoin join) {
+        this.track = track;
+        this.stay = stay;
+        this.after = after;
+        this.join = join;
+    }
+
+    Stay stay() {
+        return stay;
+    }
+
+    QueryInfo life() {
+        return track.life();
+    }
+
+    long queryId() {
+        return track.life().id();
+    }
+
+    long after() {
+        return after;
+    }
+
+    Bookmark bookmark() {
+        return track.bookmarkAt(after);
+    }
+
+    boolean isSlice() {
+        return join != null;
+    }
+
+    /** Whether it should wait for the other slices. */
+    boolean isFarAhead() {
+        return join != null && join.isFarAhead(this);
+    }
+
+    /** It has taken every window through this time. */
+    long through() {
+        return Math.min(stay.through(), leg == null ? after : Math.max(after, leg.through()));
+    }
+
+    void joinLeg(Leg newLeg) {
+        leg = newLeg;
+    }
+
+    void leaveLeg() {
+        if (leg != null) {
+            leg.remove(this);
+            leg = null;
+        }
+    }
+
+    void skipThrough(long time) {
+        after = Math.max(after, time);
+    }
+
+    void onLiveWindow(StoredWindow window) {
+        if (leg != null && leg.isLive() && window.place() > after) {
+            take(window);
+        }
+    }
+
+    void take(StoredWindow window) {
+        if (window.place() > stay.through()) {
+            return;
+        }
+        if (join == null) {
+            track.send(List.of(new WindowPart(stay.shard(), window)));
+        } else {
+            join.add(this, window);
+        }
+    }
+
+    /** What a shard came to after the query had left it is not the query's fate. */
+    void onStop(QueryStop stop) {
+        if (stop.at() <= stay.through()) {
+            track.onStop(stop);
+        }
+    }
+
+    /** Call it after a span or a page. */
+    void onMoved() {
+        if (join != null) {
+            join.release();
+            if (leg != null && isFarAhead()) {
+                leg.detach();
+            }
+        }
+    }
+
+    /** Goes on after waiting for the other slices. */
+    void resume() {
+        if (leg != null) {
+            leg.resume();
+        }
+    }
+}

@@ -1,0 +1,166 @@
+package dev.millrace.cluster.results;
+
+import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.Loop;
+import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.runtime.PeerHealth;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.ShardId;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One read from whichever of a shard's replicas can answer. It asks one at a time, and goes on to the next when that one says no or
+ * falls silent. A late answer still counts, so a dead replica costs little and a slow one is not asked twice.
+ */
+public final class ReplicaRead {
+    private static final long STEP_MS = 25;
+    private static final long FIRST_TIMEOUT_MS = 400;
+
+    /** What the reads of one shard share. The replicas come with the likeliest to answer first. */
+    public record Context(
+            Environment environment, Messenger messenger, ClusterView view, Supplier<List<String>> replicas) {}
+
+    private final Context context;
+    private final Record request;
+    private final Consumer<ReadReply> then;
+    private final long deadlineMs;
+
+    /** Those that have been asked in this round. */
+    private final Set<String> tried = new HashSet<>();
+
+    private final Map<String, Long> askedAtMs = new LinkedHashMap<>();
+    private final Map<String, Long> missingUntil = new HashMap<>();
+    private long timeoutMs = FIRST_TIMEOUT_MS;
+    private long layoutVersion;
+    private Loop.@Nullable Timer timer;
+    private boolean done;
+
+    private ReplicaRead(Context context, Record request, long patienceMs, Consumer<ReadReply> then) {
+        this.context = context;
+        this.request = request;
+        this.then = then;
+        deadlineMs = nowMs() + patienceMs;
+    }
+
+    /**
+     * Answers on a later turn of the loop, and within the patience. A page is one that this node's view can read. The answer is
+     * {@link ReadReply.Missing} only if all the replicas say so.
+     */
+    public static void start(Context context, Record request, long patienceMs, Consumer<ReadReply> then) {
+        ReplicaRead read = new ReplicaRead(context, request, patienceMs, then);
+        read.askNext();
+        read.timer = context.environment().loop().schedule(STEP_MS, read::step);
+    }
+
+    /** The addresses of the shard's replicas. */
+    public static List<String> replicasOf(ShardId shard, ClusterView view) {
+        return view.replicaMembers(shard.partition()).stream()
+                .map(Member::address)
+                .toList();
+    }
+
+    private void step() {
+        if (finishIfMissing()) {
+            return;
+        }
+        if (nowMs() >= deadlineMs) {
+            finish(new ReadReply.NotNow());
+            return;
+        }
+        timer = context.environment().loop().schedule(STEP_MS, this::step);
+        if (askedAtMs.keySet().stream().noneMatch(this::mayYetAnswer) && !askNext()) {
+            tried.retainAll(askedAtMs.keySet());
+            askNext();
+        }
+    }
+
+    /** A read may wait for the disk, so only a replica that has said nothing at all is suspected. */
+    private boolean mayYetAnswer(String replica) {
+        PeerHealth health = context.messenger().health();
+        long waitedMs = nowMs() - Objects.requireNonNull(askedAtMs.get(replica));
+        if (Math.min(waitedMs, context.messenger().silenceMs(replica)) > 2 * health.patienceMs()) {
+            health.suspect(replica);
+        }
+        return health.isPrompt(replica) || waitedMs < health.patienceMs();
+    }
+
+    /** False if all have been asked in this round. */
+    private boolean askNext() {
+        for (String replica : context.replicas().get()) {
+            if (tried.add(replica)) {
+                long layout = context.view().layoutVersion();
+                askedAtMs.put(replica, nowMs());
+                context.messenger()
+                        .ask(
+                                replica,
+                                request,
+                                ReadReply.class,
+                                timeoutMs,
+                                reply -> onReply(replica, layout, reply),
+                                () -> {
+                                    timeoutMs *= 2;
+                                    onReply(replica, layout, new ReadReply.NotNow());
+                                });
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void onReply(String replica, long layout, ReadReply reply) {
+        if (done) {
+            return;
+        }
+        if (reply instanceof ReadReply.Piece
+                || (reply instanceof ReadReply.Page page
+                        && page.knownAt() <= context.view().time())) {
+            finish(reply);
+            return;
+        }
+        askedAtMs.remove(replica);
+        forgetOtherLayouts();
+        missingUntil.remove(replica);
+        if (reply instanceof ReadReply.Missing missing && layout == layoutVersion) {
+            missingUntil.put(replica, missing.until());
+        }
+        if (!finishIfMissing()) {
+            askNext();
+        }
+    }
+
+    /** What one replica lacks may have moved to another meanwhile. */
+    private void forgetOtherLayouts() {
+        if (layoutVersion != context.view().layoutVersion()) {
+            layoutVersion = context.view().layoutVersion();
+            missingUntil.clear();
+        }
+    }
+
+    private boolean finishIfMissing() {
+        forgetOtherLayouts();
+        if (missingUntil.keySet().containsAll(context.replicas().get())) {
+            finish(new ReadReply.Missing(missingUntil.values().stream().reduce(Long.MAX_VALUE, Math::min)));
+        }
+        return done;
+    }
+
+    private void finish(ReadReply reply) {
+        done = true;
+        Objects.requireNonNull(timer).cancel();
+        then.accept(reply);
+    }
+
+    private long nowMs() {
+        return context.environment().clock().steadyMs();
+    }
+}
