@@ -11,7 +11,6 @@ import dev.millrace.cluster.definitions.SqlRequests;
 import dev.millrace.cluster.delivery.Delivery;
 import dev.millrace.cluster.fold.Combiner;
 import dev.millrace.cluster.fold.FoldStage;
-import dev.millrace.cluster.fold.HeavyFolds;
 import dev.millrace.cluster.fold.Remit;
 import dev.millrace.cluster.fold.RerunService;
 import dev.millrace.cluster.fold.ShardMail;
@@ -83,13 +82,11 @@ final class Parts {
         Transfers transfers = new Transfers(environment, messenger);
         tables = new TableHost(environment, ticks, log, transfers);
 
-        ShardMail mail = new ShardMail(environment.loop(), messenger, ticks.view());
+        ShardMail mail = new ShardMail(messenger, ticks.view());
         Crew crew = new Crew(environment.clock(), ticks.view());
         partials = new PartialRouter(messenger, environment.clock(), ticks, mail, crew);
         FoldStage folds =
                 new FoldStage(environment, ticks, Remit.ordinary(environment, memory, tables), partials::send);
-        HeavyFolds heavyFolds = new HeavyFolds(environment, ticks, mail, tables, memory);
-        folds.shareJobsWith(heavyFolds::offer);
         combiner = new Combiner(environment.loop(), messenger, ticks, folds, mail, crew::isFew);
         OwnLoad load = new OwnLoad(environment.clock(), folds, crew, log::parseWaitMs);
         Router.Context routing =
@@ -98,8 +95,7 @@ final class Parts {
                 new Dispatcher(routing, Routers.named(options.router()).apply(routing), log.batches(), folds, load);
         admission = new Admission(environment.clock(), ticks.view(), this::measureWaitMs, folds::isFull);
         entrance = new Entrance(routing, log, admission, dispatcher, load);
-        reruns = new RerunService(
-                environment.loop(), messenger, ticks, log.batches(), folds, heavyFolds, dispatcher::isRouting, memory);
+        reruns = new RerunService(environment, messenger, ticks, log.batches(), folds, mail, dispatcher::isRouting);
 
         delivery = new Delivery(environment, messenger, ticks, memory / 4);
         shards = new ShardHost(environment, messenger, ticks, log, tables, transfers, delivery, options.shardBudget());
@@ -113,7 +109,7 @@ final class Parts {
         delays = new DelayMeter(environment.clock());
         chronicle = new Chronicle(ticks);
         // They hear each tick in this order.
-        Stream.of(tables, chronicle, heavyFolds, admission, strain, stalls, crew, dispatcher, shards)
+        Stream.of(tables, chronicle, admission, strain, stalls, crew, dispatcher, shards)
                 .forEach(ticks::addListener);
 
         consensus = sequencer.start(ticks, state -> new RaftConsensus(environment, messenger, options.join(), state));

@@ -46,6 +46,11 @@ public record RegisteredQuery(
         this(id, streamId, 0, lane, partition, startsAt, encodedPlan, false);
     }
 
+    public RegisteredQuery inPartition(int other) {
+        return new RegisteredQuery(
+                id, streamId, schemaVersion, lane, other, startsAt, encodedPlan, takesOver, completeFrom);
+    }
+
     /** Whether the two plans' columns mean the same. */
     public boolean readsSameRowsAs(RegisteredQuery other) {
         return streamId == other.streamId && schemaVersion == other.schemaVersion;

@@ -1,16 +1,32 @@
 package dev.millrace.cluster.coverage;
 
+import dev.millrace.cluster.runtime.Timed;
+import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.Lane;
 import java.util.List;
 
-/** Asks for batches of one epoch to be folded again, and sent back as a spare partial for these partitions. */
-public record Rerun(Lane lane, int partitionMask, List<BatchRef> batches) {
-    public record RerunRequest(List<Rerun> reruns) {}
+/**
+ * Asks about batches of one epoch that some of a node's replicas lack: one fork's, or founding shards' of one lane.
+ *
+ * @param insists they are to be folded again unless their first run is still under way. Otherwise it only asks whether it is
+ */
+public record Rerun(Lane lane, int[] partitions, List<BatchRef> batches, boolean insists) {
+    public enum Status {
+        /** A partial is still to come from this node. */
+        WORKING,
+        /** Whatever this node has sent went ahead of the reply. */
+        IDLE,
+        /** When one of the batches was last wanted, no holder had it. */
+        GONE
+    }
 
-    /**
-     * Sent at once, as a sign of life.
-     *
-     * @param gone the keys of those batches that were asked for before, and that no holder has
-     */
-    public record RerunReply(long[] gone) {}
+    public record RerunRequest(List<Rerun> reruns) implements Timed {}
+
+    /** Sent at once, with a status for each rerun. */
+    public record RerunReply(List<Status> statuses) {}
+
+    /** The same for all that one run would serve. */
+    public static ShardId servedAs(ShardId shard) {
+        return shard.isForked() ? shard : new ShardId(shard.lane(), 0);
+    }
 }

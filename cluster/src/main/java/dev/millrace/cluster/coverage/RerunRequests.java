@@ -3,59 +3,50 @@ package dev.millrace.cluster.coverage;
 import dev.millrace.cluster.log.BatchSource;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.runtime.PeerHealth;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.ShardId;
-import dev.millrace.engine.Lane;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** Gathers what this node's shards lack, and asks holders to run it again: in bulk, and not too often. */
+/**
+ * Gathers what this node's shards lack, and asks for it. The node that folded a batch first is asked first, since a late partial is far
+ * more often slow than lost. The next holder is asked once that one has been silent for a deadline, or has had its turn in vain.
+ */
 public final class RerunRequests {
-    private static final long REPLY_WITHIN_MS = 80;
-    private static final long ASK_AGAIN_AFTER_MS = 200;
-
-    /** A heavy rerun has a low priority, and to pass its holder over too soon would have it done twice. */
-    private static final long ASK_AGAIN_FOR_HEAVY_AFTER_MS = 500;
-
-    /** A holder that answers but never delivers is passed over after this many requests. */
-    private static final int ASKS_PER_HOLDER = 8;
-
-    /** Until then the entry node is asked first, because it knows whether the first run is still under way. */
-    private static final long LIVE_MS = 3000;
-
-    private static final long SUSPECT_FOR_MS = 1500;
     private static final int MOST_ROWS_IN_RERUN = 200_000;
 
-    private record Wanted(Lane lane, List<Long> keys) {
-        @Override
-        public int hashCode() {
-            return keys.hashCode();
-        }
+    /** How long a holder that answers is given to deliver. It doubles with each holder that is passed over. */
+    private static final long TURN_MS = 500;
 
-        @Override
-        public boolean equals(@Nullable Object other) {
-            return other instanceof Wanted that && lane == that.lane && keys.equals(that.keys);
-        }
-    }
+    private static final int MOST_DOUBLINGS = 3;
+
+    /** Forks are background work, so their deadlines and turns are longer. */
+    public static final int FORKS_SLOWER = 4;
+
+    private static final long NOT_AWAITED = Long.MAX_VALUE;
+
+    private record Wanted(ShardId served, long firstKey) {}
 
     private static final class Chase {
-        final List<BatchRef> batches;
-        int partitionMask;
-        int askedMask;
-        int asks;
+        final Set<Integer> partitions = new TreeSet<>();
+        List<BatchRef> batches = List.of();
+        int passedOver;
+        long turnBeganMs;
+        long awaitedSinceMs = NOT_AWAITED;
         long askAtMs = Long.MIN_VALUE;
+        boolean insists;
         boolean gone;
-
-        Chase(List<BatchRef> batches) {
-            this.batches = batches;
-        }
     }
 
     private final Messenger messenger;
@@ -63,13 +54,17 @@ public final class RerunRequests {
     private final ClusterView view;
     private final BatchSource source;
     private final Map<Wanted, Chase> chases = new LinkedHashMap<>();
-    private final Map<String, Long> suspectedAtMs = new HashMap<>();
 
     public RerunRequests(Messenger messenger, Clock clock, ClusterView view, BatchSource source) {
         this.messenger = messenger;
         this.clock = clock;
         this.view = view;
         this.source = source;
+    }
+
+    /** How long a healthy node may take over a partial, or over an answer. */
+    public long deadlineMs() {
+        return messenger.health().patienceMs() + view.roles().tickPeriodMs();
     }
 
     /**
@@ -80,75 +75,116 @@ public final class RerunRequests {
     public boolean want(ShardId shard, List<BatchRef> missing) {
         boolean gone = false;
         for (List<BatchRef> group : groups(missing)) {
-            Wanted wanted =
-                    new Wanted(shard.lane(), group.stream().map(BatchRef::key).toList());
-            Chase chase = chases.computeIfAbsent(wanted, unused -> new Chase(group));
-            chase.partitionMask |= 1 << shard.partition();
+            Chase chase = chases.computeIfAbsent(
+                    new Wanted(Rerun.servedAs(shard), group.get(0).key()), absent -> {
+                        Chase begun = new Chase();
+                        begun.turnBeganMs = clock.steadyMs();
+                        begun.insists =
+                                view.time() - shard.lane().epochEnd(group.get(0).acceptedAt()) > TURN_MS;
+                        return begun;
+                    });
+            // Shards that lack different runs from one batch on take turns, and the others' come up again.
+            if (chase.partitions.isEmpty() || group.size() < chase.batches.size()) {
+                chase.batches = group;
+            }
+            chase.partitions.add(shard.partition());
             gone |= chase.gone;
         }
         return gone;
     }
 
     public void askWhereDue() {
-        long nowMs = clock.steadyMs();
-        chases.values().removeIf(chase -> chase.partitionMask == 0);
+        chases.values().removeIf(chase -> chase.partitions.isEmpty());
         Map<String, Map<Chase, Rerun>> byHolder = new TreeMap<>();
         chases.forEach((wanted, chase) -> {
-            int due = nowMs >= chase.askAtMs ? chase.partitionMask : chase.partitionMask & ~chase.askedMask;
-            if (due != 0) {
-                byHolder.computeIfAbsent(holderToAsk(chase), unused -> new LinkedHashMap<>())
-                        .put(chase, new Rerun(wanted.lane(), due, chase.batches));
-                chase.asks++;
-                chase.askedMask |= due;
-                chase.askAtMs = nowMs + (wanted.lane().isHeavy() ? ASK_AGAIN_FOR_HEAVY_AFTER_MS : ASK_AGAIN_AFTER_MS);
+            String holder = holderToAsk(chase, wanted.served().isForked() ? FORKS_SLOWER : 1);
+            if (holder != null) {
+                int[] partitions =
+                        chase.partitions.stream().mapToInt(Integer::intValue).toArray();
+                byHolder.computeIfAbsent(holder, absent -> new LinkedHashMap<>())
+                        .put(chase, new Rerun(wanted.served().lane(), partitions, chase.batches, chase.insists));
             }
-            chase.partitionMask = 0;
+            chase.partitions.clear();
         });
         byHolder.forEach(this::ask);
     }
 
+    /** Null if it is not yet time to ask. Every replica comes to the same holder, which then folds once for all of them. */
+    private @Nullable String holderToAsk(Chase chase, int slower) {
+        long nowMs = clock.steadyMs();
+        long patience = 1L << Math.min(MOST_DOUBLINGS, chase.passedOver);
+        boolean silent =
+                chase.awaitedSinceMs <= nowMs - patience * messenger.health().patienceMs();
+        if (silent || nowMs - chase.turnBeganMs >= patience * slower * slower * TURN_MS) {
+            passOver(chase);
+        }
+        if (chase.awaitedSinceMs != NOT_AWAITED || nowMs < chase.askAtMs) {
+            return null;
+        }
+        List<String> holders = holdersOf(chase.batches.get(0));
+        while (isSilent(holders.get(chase.passedOver % holders.size()))) {
+            passOver(chase);
+        }
+        String holder = holders.get(chase.passedOver % holders.size());
+        chase.insists |=
+                !holder.equals(view.member(chase.batches.get(0).entryNode()).address());
+        return holder;
+    }
+
+    private void passOver(Chase chase) {
+        chase.passedOver++;
+        chase.turnBeganMs = clock.steadyMs();
+        chase.awaitedSinceMs = NOT_AWAITED;
+        chase.askAtMs = Long.MIN_VALUE;
+        chase.insists = true;
+    }
+
     private void ask(String holder, Map<Chase, Rerun> reruns) {
-        long patienceMs = REPLY_WITHIN_MS + view.roles().extraPatienceMs();
+        long askedAtMs = clock.steadyMs();
+        reruns.keySet().forEach(chase -> chase.awaitedSinceMs = askedAtMs);
         messenger.ask(
                 holder,
                 new Rerun.RerunRequest(List.copyOf(reruns.values())),
                 Rerun.RerunReply.class,
-                patienceMs,
-                reply -> reruns.keySet()
-                        .forEach(chase -> chase.gone = chase.batches.stream()
-                                .anyMatch(batch -> Arrays.stream(reply.gone()).anyMatch(key -> key == batch.key()))),
-                () -> {
-                    if (messenger.silenceMs(holder) >= patienceMs) {
-                        suspectedAtMs.put(holder, clock.steadyMs());
-                        reruns.keySet().forEach(chase -> chase.askAtMs = Long.MIN_VALUE);
-                    }
-                });
+                TURN_MS,
+                reply -> {
+                    Iterator<Rerun.Status> statuses = reply.statuses().iterator();
+                    reruns.forEach((chase, rerun) -> onStatus(chase, rerun, statuses.next(), askedAtMs));
+                },
+                () -> {});
     }
 
-    /** Every replica comes to the same holder, which then folds once for all of them. */
-    private String holderToAsk(Chase chase) {
-        BatchRef first = chase.batches.get(0);
-        List<String> holders = new ArrayList<>();
-        for (Member holder : source.holdersOf(first.batch())) {
-            if (holder.up() && !isSuspect(holder.address())) {
-                holders.add(holder.address());
+    /** An idle node's partial may still be with a combiner, so it is given one more deadline. */
+    private void onStatus(Chase chase, Rerun rerun, Rerun.Status status, long askedAtMs) {
+        chase.gone = status == Rerun.Status.GONE;
+        if (chase.awaitedSinceMs == askedAtMs) {
+            boolean slow = status != Rerun.Status.IDLE && new ShardId(rerun.lane(), rerun.partitions()[0]).isForked();
+            chase.awaitedSinceMs = NOT_AWAITED;
+            chase.askAtMs = clock.steadyMs()
+                    + (slow ? FORKS_SLOWER : 1) * messenger.health().patienceMs();
+            chase.insists |= status != Rerun.Status.WORKING;
+        }
+    }
+
+    /** The entry node, the other holders, and this node, which can fetch the batches. */
+    private List<String> holdersOf(BatchRef batch) {
+        List<String> others = new ArrayList<>();
+        Set<String> holders = new LinkedHashSet<>();
+        for (Member holder : source.holdersOf(batch.batch())) {
+            if (holder.up()) {
+                (holder.id() == batch.entryNode() ? holders : others).add(holder.address());
             }
         }
-        String entry = view.member(first.entryNode()).address();
-        int turn = chase.asks / ASKS_PER_HOLDER;
-        if (turn == 0 && view.time() - first.acceptedAt() < LIVE_MS && holders.contains(entry)) {
-            return entry;
-        }
-        if (holders.isEmpty() || turn % (holders.size() + 1) == holders.size()) {
-            return messenger.address();
-        }
-        return holders.get((int) ((first.tickIndex() / 10 + turn) % holders.size()));
+        Collections.rotate(others, (int) (batch.tickIndex() / 10 % ClusterView.COPIES));
+        holders.addAll(others);
+        holders.add(messenger.address());
+        return List.copyOf(holders);
     }
 
-    private boolean isSuspect(String address) {
-        Long sinceMs = suspectedAtMs.get(address);
-        long ageMs = sinceMs == null ? Long.MAX_VALUE : clock.steadyMs() - sinceMs;
-        return ageMs < SUSPECT_FOR_MS && messenger.silenceMs(address) > ageMs;
+    /** One that is only slow to sync may still fold well. */
+    private boolean isSilent(String address) {
+        PeerHealth health = messenger.health();
+        return messenger.silenceMs(address) >= health.patienceMs() && !health.isPrompt(address);
     }
 
     /** One entry node's batches are lost together and mostly have the same holders, so they are rerun together. */

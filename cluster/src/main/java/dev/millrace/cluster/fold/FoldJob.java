@@ -4,16 +4,20 @@ import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.coverage.LanePartial;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Batches to fold, in order of tick.
  *
- * @param spareLanes null for a live job, which adds to the open partials; a spare one has partials of its own
- * @param then takes the partials that the job finished
+ * @param spare it is a rerun, with partials of its own. A live job adds to those that are open
+ * @param done always runs, even if the job is given up
  */
 record FoldJob(
-        List<LoadedBatch> batches, @Nullable Integer spareLanes, long queuedAtMs, Consumer<List<LanePartial>> then) {
+        List<LoadedBatch> batches,
+        Scope scope,
+        boolean spare,
+        long queuedAtMs,
+        Consumer<LanePartial> output,
+        Runnable done) {
     BatchRef first() {
         return batches.get(0).ref();
     }
@@ -23,10 +27,18 @@ record FoldJob(
     }
 
     long work() {
-        return FoldStage.workOf(batches.stream().map(LoadedBatch::ref).toList());
+        long rows = 0;
+        for (LoadedBatch batch : batches) {
+            rows += batch.ref().batch().rowCount();
+        }
+        return FoldStage.workOf(rows, 1);
     }
 
     long bytes() {
-        return batches.stream().mapToLong(batch -> batch.rows().length()).sum();
+        long bytes = 0;
+        for (LoadedBatch batch : batches) {
+            bytes += batch.rows().length();
+        }
+        return bytes;
     }
 }

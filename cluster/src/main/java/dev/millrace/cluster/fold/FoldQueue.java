@@ -8,13 +8,18 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The jobs that no folder has yet, oldest first. One is ready once this node has the queries and tables of its tick. */
 final class FoldQueue {
     /** A job that has waited this long for a table is given up, and the shards ask another node for its batches. */
     private static final long MOST_TABLE_WAIT_MS = 500;
+
+    /** Enough for what one folder leaves unsent, so that the reruns after a death go first. */
+    private static final long MOST_SPARE_CREDIT = 1_000_000;
 
     private final Clock clock;
     private final ClusterView view;
@@ -26,16 +31,20 @@ final class FoldQueue {
     /** Aside, so that other streams go on. */
     private final Queue<FoldJob> awaitingTables = new ArrayDeque<>();
 
-    private boolean spareIsNext;
+    private final BooleanSupplier sparesWait;
 
-    FoldQueue(Clock clock, ClusterView view, TableSource tables) {
+    /** In rows. Live jobs earn it, and spare ones spend it. */
+    private long spareCredit = MOST_SPARE_CREDIT;
+
+    FoldQueue(Clock clock, ClusterView view, TableSource tables, BooleanSupplier sparesWait) {
+        this.sparesWait = sparesWait;
         this.clock = clock;
         this.view = view;
         this.tables = tables;
     }
 
     void add(FoldJob job) {
-        (job.spareLanes() == null ? live : spare).add(job);
+        (job.spare() ? spare : live).add(job);
     }
 
     boolean isEmpty() {
@@ -44,6 +53,18 @@ final class FoldQueue {
 
     boolean awaitsTables() {
         return !awaitingTables.isEmpty();
+    }
+
+    boolean hasNext() {
+        return isNextReady(live) || isSpareReady();
+    }
+
+    List<FoldJob> takeAll() {
+        requeue(job -> true);
+        List<FoldJob> all = Stream.concat(live.stream(), spare.stream()).toList();
+        live.clear();
+        spare.clear();
+        return all;
     }
 
     /** Puts back the jobs that need wait for their tables no longer. */
@@ -57,23 +78,21 @@ final class FoldQueue {
         return List.copyOf(live);
     }
 
-    /** Live and spare jobs take turns, so that neither catching up nor the live load can starve the other. */
+    /** Spare jobs go first, since results wait for them. But while live ones wait too, they get a third of the work at most. */
     @Nullable
     FoldJob takeNext(boolean mayBeLive) {
-        boolean liveReady = isNextReady(live) && mayBeLive;
-        boolean spareReady = isNextReady(spare);
-        if (!liveReady && !spareReady) {
-            return null;
+        boolean liveReady = isNextReady(live);
+        if (isSpareReady() && (spareCredit > 0 || !liveReady)) {
+            spareCredit -= liveReady ? spare.element().work() : 0;
+            return spare.remove();
         }
-        boolean takeSpare = spareReady && (spareIsNext || !liveReady);
-        spareIsNext = !takeSpare;
-        return takeSpare ? spare.remove() : live.remove();
+        return liveReady && mayBeLive ? takeLive() : null;
     }
 
     /** A job for a folder that is still busy. There is none while a spare job waits for its turn. */
     @Nullable
     FoldJob takeAhead() {
-        return spare.isEmpty() && isNextReady(live) ? live.remove() : null;
+        return (spareCredit <= 0 || !isSpareReady()) && isNextReady(live) ? takeLive() : null;
     }
 
     /** No live job that is queued has records accepted before this. */
@@ -96,6 +115,15 @@ final class FoldQueue {
     /** Before the cut, the graph may have forgotten queries that the batches matched, and no shard needs them. */
     boolean canFold(FoldJob job) {
         return !isBeforeCut(job) && hasTablesOf(job);
+    }
+
+    private FoldJob takeLive() {
+        spareCredit = Math.min(MOST_SPARE_CREDIT, spareCredit + live.element().work() / 2);
+        return live.remove();
+    }
+
+    private boolean isSpareReady() {
+        return !sparesWait.getAsBoolean() && isNextReady(spare);
     }
 
     private boolean isBeforeCut(FoldJob job) {

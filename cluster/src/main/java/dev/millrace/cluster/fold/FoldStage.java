@@ -5,10 +5,10 @@ import dev.millrace.cluster.coverage.LanePartial;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.ticks.TickLink;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.TickBatch;
-import dev.millrace.engine.Lane;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import dev.millrace.engine.MegaGraph;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,50 +16,46 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This node's instance of the match and fold steps: a queue of jobs, oldest first, in front of a few {@link Folder}s.
- * Each busy folder makes its own partials, so no more of them work than the load needs.
+ * This node's instance of the match and fold steps. The founding shards' jobs wait in one line, oldest first, in front of a few
+ * {@link Folder}s. Each busy folder makes its own partials, so no more of them work than the load needs.
  */
 public final class FoldStage {
     /** What a job costs besides its rows, counted in rows. */
     private static final int ROWS_PER_JOB = 2000;
 
+    private static final int MOST_FOLDERS = 6;
+
     /** With jobs in hand, a folder need not stand idle until the loop has heard of the last. */
     private static final int MOST_JOBS_IN_HAND = 8;
 
     private final Environment environment;
-    private final TickLink ticks;
+    private final ClusterView view;
     private final Remit remit;
-    private final FoldQueue queue;
+    private final FoldLine line;
+    private final ForkFolds forks;
     private final FoldPace pace;
     private final FolderDemand demand;
-    private final ClusterView view;
-    private final Consumer<LanePartial> output;
-
+    private final int folderCount;
     private final List<Folder> folders = new ArrayList<>();
     private final Deque<FoldJob> liveInHand = new ArrayDeque<>();
-
-    /** For each batch that is queued or in an open partial here, the lanes whose partials have yet to go out. */
-    private final Long2IntOpenHashMap unsentLanes = new Long2IntOpenHashMap();
-
-    private Consumer<List<LoadedBatch>> sharer = batches -> {};
     private long moreExpectedFrom = Long.MAX_VALUE;
-    private long unfinishedWork;
-    private long queuedBytes;
 
     public FoldStage(Environment environment, TickLink ticks, Remit remit, Consumer<LanePartial> output) {
         this.environment = environment;
-        this.ticks = ticks;
-        this.output = output;
-        view = ticks.view();
         this.remit = remit;
-        queue = new FoldQueue(environment.clock(), view, remit.tables());
+        view = ticks.view();
+        FoldContext node = new FoldContext(environment, ticks, remit.tables());
+        line = new FoldLine(node, Scope.FOUNDING, Budget.ofFoundingShards(ticks, environment.memory()), output);
+        forks = new ForkFolds(node, output);
         pace = new FoldPace(environment.clock());
         demand = new FolderDemand(environment.clock());
+        folderCount = Math.min(MOST_FOLDERS, Math.max(1, environment.cpuCount()));
         remit.tables().onProgress(() -> {
-            if (queue.awaitsTables()) {
+            if (line.queue.awaitsTables()) {
                 run();
             }
         });
@@ -74,41 +70,35 @@ public final class FoldStage {
         return rows + (long) jobs * ROWS_PER_JOB;
     }
 
-    /** Shows each live job to others too, who fold its batches for the lanes outside this stage's remit. */
-    public void shareJobsWith(Consumer<List<LoadedBatch>> others) {
-        sharer = others;
-    }
-
-    /** Folds batches of one tick into the partials that go to the shards when their epochs end. */
+    /** Folds batches of one tick into the partials that go to the shards. {@code done} always runs, and waits for no fork. */
     public void fold(List<LoadedBatch> batches, Runnable done) {
-        // A message can be repeated, and a partial must not hold a batch twice.
-        if (batches.stream()
-                .anyMatch(batch -> unsentLanes.containsKey(batch.ref().key()))) {
-            done.run();
-            return;
-        }
-        sharer.accept(batches);
         demand.onOffered(workOf(batches.stream().map(LoadedBatch::ref).toList()));
-        batches.forEach(this::markUnsent);
-        enqueue(batches, null, partials -> {
-            partials.forEach(this::send);
-            done.run();
-        });
+        line.addLive(batches, done);
+        forks.offer(batches);
     }
 
     /** Folds batches, in order of tick, into spare partials. There are none if the log has been cut past them. */
     public void foldAlone(List<LoadedBatch> batches, int laneMask, Consumer<List<LanePartial>> then) {
-        enqueue(batches, laneMask, then);
+        List<LanePartial> partials = new ArrayList<>();
+        line.addSpare(batches, Scope.FOUNDING.in(laneMask), partials::add, () -> then.accept(partials));
     }
 
-    /** Gives the partials back unmerged if this node does not know the queries of their ticks. */
+    /**
+     * Folds batches of one epoch, in order of tick, into spare partials for a fork, or for all the founding shards of a lane. Some or
+     * all may be left out, if they overflow or this node lacks what they need.
+     */
+    public void foldAgain(ShardId shard, List<LoadedBatch> batches, Consumer<LanePartial> output, Runnable done) {
+        if (shard.isForked()) {
+            forks.foldAgain(shard, batches, output, done);
+        } else {
+            line.addSpare(batches, Scope.FOUNDING.in(TickBatch.bitOf(shard.lane())), output, done);
+            startJobs();
+        }
+    }
+
     public void combine(List<LanePartial> partials, Consumer<List<LanePartial>> then) {
         prepare();
-        LanePartial first = partials.get(0);
-        boolean knowsQueries =
-                first.lane().epochStart(first.epochEnd() - 1) >= view.cut().time()
-                        && partials.stream().allMatch(partial -> partial.newestTickIndex() <= view.tickIndex() + 1);
-        if (partials.size() == 1 || !knowsQueries) {
+        if (partials.size() == 1) {
             then.accept(partials);
             return;
         }
@@ -118,8 +108,14 @@ public final class FoldStage {
         });
     }
 
-    public boolean isWorkingOn(BatchRef batch, Lane lane) {
-        return (unsentLanes.get(batch.key()) & TickBatch.bitOf(lane)) != 0;
+    /** Whether a partial for the shard that covers the batch is still to go out from here. */
+    public boolean isWorkingOn(ShardId shard, BatchRef batch) {
+        return shard.isForked() ? forks.isWorkingOn(shard, batch) : line.isWorkingOn(batch, shard.lane());
+    }
+
+    /** Whether there is memory for more work for forks. */
+    public boolean hasRoomForForks() {
+        return forks.hasRoom();
     }
 
     /** Keeps the partials of this instant's epoch open. Many small ones would cost every replica more than the folds. */
@@ -128,86 +124,92 @@ public final class FoldStage {
     }
 
     public boolean isFull() {
-        return queuedBytes > remit.budgetBytes();
+        return line.queuedBytes() > remit.budgetBytes();
     }
 
     /** How long a new job would wait. A node that has just turned slow knows it first by the age of its jobs. */
     public double backlogMs() {
-        return Math.max(queueMs(), queue.ageMs(liveInHand.peek()));
+        return Math.max(queueMs(), line.queue.ageMs(liveInHand.peek()));
     }
 
     /** With all folders at work. */
     public double msPerRow() {
-        return pace.msPerRow() / folderCount();
+        return pace.msPerRow() / folderCount;
     }
 
     /** The backlog that routing has not relieved. One job that is stuck in a folder is no reason to refuse records. */
     public double queueMs() {
-        return Math.max(unfinishedWork * msPerRow() + queue.tableWaitMs(), queue.liveWaitMs());
+        return Math.max(line.unfinishedWork() * msPerRow() + line.queue.tableWaitMs(), line.queue.liveWaitMs());
     }
 
     /** Builds the graphs. In a large cluster most nodes never fold, so it waits for a sign that this one will. */
     public void prepare() {
-        while (folders.size() < folderCount()) {
-            folders.add(new Folder(remit, view, environment.clock()));
+        if (folders.isEmpty()) {
+            Consumer<MegaGraph> standingQueries = FoundingQueries.in(view, remit::includes);
+            // A lone folder is not timed, which spares a small node the classes that do it.
+            LongSupplier cpuNanos = folderCount > 1 ? environment.clock()::threadCpuNanos : () -> 0;
+            while (folders.size() < folderCount) {
+                Folder folder = new Folder(
+                        environment.newCpuQueue(),
+                        ClusterView.PARTITIONS,
+                        cpuNanos,
+                        environment.clock()::steadyNanos,
+                        environment.memory());
+                folder.change(standingQueries);
+                folders.add(folder);
+            }
         }
     }
 
     /** Call before any of the tick's batches is given to this stage, and {@link #run} after the last. */
     public void learn(Tick tick) {
-        if (!tick.changes().isEmpty()) {
-            folders.forEach(folder -> folder.apply(tick.changes()));
+        if (!tick.changes().isEmpty() && !folders.isEmpty()) {
+            Consumer<MegaGraph> changes = FoundingQueries.after(tick, view, remit::includes);
+            folders.forEach(folder -> folder.change(changes));
         }
         if (view.roles().combiners().isEmpty()) {
             prepare();
         }
+        forks.learn(tick);
+        // By the next turn the tick's own batches have been offered, and can join the partials that it closes.
+        forks.runSoon();
     }
 
     /** Open partials are lost with the old graphs, and the shards will ask for their batches again. */
     public void onViewReplaced() {
+        folders.forEach(Folder::retire);
         folders.clear();
-        unsentLanes.clear();
-        queue.restart().forEach(job -> job.batches().forEach(this::markUnsent));
+        line.restart();
+        forks.onViewReplaced();
     }
 
     /** Starts the jobs that can start, and sends the partials that nothing more will be added to. */
     public void run() {
-        queue.review();
-        if (!queue.isEmpty()) {
-            prepare();
-            startJobs();
-        }
+        line.queue.review();
+        startJobs();
         long closedThrough = closedThrough();
         for (Folder folder : folders) {
             if (folder.hasPartialsEndingBy(closedThrough)) {
-                folder.fold(List.of(), view.catalog(), closedThrough, partials -> {
-                    partials.forEach(this::send);
-                    run();
-                });
+                start(null, folder);
             }
         }
     }
 
-    private void enqueue(List<LoadedBatch> batches, @Nullable Integer spareLanes, Consumer<List<LanePartial>> then) {
-
-        FoldJob job = new FoldJob(batches, spareLanes, environment.clock().steadyMs(), then);
-        queue.add(job);
-        unfinishedWork += job.work();
-        queuedBytes += job.bytes();
-        ticks.hurry();
-    }
-
     private void startJobs() {
-        List<Folder> needed = folders.subList(0, Math.min(folders.size(), demand.foldersFor(unfinishedWork)));
+        if (line.queue.isEmpty()) {
+            return;
+        }
+        prepare();
+        List<Folder> needed = folders.subList(0, Math.min(folders.size(), demand.foldersFor(line.unfinishedWork())));
         for (Folder folder : folders) {
-            FoldJob job = folder.taskCount() == 0 ? queue.takeNext(needed.contains(folder)) : null;
+            FoldJob job = folder.taskCount() == 0 ? line.queue.takeNext(needed.contains(folder)) : null;
             if (job != null) {
                 start(job, folder);
             }
         }
         while (true) {
             Folder leastBusy = Collections.min(needed, Comparator.comparingInt(Folder::taskCount));
-            FoldJob job = leastBusy.taskCount() < MOST_JOBS_IN_HAND ? queue.takeAhead() : null;
+            FoldJob job = leastBusy.taskCount() < MOST_JOBS_IN_HAND ? line.queue.takeAhead() : null;
             if (job == null) {
                 return;
             }
@@ -215,52 +217,24 @@ public final class FoldStage {
         }
     }
 
-    private void start(FoldJob job, Folder folder) {
-        long startedNanos = environment.clock().steadyNanos();
-        Consumer<List<LanePartial>> finish = partials -> {
-            pace.measure(
-                    job.work(),
-                    folder.busyNanos(startedNanos, environment.clock().steadyNanos()));
-            demand.onDone(job.work(), folder.takeCpuNanos());
-            liveInHand.remove(job);
-            unfinishedWork -= job.work();
-            queuedBytes -= job.bytes();
-            job.then().accept(partials);
-            run();
-        };
-        if (!queue.canFold(job)) {
-            job.batches().forEach(batch -> unsentLanes.remove(batch.ref().key()));
-            environment.loop().execute(() -> finish.accept(List.of()));
-        } else if (job.spareLanes() != null) {
-            folder.foldAlone(job.batches(), view.catalog(), job.spareLanes(), finish);
-        } else {
+    private void start(@Nullable FoldJob job, Folder folder) {
+        FoldTask task = line.taskFor(job, closedThrough());
+        if (job != null && !job.spare()) {
             liveInHand.add(job);
-            folder.fold(job.batches(), view.catalog(), closedThrough(), finish);
         }
+        folder.expect(task);
+        folder.step(task, Long.MAX_VALUE, step -> {
+            if (job != null) {
+                pace.measure(job.work(), step.elapsedNanos());
+                demand.onDone(job.work(), step.cpuNanos());
+                liveInHand.remove(job);
+            }
+            line.settle(job, task);
+            run();
+        });
     }
 
     private long closedThrough() {
-        return Math.min(Math.min(view.time(), moreExpectedFrom), queue.earliestAcceptedAt());
-    }
-
-    private void markUnsent(LoadedBatch batch) {
-        int lanes = batch.ref().batch().laneMask() & remit.laneMask();
-        if (lanes != 0) {
-            unsentLanes.put(batch.ref().key(), lanes);
-        }
-    }
-
-    private void send(LanePartial partial) {
-        for (long key : partial.covered()) {
-            int rest = unsentLanes.remove(key) & ~TickBatch.bitOf(partial.lane());
-            if (rest != 0) {
-                unsentLanes.put(key, rest);
-            }
-        }
-        output.accept(partial);
-    }
-
-    private int folderCount() {
-        return remit.folders();
+        return Math.min(line.closedThrough(), moreExpectedFrom);
     }
 }

@@ -4,7 +4,6 @@ import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
-import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.engine.RegisteredQuery;
 import java.util.function.Supplier;
@@ -33,17 +32,6 @@ public record Remit(
                 environment::newCpuQueue,
                 folders,
                 memoryBytes / 8,
-                tables);
-    }
-
-    /** One heavy shard's queries, in the background. All such stages hold the same batches, so their budgets overlap. */
-    static Remit heavy(ShardId shard, Environment environment, long memoryBytes, TableSource tables) {
-        return new Remit(
-                TickBatch.bitOf(shard.lane()),
-                1 << shard.partition(),
-                environment::newBackgroundQueue,
-                1,
-                memoryBytes / 32,
                 tables);
     }
 

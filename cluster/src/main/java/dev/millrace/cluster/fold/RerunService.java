@@ -1,85 +1,285 @@
 package dev.millrace.cluster.fold;
 
 import dev.millrace.cluster.coverage.BatchRef;
+import dev.millrace.cluster.coverage.LanePartial;
 import dev.millrace.cluster.coverage.Rerun;
+import dev.millrace.cluster.coverage.RerunRequests;
 import dev.millrace.cluster.log.BatchSource;
-import dev.millrace.cluster.runtime.Loop;
+import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.TickLink;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.Lane;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiConsumer;
+import java.util.TreeMap;
 import java.util.function.BiPredicate;
-import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.stream.LongStream;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/** Runs batches again for shards that lack them. Each heavy shard's reruns wait apart, where they hold up no others. */
+/**
+ * Runs batches again for replicas that lack them. Each run serves all who ask for it around that time. One that has yet to begin is
+ * dropped unless it is asked for again, so a backlog of reruns never outlasts the need.
+ */
 public final class RerunService {
     private static final int MOST_RUNNING = 4;
-    private static final int MOST_RUNNING_FOR_HEAVY_SHARD = 1;
+    private static final int MOST_WAITING = 4096;
+    private static final int MOST_GONE_REMEMBERED = 1024;
 
-    private final RerunQueue ordinary;
-    private final Map<ShardId, RerunQueue> heavy = new HashMap<>();
-    private final Function<ShardId, RerunQueue> newHeavyQueue;
+    /** A waiting run lapses after this long without a request. */
+    private static final long LEASE_MS = 500;
+
+    /** A partial goes to the same node again only after this long, since it may still be on its way. */
+    private static final long RESEND_MS = 200;
+
+    private static final long KEEP_MS = 1000;
+
+    /** One batch, for the shards that one run serves. */
+    private record Item(ShardId served, long key) {}
+
+    private static final class Run {
+        final ShardId served;
+        final List<BatchRef> batches;
+
+        /** The partitions that each node wants. */
+        final Map<String, Set<Integer>> askers = new TreeMap<>();
+
+        long askedAtMs;
+
+        Run(ShardId served, List<BatchRef> batches) {
+            this.served = served;
+            this.batches = batches;
+        }
+    }
+
+    /** A finished partial, which is null if there was no room to keep it. */
+    private record Kept(long[] covered, @Nullable LanePartial partial, Map<String, Long> sentAtMs) {}
+
+    private final Environment environment;
+    private final TickLink ticks;
+    private final BatchSource source;
+    private final FoldStage stage;
+    private final ShardMail mail;
+    private final BiPredicate<BatchRef, Lane> isBeingRouted;
+    private final MemoryAccount.Share memory;
+    private final Map<Item, Run> runs = new HashMap<>();
+    private final Map<Item, Kept> kept = new HashMap<>();
+
+    /** Each fork has one run at a time, and the founding shards a few. */
+    private final Map<ShardId, Deque<Run>> waiting = new LinkedHashMap<>();
+
+    private final Set<ShardId> forksRunning = new HashSet<>();
+    private final LongLinkedOpenHashSet gone = new LongLinkedOpenHashSet();
+    private int waitingForForks;
+    private int waitingForOthers;
+    private int running;
+    private int forksLoading;
+    private boolean starting;
+    private long rowsRun;
 
     public RerunService(
-            Loop loop,
+            Environment environment,
             Messenger messenger,
             TickLink ticks,
             BatchSource source,
             FoldStage stage,
-            HeavyFolds heavyFolds,
-            BiPredicate<BatchRef, Lane> isBeingRouted,
-            long memoryBytes) {
-        ordinary = new RerunQueue(loop, messenger, ticks, source, stage, isBeingRouted, MOST_RUNNING, memoryBytes / 16);
-        newHeavyQueue = shard -> new RerunQueue(
-                loop,
-                messenger,
-                ticks,
-                source,
-                heavyFolds.stageOf(shard),
-                isBeingRouted,
-                MOST_RUNNING_FOR_HEAVY_SHARD,
-                memoryBytes / 256);
-        messenger.answer(Rerun.RerunRequest.class, Rerun.RerunReply.class, this::onRequest);
+            ShardMail mail,
+            BiPredicate<BatchRef, Lane> isBeingRouted) {
+        this.environment = environment;
+        this.ticks = ticks;
+        this.source = source;
+        this.stage = stage;
+        this.mail = mail;
+        this.isBeingRouted = isBeingRouted;
+        memory = environment.memory().share(MemoryUse.FOLDS);
+        messenger.answer(Rerun.RerunRequest.class, Rerun.RerunReply.class, (asker, request, reply) -> {
+            reply.accept(new Rerun.RerunReply(
+                    request.reruns().stream().map(rerun -> take(asker, rerun)).toList()));
+            startSoon();
+        });
     }
 
     public long rowsRun() {
-        return ordinary.rowsRun()
-                + heavy.values().stream().mapToLong(RerunQueue::rowsRun).sum();
+        return rowsRun;
     }
 
-    private void onRequest(String asker, Rerun.RerunRequest request, Consumer<Rerun.RerunReply> reply) {
-        Set<RerunQueue> asked = new LinkedHashSet<>();
-        LongStream.Builder gone = LongStream.builder();
-        for (Rerun rerun : request.reruns()) {
-            split(rerun, (queue, part) -> {
-                queue.take(asker, part);
-                asked.add(queue);
-                part.batches().stream()
-                        .mapToLong(BatchRef::key)
-                        .filter(queue::isGone)
-                        .forEach(gone);
-            });
+    private Rerun.Status take(String asker, Rerun rerun) {
+        if (rerun.batches().get(rerun.batches().size() - 1).tickIndex()
+                > ticks.view().tickIndex()) {
+            ticks.hurry();
+            return Rerun.Status.WORKING;
         }
-        reply.accept(new Rerun.RerunReply(gone.build().toArray()));
-        asked.forEach(RerunQueue::startRuns);
+        ShardId served = Rerun.servedAs(new ShardId(rerun.lane(), rerun.partitions()[0]));
+        Set<Integer> partitions = Arrays.stream(rerun.partitions()).boxed().collect(Collectors.toSet());
+        LongSet wanted = LongOpenHashSet.toSet(rerun.batches().stream().mapToLong(BatchRef::key));
+        boolean anyGone = wanted.longStream().anyMatch(gone::contains);
+        boolean working = false;
+        List<BatchRef> fresh = new ArrayList<>();
+        for (BatchRef batch : rerun.batches()) {
+            Item item = new Item(served, batch.key());
+            Run run = runs.get(item);
+            if (run != null) {
+                enrol(asker, partitions, run);
+                working = true;
+            } else if (stage.isWorkingOn(served, batch)
+                    || (!served.isForked() && isBeingRouted.test(batch, rerun.lane()))) {
+                working = true;
+            } else if (rerun.insists() && wanted.contains(batch.key()) && !sendKept(item, asker, partitions, wanted)) {
+                fresh.add(batch);
+            }
+        }
+        if (!fresh.isEmpty() && (served.isForked() ? waitingForForks : waitingForOthers) < MOST_WAITING) {
+            Run run = new Run(served, fresh);
+            enrol(asker, partitions, run);
+            fresh.forEach(batch -> runs.put(new Item(served, batch.key()), run));
+            waiting.computeIfAbsent(served, absent -> new ArrayDeque<>()).add(run);
+            countWaiting(served, 1);
+            working = true;
+        }
+        return anyGone ? Rerun.Status.GONE : working ? Rerun.Status.WORKING : Rerun.Status.IDLE;
     }
 
-    private void split(Rerun rerun, BiConsumer<RerunQueue, Rerun> action) {
-        if (!rerun.lane().isHeavy()) {
-            action.accept(ordinary, rerun);
-            return;
+    private void enrol(String asker, Set<Integer> partitions, Run run) {
+        run.askers.computeIfAbsent(asker, absent -> new HashSet<>()).addAll(partitions);
+        run.askedAtMs = nowMs();
+    }
+
+    /** A partial is of no use to a replica that has some of its batches. Those that it settles are wanted no longer. */
+    private boolean sendKept(Item item, String asker, Set<Integer> partitions, LongSet wanted) {
+        Kept earlier = kept.get(item);
+        if (earlier == null || !Arrays.stream(earlier.covered()).allMatch(wanted::contains)) {
+            return false;
         }
-        ShardId.allOf(rerun.lane())
-                .filter(shard -> (rerun.partitionMask() & 1 << shard.partition()) != 0)
-                .forEach(shard -> action.accept(
-                        heavy.computeIfAbsent(shard, newHeavyQueue),
-                        new Rerun(rerun.lane(), 1 << shard.partition(), rerun.batches())));
+        long resendMs = RESEND_MS * (item.served().isForked() ? RerunRequests.FORKS_SLOWER : 1);
+        if (earlier.sentAtMs().getOrDefault(asker, Long.MIN_VALUE) <= nowMs() - resendMs) {
+            if (earlier.partial() == null) {
+                return false;
+            }
+            earlier.sentAtMs().put(asker, nowMs());
+            mail.sendTo(List.of(asker), earlier.partial().only(partitions::contains));
+        }
+        Arrays.stream(earlier.covered()).forEach(wanted::remove);
+        return true;
+    }
+
+    private void startSoon() {
+        if (!starting && !waiting.isEmpty()) {
+            starting = true;
+            environment.loop().execute(this::startRuns);
+        }
+    }
+
+    /** A shard goes to the back after each run, so that they take turns. */
+    private void startRuns() {
+        starting = false;
+        for (ShardId served : List.copyOf(waiting.keySet())) {
+            Deque<Run> line = Objects.requireNonNull(waiting.get(served));
+            while (!line.isEmpty() && line.element().askedAtMs < nowMs() - LEASE_MS) {
+                countWaiting(served, -1);
+                forget(line.remove());
+            }
+            if (!line.isEmpty() && mayStart(served)) {
+                waiting.remove(served);
+                waiting.put(served, line);
+                countWaiting(served, -1);
+                start(line.remove());
+                startSoon();
+            }
+            if (line.isEmpty()) {
+                waiting.remove(served);
+            }
+        }
+    }
+
+    private boolean mayStart(ShardId served) {
+        return served.isForked()
+                ? !forksRunning.contains(served)
+                        && forksLoading < MOST_RUNNING
+                        && (forksRunning.isEmpty() || stage.hasRoomForForks())
+                : running < MOST_RUNNING;
+    }
+
+    private void start(Run run) {
+        int ofFork = run.served.isForked() ? 1 : 0;
+        running += 1 - ofFork;
+        forksLoading += ofFork;
+        if (run.served.isForked()) {
+            forksRunning.add(run.served);
+        }
+        Runnable done = () -> {
+            running -= 1 - ofFork;
+            forksRunning.remove(run.served);
+            forget(run);
+            startSoon();
+        };
+        LoadedBatch.loadAll(
+                run.batches,
+                source,
+                ticks.view().lossAcceptedThrough(),
+                loaded -> {
+                    forksLoading -= ofFork;
+                    loaded.forEach(batch -> gone.remove(batch.ref().key()));
+                    rowsRun += BatchRef.rowsIn(run.batches);
+                    stage.foldAgain(run.served, loaded, partial -> deliver(run, partial), done);
+                },
+                (batch, fetched) -> {
+                    forksLoading -= ofFork;
+                    if (fetched instanceof BatchSource.Fetched.Gone
+                            && gone.add(batch.key())
+                            && gone.size() > MOST_GONE_REMEMBERED) {
+                        gone.removeFirstLong();
+                    }
+                    done.run();
+                });
+    }
+
+    private void deliver(Run run, LanePartial partial) {
+        long bytes = stage.hasRoomForForks() ? partial.byteCount() : 0;
+        Kept result = new Kept(partial.covered(), bytes > 0 ? partial : null, new HashMap<>());
+        Map<Set<Integer>, List<String>> alike = new LinkedHashMap<>();
+        run.askers.forEach((asker, partitions) -> {
+            alike.computeIfAbsent(partitions, absent -> new ArrayList<>()).add(asker);
+            result.sentAtMs().put(asker, nowMs());
+        });
+        alike.forEach((partitions, askers) -> mail.sendTo(askers, partial.only(partitions::contains)));
+        List<Item> items = Arrays.stream(partial.covered())
+                .mapToObj(key -> new Item(run.served, key))
+                .toList();
+        items.forEach(item -> {
+            runs.remove(item, run);
+            kept.put(item, result);
+        });
+        memory.take(bytes);
+        environment.loop().schedule(KEEP_MS, () -> {
+            memory.giveBack(bytes);
+            items.forEach(item -> kept.remove(item, result));
+        });
+    }
+
+    private void forget(Run run) {
+        run.batches.forEach(batch -> runs.remove(new Item(run.served, batch.key()), run));
+    }
+
+    private void countWaiting(ShardId served, int change) {
+        waitingForForks += served.isForked() ? change : 0;
+        waitingForOthers += served.isForked() ? 0 : change;
+    }
+
+    private long nowMs() {
+        return environment.clock().steadyMs();
     }
 }

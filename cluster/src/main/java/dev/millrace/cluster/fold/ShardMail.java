@@ -1,103 +1,79 @@
 package dev.millrace.cluster.fold;
 
 import dev.millrace.cluster.coverage.LanePartial;
-import dev.millrace.cluster.runtime.Loop;
+import dev.millrace.cluster.runtime.Bulk;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.view.ClusterView;
-import dev.millrace.cluster.view.Duties;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.ShardId;
-import dev.millrace.engine.Lane;
 import java.util.ArrayList;
-import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 
-/** Sends a partial to every replica of its lane, each getting only its own partitions. */
+/** Sends a partial to every replica of its shards, each getting only its own pieces. */
 public final class ShardMail {
-    /** Replicas that wait for their turn get their pieces once subscribers have had the first replica's results. */
-    private static final long LATER_TURNS_MS = 50;
+    /** A fork's partial can be large, and must not hold up the founding shards'. */
+    record ForkPartial(LanePartial partial) implements Bulk {}
 
-    /** Owners, by the mask of the partitions that they are sent. */
-    private record Recipients(Map<Integer, List<String>> atOnce, Map<Integer, List<String>> later) {}
+    /** Nodes that get the same pieces. */
+    private record Round(Set<Integer> partitions, List<String> addresses) {}
 
-    private final Loop loop;
     private final Messenger messenger;
     private final ClusterView view;
-    private final Map<Lane, Recipients> recipientsByLane = new EnumMap<>(Lane.class);
-    private final List<LanePartial> held = new ArrayList<>();
+    private final Map<List<ShardId>, List<Round>> roundsByShards = new HashMap<>();
     private long layoutVersion = -1;
 
-    public ShardMail(Loop loop, Messenger messenger, ClusterView view) {
-        this.loop = loop;
+    public ShardMail(Messenger messenger, ClusterView view) {
         this.messenger = messenger;
         this.view = view;
+        messenger.on(ForkPartial.class, (from, fork) -> messenger.send(messenger.address(), fork.partial()));
     }
 
     /** An empty partial goes too: a shard never takes silence to mean that nothing matched. */
     public void send(LanePartial partial) {
-        Recipients recipients = recipientsOf(partial.lane());
-        send(partial, recipients.atOnce());
-        if (recipients.later().isEmpty()) {
-            return;
-        }
-        if (view.roles().duties().areSharedOut()) {
-            if (held.isEmpty()) {
-                loop.schedule(Duties.BACK_MAIL_MS, this::sendHeld);
-            }
-            held.add(partial);
-        } else {
-            long waitMs = Math.min(LATER_TURNS_MS, partial.epochEnd() + LATER_TURNS_MS - view.time());
-            loop.schedule(Math.max(0, waitMs), () -> send(partial, recipients.later()));
-        }
-    }
-
-    /** Those for one replica share a packet. A whole second's stay back while its results are being delivered. */
-    private void sendHeld() {
-        List<LanePartial> due = held.stream().filter(this::isDue).toList();
-        held.removeIf(this::isDue);
-        due.forEach(partial -> send(partial, recipientsOf(partial.lane()).later()));
-        if (!held.isEmpty()) {
-            loop.schedule(Duties.BACK_MAIL_MS, this::sendHeld);
-        }
-    }
-
-    private boolean isDue(LanePartial partial) {
-        long sinceEndMs = view.time() - partial.epochEnd();
-        return partial.lane() != Lane.WHOLE_SECONDS || sinceEndMs < 0 || sinceEndMs >= Duties.BACK_MAIL_MS;
-    }
-
-    private void send(LanePartial partial, Map<Integer, List<String>> ownersByMask) {
-        ownersByMask.forEach((mask, owners) -> {
-            LanePartial theirs = partial.only(partition -> (mask & 1 << partition) != 0);
-            if (!theirs.pieces().isEmpty()) {
-                messenger.sendAll(owners, theirs);
-            }
-        });
-    }
-
-    private Recipients recipientsOf(Lane lane) {
         if (layoutVersion != view.layoutVersion()) {
             layoutVersion = view.layoutVersion();
-            recipientsByLane.clear();
+            roundsByShards.clear();
         }
-        return recipientsByLane.computeIfAbsent(
-                lane, unused -> new Recipients(ownersOf(lane, true), ownersOf(lane, false)));
+        for (Round round : roundsByShards.computeIfAbsent(partial.shards(), this::roundsFor)) {
+            sendTo(round.addresses(), partial.only(round.partitions()::contains));
+        }
     }
 
-    private Map<Integer, List<String>> ownersOf(Lane lane, boolean firstTurn) {
-        Map<String, Integer> masks = new TreeMap<>();
-        ShardId.allOf(lane).forEach(shard -> {
+    public void sendTo(List<String> addresses, LanePartial partial) {
+        boolean forked = new ShardId(partial.lane(), partial.pieces().get(0).partition()).isForked();
+        messenger.sendAll(addresses, forked ? new ForkPartial(partial) : partial);
+    }
+
+    /** A long epoch's pieces are large, so those that subscribers wait for go ahead of the rest. */
+    private List<Round> roundsFor(List<ShardId> shards) {
+        Map<String, Set<Integer>> first = new TreeMap<>();
+        Map<String, Set<Integer>> second = new TreeMap<>();
+        for (ShardId shard : shards) {
+            String primary = view.roles().primaryOf(shard);
             for (Member replica : view.replicaMembers(shard.partition())) {
-                if (replica.up() && (view.roles().turnOf(replica.address(), shard) == 0) == firstTurn) {
-                    masks.merge(replica.address(), 1 << shard.partition(), Integer::sum);
+                if (replica.up()) {
+                    (shard.lane().closesEveryTick() || replica.address().equals(primary) ? first : second)
+                            .computeIfAbsent(replica.address(), absent -> new TreeSet<>())
+                            .add(shard.partition());
                 }
             }
-        });
-        Map<Integer, List<String>> ownersByMask = new TreeMap<>();
-        masks.forEach((owner, mask) ->
-                ownersByMask.computeIfAbsent(mask, unused -> new ArrayList<>()).add(owner));
-        return ownersByMask;
+        }
+        return Stream.concat(roundsOf(first), roundsOf(second)).toList();
+    }
+
+    private static Stream<Round> roundsOf(Map<String, Set<Integer>> partitionsByAddress) {
+        Map<Set<Integer>, Round> rounds = new LinkedHashMap<>();
+        partitionsByAddress.forEach((address, partitions) -> rounds.computeIfAbsent(
+                        partitions, absent -> new Round(partitions, new ArrayList<>()))
+                .addresses()
+                .add(address));
+        return rounds.values().stream();
     }
 }

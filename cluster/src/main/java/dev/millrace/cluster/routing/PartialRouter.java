@@ -47,7 +47,9 @@ public final class PartialRouter {
 
     public void send(LanePartial partial) {
         // Partials of longer epochs are few and large, so a combiner would be the slowest step.
-        String combiner = partial.lane().closesEveryTick() || !crew.isFew() ? bestCombiner(partial) : null;
+        String combiner = !partial.shards().get(0).isForked() && (partial.lane().closesEveryTick() || !crew.isFew())
+                ? bestCombiner(partial)
+                : null;
         if (combiner == null) {
             batchesSentDirect += partial.covered().length;
             mail.send(partial);

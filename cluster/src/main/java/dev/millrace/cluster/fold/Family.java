@@ -1,0 +1,175 @@
+package dev.millrace.cluster.fold;
+
+import dev.millrace.cluster.coverage.LanePartial;
+import dev.millrace.cluster.runtime.WorkQueue;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.ShardId;
+import dev.millrace.engine.Lane;
+import dev.millrace.engine.RegisteredQuery;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Forks that have the same queries and differ in their keys, so that one pass over a batch serves them all. Often there is only one.
+ * A family never changes: when its queries do, it is cancelled and another takes its place.
+ */
+final class Family {
+    /** Short enough for the families to take turns on a thread, and long enough to be worth a trip to the loop. */
+    private static final long STEP_WORK = 2_000_000;
+
+    /** Live batches are left to reruns while the last ones have waited this long. */
+    private static final long LONGEST_WAIT_MS = 200;
+
+    /** A fork that asks for batches this old has no use yet for live ones. */
+    private static final long BEHIND_MS = 2000;
+
+    private static final long BEHIND_MEMORY_MS = 500;
+    private static final long KEEP_IDLE_GRAPH_MS = 2000;
+
+    /** A query, and {@link ShardMap#foldsUntil} for it. */
+    record Tenure(long queryId, long until) {}
+
+    final FoldLine line;
+
+    private final FoldContext node;
+    private final ClusterView view;
+    private final List<ShardId> shards;
+    private final List<Tenure> tenures;
+    private final long foldsUntil;
+    private final WorkQueue queue;
+
+    /** Written on the loop, and read on the queue. */
+    private volatile boolean cancelled;
+
+    private @Nullable Folder folder;
+    private @Nullable FoldJob job;
+    private @Nullable FoldTask task;
+    private boolean stepping;
+    private long workedAtMs;
+    private long behindUntilMs = Long.MIN_VALUE;
+
+    /** The shards are in order of key. */
+    Family(FoldContext node, List<ShardId> shards, List<Tenure> tenures, Consumer<LanePartial> output) {
+        this.node = node;
+        this.shards = shards;
+        this.tenures = tenures;
+        view = node.ticks().view();
+        queue = node.environment().newBackgroundQueue();
+        foldsUntil = tenures.stream().mapToLong(Tenure::until).max().orElse(Long.MIN_VALUE);
+        int lasting = (int)
+                tenures.stream().filter(tenure -> tenure.until() == foldsUntil).count();
+        Budget budget = Budget.ofForks(node.ticks(), node.environment().memory(), lasting, () -> cancelled);
+        line = new FoldLine(node, Scope.of(shards, view.shardMap()), budget, output);
+    }
+
+    /** Takes those of a tick's batches that its forks need, unless it or they are behind. */
+    void offer(List<LoadedBatch> batches) {
+        ShardId first = shards.get(0);
+        Lane lane = first.lane();
+        if ((lane.epochStart(batches.get(0).ref().acceptedAt()) >= foldsUntil && !lane.isHeavy())
+                || nowMs() < behindUntilMs
+                || line.queue.liveWaitMs() >= LONGEST_WAIT_MS) {
+            return;
+        }
+        List<LoadedBatch> needed = batches.stream()
+                .filter(batch -> view.shardMap().needs(first, batch.ref().batch()))
+                .toList();
+        if (!needed.isEmpty()) {
+            line.addLive(needed, () -> {});
+        }
+    }
+
+    void foldAgain(ShardId shard, List<LoadedBatch> batches, Consumer<LanePartial> output, Runnable done) {
+        if (view.time() - batches.get(0).ref().acceptedAt() > BEHIND_MS) {
+            behindUntilMs = nowMs() + BEHIND_MEMORY_MS;
+        }
+        line.addSpare(batches, Scope.of(List.of(shard), view.shardMap()), output, done);
+    }
+
+    /** Whether it has a step to take. */
+    boolean isReady() {
+        line.queue.review();
+        return !stepping && !cancelled && (task != null || line.queue.hasNext() || hasPartialsToSend());
+    }
+
+    boolean isUnderWay() {
+        return task != null;
+    }
+
+    /** Finishing them frees memory, and so need not wait for any. */
+    boolean hasPartialsToSend() {
+        return task == null && folder != null && folder.hasPartialsEndingBy(line.closedThrough());
+    }
+
+    /** Only when it {@link #isReady}. */
+    void step(Runnable then) {
+        Folder worker = folder == null ? newFolder() : folder;
+        if (task == null) {
+            job = hasPartialsToSend() ? null : line.queue.takeNext(true);
+            task = line.taskFor(job, line.closedThrough());
+            worker.expect(task);
+        }
+        folder = worker;
+        stepping = true;
+        worker.step(task, STEP_WORK, step -> {
+            stepping = false;
+            workedAtMs = nowMs();
+            if (step.done() || cancelled) {
+                settle();
+            }
+            then.run();
+        });
+    }
+
+    /** There may be hundreds of families, so one that has nothing to do gives up its graph. */
+    void tidy(boolean memoryIsShort) {
+        if (folder != null
+                && task == null
+                && !folder.hasPartialsEndingBy(Long.MAX_VALUE)
+                && (memoryIsShort || nowMs() - workedAtMs > KEEP_IDLE_GRAPH_MS)) {
+            folder.retire();
+            folder = null;
+        }
+    }
+
+    void cancel() {
+        cancelled = true;
+        if (folder != null) {
+            folder.retire();
+        }
+        if (!stepping) {
+            settle();
+        }
+        line.close();
+    }
+
+    private void settle() {
+        FoldTask ended = task;
+        task = null;
+        if (ended != null) {
+            line.settle(job, ended);
+        }
+    }
+
+    private Folder newFolder() {
+        List<RegisteredQuery> queries = tenures.stream()
+                .map(tenure -> view.catalog().query(tenure.queryId()))
+                .filter(Objects::nonNull)
+                .map(query -> query.registration().inPartition(0))
+                .toList();
+        long rulesChangedAt = view.rulesChangedAt();
+        Folder made = new Folder(queue, 1, () -> 0, () -> 0, node.environment().memory());
+        made.change(graph -> {
+            graph.changeRulesAt(rulesChangedAt);
+            queries.forEach(graph::add);
+            tenures.forEach(tenure -> graph.end(tenure.queryId(), tenure.until()));
+        });
+        return made;
+    }
+
+    private long nowMs() {
+        return node.environment().clock().steadyMs();
+    }
+}

@@ -1,0 +1,162 @@
+package dev.millrace.cluster.fold;
+
+import dev.millrace.cluster.coverage.BatchRef;
+import dev.millrace.cluster.coverage.LanePartial;
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.runtime.MemoryUse;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.TickBatch;
+import dev.millrace.engine.Lane;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The jobs for one set of queries, from when they are offered until their partials have gone out. Its owner has the folders. */
+final class FoldLine {
+    final FoldQueue queue;
+
+    private final FoldContext node;
+    private final ClusterView view;
+    private final Scope scope;
+    private final Budget budget;
+    private final Consumer<LanePartial> output;
+    private final MemoryAccount.Share memory;
+
+    /** For each batch that is queued or in an open partial here, the lanes whose partials have yet to go out. */
+    private final Long2IntOpenHashMap unsentLanes = new Long2IntOpenHashMap();
+
+    private long unfinishedWork;
+    private long queuedBytes;
+
+    FoldLine(FoldContext node, Scope scope, Budget budget, Consumer<LanePartial> output) {
+        this.node = node;
+        this.scope = scope;
+        this.budget = budget;
+        this.output = output;
+        view = node.ticks().view();
+        memory = node.environment().memory().share(MemoryUse.FOLDS);
+        queue = new FoldQueue(node.environment().clock(), view, node.tables(), budget::awaitsSplit);
+    }
+
+    /** Takes batches of one tick. */
+    void addLive(List<LoadedBatch> batches, Runnable done) {
+        // A partial must not hold a batch twice.
+        if (batches.stream()
+                .anyMatch(batch -> unsentLanes.containsKey(batch.ref().key()))) {
+            done.run();
+            return;
+        }
+        batches.forEach(this::markUnsent);
+        add(new FoldJob(batches, scope, false, nowMs(), this::send, done));
+    }
+
+    void addSpare(List<LoadedBatch> batches, Scope wanted, Consumer<LanePartial> to, Runnable done) {
+        add(new FoldJob(batches, wanted, true, nowMs(), to, done));
+    }
+
+    boolean isWorkingOn(BatchRef batch, Lane lane) {
+        return (unsentLanes.get(batch.key()) & TickBatch.bitOf(lane)) != 0;
+    }
+
+    /** In rows. */
+    long unfinishedWork() {
+        return unfinishedWork;
+    }
+
+    long queuedBytes() {
+        return queuedBytes;
+    }
+
+    /** Nothing more will be added to the live partials whose epochs end by then. */
+    long closedThrough() {
+        return Math.min(view.time(), queue.earliestAcceptedAt());
+    }
+
+    /** With no job, the task only finishes live partials. So does one whose job can no longer be done. */
+    FoldTask taskFor(@Nullable FoldJob job, long closedThrough) {
+        List<FoldTask.Input> inputs = new ArrayList<>();
+        if (job != null && queue.canFold(job)) {
+            job.batches().forEach(batch -> inputs.add(inputOf(batch)));
+        } else if (job != null && !job.spare()) {
+            job.batches().forEach(batch -> unsentLanes.remove(batch.ref().key()));
+        }
+        Consumer<LanePartial> to = job == null ? this::send : job.output();
+        return new FoldTask(
+                inputs,
+                budget.ordersFor(job, job == null ? scope : job.scope(), closedThrough),
+                partial -> node.environment().loop().execute(() -> to.accept(partial)));
+    }
+
+    void settle(@Nullable FoldJob job, FoldTask task) {
+        if (!task.orders.spare()) {
+            task.abandoned.forEach(abandoned -> markSent(abandoned.lane(), abandoned.keys()));
+        }
+        if (task.outgrew != null) {
+            budget.onOutgrown(task.outgrew, task.orders);
+        }
+        if (job != null) {
+            end(job);
+        }
+    }
+
+    /** For when the folders' open partials are lost. The shards will ask for their batches again. */
+    void restart() {
+        unsentLanes.clear();
+        queue.restart().forEach(job -> job.batches().forEach(this::markUnsent));
+    }
+
+    /** Gives up every job that no folder has. */
+    void close() {
+        queue.takeAll().forEach(this::end);
+    }
+
+    private void add(FoldJob job) {
+        queue.add(job);
+        unfinishedWork += job.work();
+        queuedBytes += job.bytes();
+        memory.take(job.bytes());
+        node.ticks().hurry();
+    }
+
+    private void end(FoldJob job) {
+        unfinishedWork -= job.work();
+        queuedBytes -= job.bytes();
+        memory.giveBack(job.bytes());
+        job.done().run();
+    }
+
+    private FoldTask.Input inputOf(LoadedBatch batch) {
+        return new FoldTask.Input(
+                batch.ref(),
+                batch.isWrittenOff() ? null : batch.toLoggedRows(view.catalog()),
+                Objects.requireNonNull(node.tables().joinedTo(batch.ref())));
+    }
+
+    private void markUnsent(LoadedBatch batch) {
+        int lanes = batch.ref().batch().laneMask() & scope.laneMask();
+        if (lanes != 0) {
+            unsentLanes.put(batch.ref().key(), lanes);
+        }
+    }
+
+    private void send(LanePartial partial) {
+        markSent(partial.lane(), partial.covered());
+        output.accept(partial);
+    }
+
+    private void markSent(Lane lane, long[] keys) {
+        for (long key : keys) {
+            int rest = unsentLanes.remove(key) & ~TickBatch.bitOf(lane);
+            if (rest != 0) {
+                unsentLanes.put(key, rest);
+            }
+        }
+    }
+
+    private long nowMs() {
+        return node.environment().clock().steadyMs();
+    }
+}

@@ -1,0 +1,228 @@
+package dev.millrace.cluster.fold;
+
+import dev.millrace.cluster.coverage.BatchRef;
+import dev.millrace.cluster.coverage.LanePartial;
+import dev.millrace.engine.FoldLimits;
+import dev.millrace.engine.Lane;
+import dev.millrace.engine.LoggedRows;
+import dev.millrace.engine.MegaGraph;
+import dev.millrace.engine.Overflow;
+import dev.millrace.engine.table.Tables;
+import dev.millrace.records.wire.Bytes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A job as a folder's queue does it: it adds batches to partials, and finishes those that are full or whose epochs have ended. The loop
+ * makes it, and looks at it only between steps.
+ */
+final class FoldTask {
+    private static final List<Lane> LANES = List.of(Lane.values());
+    private static final int MOST_KEY_PARTS = 64;
+
+    /** {@code rows} is null for a batch whose loss was accepted. */
+    record Input(BatchRef ref, @Nullable LoggedRows rows, Tables tables) {}
+
+    /**
+     * @param closedThrough nothing more will come for the live epochs that end by then
+     * @param sendAtBytes partials that hold this much between them are finished early
+     * @param keyPartBytes the size of the parts that an overflowing batch's keys should be cut into, or 0 for no cutting
+     */
+    record Orders(
+            Scope scope,
+            boolean spare,
+            long closedThrough,
+            long mapChangedAt,
+            FoldLimits limits,
+            long sendAtBytes,
+            long keyPartBytes) {}
+
+    /** {@code growth} says how much larger the loads would have become by the batch's end. */
+    record Outgrew(Overflow overflow, long acceptedAt, double growth, List<Bytes> keyBounds) {}
+
+    /** Batches that will be in no partial of the lane. The shards ask for them again. */
+    record Abandoned(Lane lane, long[] keys) {}
+
+    final Orders orders;
+    final List<Abandoned> abandoned = new ArrayList<>(0);
+
+    @Nullable
+    Outgrew outgrew;
+
+    private final List<Input> inputs;
+    private final Consumer<LanePartial> output;
+    private final List<OpenPartial> own = new ArrayList<>(0);
+    private List<OpenPartial> into = List.of();
+    private MegaGraph.@Nullable Pass pass;
+    private boolean sharesPartials;
+    private int next;
+
+    /** {@code output} is called on the queue. */
+    FoldTask(List<Input> inputs, Orders orders, Consumer<LanePartial> output) {
+        this.inputs = inputs;
+        this.orders = orders;
+        this.output = output;
+    }
+
+    /** Goes on for about so many nanoseconds of counted work. Returns whether it is done. */
+    boolean advance(Workbench bench, long work) {
+        MegaGraph graph = bench.graph;
+        graph.limitTo(orders.limits());
+        for (long began = graph.work(); next < inputs.size(); ) {
+            long before = graph.work();
+            if (before - began >= work) {
+                return false;
+            }
+            if (pass == null) {
+                pass = begin(bench, inputs.get(next));
+            }
+            boolean ended = pass.advance(work - (before - began));
+            into.forEach(partial -> partial.work += graph.work() - before);
+            if (ended) {
+                pass = null;
+                end(bench, inputs.get(next));
+            }
+        }
+        finish(bench, partial -> orders.spare() || partial.epochEnd <= orders.closedThrough());
+        return true;
+    }
+
+    boolean hasInputs() {
+        return !inputs.isEmpty();
+    }
+
+    void forEachEpochEnd(LongConsumer action) {
+        for (Input input : inputs) {
+            for (Lane lane : LANES) {
+                if (isFor(lane, input)) {
+                    action.accept(lane.epochEnd(input.ref().acceptedAt()));
+                }
+            }
+        }
+    }
+
+    /** What its own partials hold. */
+    long bytes() {
+        return Workbench.bytesIn(own);
+    }
+
+    private MegaGraph.Pass begin(Workbench bench, Input input) {
+        into = new ArrayList<>(2);
+        sharesPartials = false;
+        for (Lane lane : LANES) {
+            if (isFor(lane, input)) {
+                OpenPartial partial =
+                        partialFor(bench, lane, lane.epochEnd(input.ref().acceptedAt()));
+                sharesPartials |= partial.fold.bytes() > 0;
+                into.add(partial);
+            }
+        }
+        List<MegaGraph.Fold> folds = into.stream().map(partial -> partial.fold).toList();
+        return input.rows() == null ? work -> true : bench.graph.begin(input.rows(), input.tables(), folds);
+    }
+
+    private void end(Workbench bench, Input input) {
+        Overflow overflow = into.isEmpty() ? null : into.get(0).fold.overflow();
+        if (overflow != null) {
+            onOverflow(bench, input, overflow);
+            return;
+        }
+        for (OpenPartial partial : into) {
+            partial.covered.add(input.ref().key());
+            if (input.rows() == null) {
+                partial.lost.add(input.ref().key());
+            }
+        }
+        next++;
+        boolean full = Workbench.bytesIn(open(bench)) >= orders.sendAtBytes();
+        finish(bench, partial -> full || (!orders.spare() && bench.isWorthSending(partial)));
+    }
+
+    /** A batch is blamed only for bytes that are its own, so one that shared its partials is first tried alone. */
+    private void onOverflow(Workbench bench, Input input, Overflow overflow) {
+        open(bench).removeAll(into);
+        into.forEach(this::abandon);
+        boolean onlyBytes = overflow.cause() == Overflow.Cause.BYTES;
+        if (onlyBytes && sharesPartials) {
+            return;
+        }
+        double growth = Math.max(1, (double) input.ref().batch().rowCount() / overflow.rowsRead());
+        List<Bytes> bounds = List.of();
+        if (onlyBytes && orders.keyPartBytes() > 0 && overflow.loads().size() == 1) {
+            double parts = Math.min(MOST_KEY_PARTS, 1 + growth * orders.limits().bytes() / orders.keyPartBytes());
+            bounds = bench.graph.keyBounds(
+                    Objects.requireNonNull(input.rows()),
+                    input.tables(),
+                    into.get(0).lane,
+                    orders.scope().slices().get(0),
+                    Math.max(2, (int) parts));
+        }
+        outgrew = new Outgrew(overflow, input.ref().acceptedAt(), growth, bounds);
+        for (; next < inputs.size(); next++) {
+            Input skipped = inputs.get(next);
+            LANES.stream()
+                    .filter(lane -> isFor(lane, skipped))
+                    .forEach(lane -> abandoned.add(
+                            new Abandoned(lane, new long[] {skipped.ref().key()})));
+        }
+    }
+
+    /** Those that end first go first, and of those the lanes with the shortest epochs, which are the quickest. */
+    private void finish(Workbench bench, Predicate<OpenPartial> due) {
+        List<OpenPartial> open = open(bench);
+        for (int at = 0; at < open.size(); ) {
+            OpenPartial partial = open.get(at);
+            if (!due.test(partial)) {
+                at++;
+                continue;
+            }
+            open.remove(at);
+            LanePartial finished = partial.finish(orders.scope(), orders.spare(), orders.mapChangedAt());
+            if (finished == null) {
+                abandon(partial);
+                outgrew = new Outgrew(
+                        Objects.requireNonNull(partial.fold.overflow()), partial.epochEnd - 1, 1, List.of());
+            } else {
+                bench.onFinished(finished);
+                output.accept(finished);
+            }
+        }
+    }
+
+    private void abandon(OpenPartial partial) {
+        abandoned.add(new Abandoned(partial.lane, partial.covered.toLongArray()));
+    }
+
+    private boolean isFor(Lane lane, Input input) {
+        return orders.scope().includes(lane) && input.ref().batch().concerns(lane);
+    }
+
+    private OpenPartial partialFor(Workbench bench, Lane lane, long epochEnd) {
+        List<OpenPartial> open = open(bench);
+        int place = 0;
+        for (OpenPartial partial : open) {
+            if (partial.lane == lane && partial.epochEnd == epochEnd) {
+                return partial;
+            }
+            place += partial.epochEnd < epochEnd || (partial.epochEnd == epochEnd && partial.lane.compareTo(lane) < 0)
+                    ? 1
+                    : 0;
+        }
+        open.add(
+                place,
+                new OpenPartial(
+                        lane,
+                        epochEnd,
+                        bench.graph.open(lane, epochEnd, orders.scope().slices())));
+        return open.get(place);
+    }
+
+    private List<OpenPartial> open(Workbench bench) {
+        return orders.spare() ? own : bench.live;
+    }
+}

@@ -1,0 +1,219 @@
+package dev.millrace.cluster.fold;
+
+import dev.millrace.cluster.coverage.BatchRef;
+import dev.millrace.cluster.coverage.LanePartial;
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.runtime.MemoryUse;
+import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.ShardMap;
+import dev.millrace.cluster.view.Tick;
+import dev.millrace.engine.KeyRange;
+import dev.millrace.records.wire.Bytes;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * The fold step of the forks, in the background. Each {@link Family} has an equal share of the CPU, and they take turns for memory.
+ * Live batches are folded for them while there is room. What is left out, they ask for at their own pace.
+ */
+final class ForkFolds {
+    /** What decides a family. */
+    private record Kinship(List<ShardId> shards, List<Family.Tenure> tenures) {}
+
+    private final FoldContext node;
+    private final ClusterView view;
+    private final Consumer<LanePartial> output;
+    private final MemoryAccount.Share memory;
+    private final Map<ShardId, Family> familyOfShard = new HashMap<>();
+    private Map<Kinship, Family> families = new LinkedHashMap<>();
+    private final Set<Family> awaitingMemory = new LinkedHashSet<>();
+
+    /** The first goes on whatever memory there is, or they could all wait for each other. */
+    private final Set<Family> underWay = new LinkedHashSet<>();
+
+    private boolean stale = true;
+
+    ForkFolds(FoldContext node, Consumer<LanePartial> output) {
+        this.node = node;
+        this.output = output;
+        view = node.ticks().view();
+        memory = node.environment().memory().share(MemoryUse.FOLDS);
+    }
+
+    void learn(Tick tick) {
+        if (tick.changes().stream().anyMatch(change -> change instanceof Change.RulesChanged)) {
+            onViewReplaced();
+        }
+        stale |= tick.changes().stream().anyMatch(this::mayChangeFamilies);
+        if (!families.isEmpty()) {
+            regroup();
+        }
+    }
+
+    void onViewReplaced() {
+        replaceFamilies(new LinkedHashMap<>());
+        stale = true;
+    }
+
+    void runSoon() {
+        if (!families.isEmpty() || stale) {
+            node.environment().loop().execute(this::run);
+        }
+    }
+
+    /** The rest of the share is for the founding shards. */
+    boolean hasRoom() {
+        return memory.usedBytes() < memory.limitBytes() * 3 / 4;
+    }
+
+    void offer(List<LoadedBatch> batches) {
+        regroup();
+        for (Family family : families.values()) {
+            if (hasRoom()) {
+                family.offer(batches);
+            }
+        }
+    }
+
+    void foldAgain(ShardId shard, List<LoadedBatch> batches, Consumer<LanePartial> to, Runnable done) {
+        regroup();
+        Family family = familyOfShard.get(shard);
+        if (family == null) {
+            done.run();
+        } else {
+            family.foldAgain(shard, batches, to, done);
+            enlist(family);
+            stepThoseWithRoom();
+        }
+    }
+
+    boolean isWorkingOn(ShardId shard, BatchRef batch) {
+        Family family = familyOfShard.get(shard);
+        return family != null && family.line.isWorkingOn(batch, shard.lane());
+    }
+
+    private void run() {
+        for (Family family : families.values()) {
+            enlist(family);
+            family.tidy(!hasRoom());
+        }
+        stepThoseWithRoom();
+    }
+
+    private void enlist(Family family) {
+        if (family.isReady() && family.hasPartialsToSend()) {
+            step(family);
+        } else if (family.isReady()) {
+            awaitingMemory.add(family);
+        }
+    }
+
+    private void stepThoseWithRoom() {
+        while (!awaitingMemory.isEmpty()) {
+            Family next = (hasRoom() || underWay.isEmpty() ? awaitingMemory : underWay)
+                    .iterator()
+                    .next();
+            if (!awaitingMemory.remove(next)) {
+                return;
+            }
+            if (next.isReady()) {
+                step(next);
+            }
+        }
+    }
+
+    /** A step may add about a piece to what its family holds. */
+    private void step(Family family) {
+        long reserved = node.environment().memory().pieceBytes();
+        memory.take(reserved);
+        underWay.add(family);
+        family.step(() -> {
+            memory.giveBack(reserved);
+            if (!family.isUnderWay()) {
+                underWay.remove(family);
+                family.tidy(!hasRoom());
+            }
+            enlist(family);
+            stepThoseWithRoom();
+        });
+    }
+
+    private boolean mayChangeFamilies(Change change) {
+        if (change instanceof Change.QueryCreated created) {
+            return created.query().shard().isForked();
+        } else if (change instanceof Change.QueryDropped dropped) {
+            return dropped.shard().isForked() || view.shardMap().hasForked(dropped.queryId());
+        }
+        return change instanceof Change.ShardSplit
+                || change instanceof Change.ForkStaged
+                || change instanceof Change.QueryStopped;
+    }
+
+    /** Families whose shards and queries are as before go on undisturbed. */
+    private void regroup() {
+        if (!stale) {
+            return;
+        }
+        stale = false;
+        Map<Kinship, Family> regrouped = new LinkedHashMap<>();
+        for (Kinship kinship : kinships()) {
+            Family family = families.get(kinship);
+            regrouped.put(
+                    kinship, family != null ? family : new Family(node, kinship.shards(), kinship.tenures(), output));
+        }
+        replaceFamilies(regrouped);
+    }
+
+    private void replaceFamilies(Map<Kinship, Family> regrouped) {
+        List<Family> gone = new ArrayList<>();
+        families.forEach((kinship, family) -> {
+            if (!regrouped.containsKey(kinship)) {
+                gone.add(family);
+            }
+        });
+        families = regrouped;
+        familyOfShard.clear();
+        families.forEach((kinship, family) -> kinship.shards().forEach(shard -> familyOfShard.put(shard, family)));
+        gone.forEach(awaitingMemory::remove);
+        gone.forEach(underWay::remove);
+        gone.forEach(Family::cancel);
+    }
+
+    private List<Kinship> kinships() {
+        ShardMap map = view.shardMap();
+        List<Kinship> kinships = new ArrayList<>();
+        Map<List<Family.Tenure>, Kinship> newest = new HashMap<>();
+        List<ShardId> inOrderOfKey = view.shards().stream()
+                .filter(ShardId::isForked)
+                .sorted(Comparator.comparing(shard -> map.keysOf(shard).from(), KeyRange::compare))
+                .toList();
+        for (ShardId shard : inOrderOfKey) {
+            List<Family.Tenure> tenures = map.queriesOf(shard).stream()
+                    .map(query -> new Family.Tenure(query.id(), map.foldsUntil(shard, query)))
+                    .toList();
+            Kinship kinship = newest.get(tenures);
+            if (kinship == null || tenures.isEmpty() || !follows(shard, kinship, map)) {
+                kinship = new Kinship(new ArrayList<>(), tenures);
+                kinships.add(kinship);
+                newest.put(tenures, kinship);
+            }
+            kinship.shards().add(shard);
+        }
+        return kinships;
+    }
+
+    private static boolean follows(ShardId shard, Kinship kinship, ShardMap map) {
+        Bytes end =
+                map.keysOf(kinship.shards().get(kinship.shards().size() - 1)).until();
+        return end.length() > 0 && KeyRange.compare(end, map.keysOf(shard).from()) <= 0;
+    }
+}

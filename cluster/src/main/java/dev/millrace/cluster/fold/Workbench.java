@@ -1,0 +1,46 @@
+package dev.millrace.cluster.fold;
+
+import dev.millrace.cluster.coverage.LanePartial;
+import dev.millrace.engine.Engine;
+import dev.millrace.engine.Lane;
+import dev.millrace.engine.MegaGraph;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+
+/** What a folder's queue alone may touch: a copy of the mega graph, and the partials that live batches are being added to. */
+final class Workbench {
+    /** A partial is sent once it holds this much work, so that a death leaves little to fold again. */
+    private static final long MOST_UNSENT_WORK = 50_000_000;
+
+    /** Or once it holds about ten times the work of finishing, sending and merging it, if that is more. */
+    private static final long UNSENT_WORK_FOR_A_BYTE = 100;
+
+    final MegaGraph graph;
+    final List<OpenPartial> live = new ArrayList<>();
+
+    /** By lane, the largest of the last few partials. */
+    private final Map<Lane, Long> usualBytes = new EnumMap<>(Lane.class);
+
+    Workbench(int partitions) {
+        graph = Engine.newGraph(partitions);
+    }
+
+    boolean isWorthSending(OpenPartial partial) {
+        return partial.work >= MOST_UNSENT_WORK
+                && partial.work >= UNSENT_WORK_FOR_A_BYTE * usualBytes.getOrDefault(partial.lane, 0L);
+    }
+
+    void onFinished(LanePartial partial) {
+        usualBytes.merge(partial.lane(), partial.byteCount(), (usual, now) -> Math.max(now, usual - usual / 8));
+    }
+
+    static long bytesIn(List<OpenPartial> partials) {
+        long bytes = 0;
+        for (OpenPartial partial : partials) {
+            bytes += partial.fold.bytes();
+        }
+        return bytes;
+    }
+}
