@@ -54,11 +54,19 @@ final class ColumnWriter {
     }
 
     void putText(int row, String value) {
+        add(row, dictionaryFor(row).codeOf(value));
+    }
+
+    void putText(int row, byte[] text, int from, int to) {
+        add(row, dictionaryFor(row).codeOf(text, from, to));
+    }
+
+    private TextDictionary dictionaryFor(int row) {
         if (dictionary == null) {
             throw doesNotFit("text");
         }
         checkUnset(row);
-        add(row, dictionary.codeOf(value));
+        return dictionary;
     }
 
     private MillraceException doesNotFit(String value) {

@@ -40,6 +40,11 @@ public final class RowsWriter {
         columns[column].putText(chunkRows, value);
     }
 
+    /** The bytes must be known to be UTF-8. */
+    public void putText(int column, byte[] text, int from, int to) {
+        columns[column].putText(chunkRows, text, from, to);
+    }
+
     public void putNull(int column) {
         columns[column].discard(chunkRows);
     }

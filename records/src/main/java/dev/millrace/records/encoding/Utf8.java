@@ -11,14 +11,11 @@ import java.nio.charset.StandardCharsets;
 public final class Utf8 {
     private static final int SCRATCH_CHARS = 1024;
 
-    /** Below this, a look at each byte costs less than making a decoder. */
-    private static final int SHORT_BYTES = 128;
-
     private Utf8() {}
 
     /** How many of the first bytes are well-formed UTF-8. */
     public static int validLength(Bytes text) {
-        if (text.length() < SHORT_BYTES && isAscii(text)) {
+        if (isAscii(text)) {
             return text.length();
         }
         CharsetDecoder decoder = StandardCharsets.UTF_8.newDecoder();
@@ -32,10 +29,11 @@ public final class Utf8 {
     }
 
     private static boolean isAscii(Bytes text) {
-        int highBits = 0;
-        for (int i = 0; i < text.length(); i++) {
-            highBits |= text.array()[text.offset() + i];
+        long highBits = 0;
+        int end = text.offset() + text.length();
+        for (int at = text.offset(); at < end && highBits == 0; at += Long.BYTES) {
+            highBits = Words.at(text.array(), at, end) & Words.HIGH_BITS;
         }
-        return highBits >= 0;
+        return highBits == 0;
     }
 }

@@ -104,8 +104,11 @@ record CsvHeader(int line, int end, char separator, boolean padded, List<String>
 
     private static List<String> split(String text, char separator, boolean padded) {
         try {
+            // A reader costs more than a small body's records do, and only quotes need one.
             List<String> names = new ArrayList<>(
-                    reader(separator, padded).ofSingleCsvRecord(text).getFields());
+                    text.indexOf('"') < 0
+                            ? List.of(text.split("\\" + separator, -1))
+                            : reader(separator, padded).ofSingleCsvRecord(text).getFields());
             names.replaceAll(String::strip);
             return names;
         } catch (CsvParseException notAHeader) {
@@ -120,6 +123,11 @@ record CsvHeader(int line, int end, char separator, boolean padded, List<String>
                 .allowUnclosedQuote(false)
                 .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .missingFieldStrategy(FieldMismatchStrategy.IGNORE);
+    }
+
+    /** What follows it in its body. */
+    Bytes recordsOf(Bytes body) {
+        return body.slice(end, body.length() - end);
     }
 
     /** A reader for the records. It leaves counting their fields to its caller. */

@@ -65,8 +65,14 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
         if (header == null) {
             return new EncodedRows(Bytes.EMPTY, 0);
         }
-        return new CsvParser(schema, dialect, header)
-                .readRecords(text.slice(header.end(), text.length() - header.end()));
+        EncodedRows regular = dialect.equals(Dialect.PLAIN) && !header.padded()
+                ? new CsvScanner(schema, header, header.recordsOf(text)).scan()
+                : null;
+        return regular != null ? regular : parseFully(schema, header, text, dialect);
+    }
+
+    static EncodedRows parseFully(Schema schema, CsvHeader header, Bytes text, Dialect dialect) {
+        return new CsvParser(schema, dialect, header).readRecords(header.recordsOf(text));
     }
 
     private EncodedRows readRecords(Bytes text) {

@@ -55,6 +55,12 @@ final class NdjsonParser {
     }
 
     static EncodedRows parse(Schema schema, Bytes body, Dialect dialect) {
+        EncodedRows regular =
+                dialect.equals(Dialect.PLAIN) ? new NdjsonScanner(schema, TextBody.checked(body)).scan() : null;
+        return regular != null ? regular : parseFully(schema, body, dialect);
+    }
+
+    static EncodedRows parseFully(Schema schema, Bytes body, Dialect dialect) {
         RowsWriter rows = new RowsWriter(schema.types());
         NdjsonParser reader = new NdjsonParser(schema, dialect, rows);
         reader.read(body, () -> {

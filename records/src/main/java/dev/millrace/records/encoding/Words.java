@@ -1,0 +1,44 @@
+package dev.millrace.records.encoding;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/** Reads text eight bytes at a time. */
+public final class Words {
+    /** Times a byte, this repeats it through a word. */
+    public static final long ONES = 0x0101010101010101L;
+
+    public static final long HIGH_BITS = 0x8080808080808080L;
+
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private Words() {}
+
+    /** The eight bytes from a position, the first of them lowest, with 0 for any at or past the end. */
+    public static long at(byte[] text, int position, int end) {
+        if (position <= end - Long.BYTES) {
+            return (long) LONGS.get(text, position);
+        }
+        long word = 0;
+        for (int index = end - 1; index >= position; index--) {
+            word = word << Byte.SIZE | (text[index] & 0xFF);
+        }
+        return word;
+    }
+
+    /** Its lowest set bit is the high bit of the first byte that is below the limit, which is at most 128. */
+    public static long below(long word, int limit) {
+        return (word - limit * ONES) & ~word & HIGH_BITS;
+    }
+
+    /** The same for the first byte with this value. */
+    public static long equal(long word, int value) {
+        return below(word ^ (value * ONES), 1);
+    }
+
+    /** How many bytes come before the first that is marked, or 8 if none is. */
+    public static int before(long marks) {
+        return Long.numberOfTrailingZeros(marks) >>> 3;
+    }
+}

@@ -1,0 +1,182 @@
+package dev.millrace.records.text;
+
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.EncodedRows;
+import dev.millrace.records.EpochMillis;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.Schema;
+import dev.millrace.records.encoding.RowsWriter;
+import dev.millrace.records.encoding.Words;
+import dev.millrace.records.wire.Bytes;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a body as programs usually write it, straight from its bytes into columns. A scanner refuses nothing and explains
+ * nothing. At anything irregular it gives up, and the format's full parser reads the body from its start. So it needs only
+ * to agree with that parser on what it does accept.
+ */
+abstract class RegularScanner {
+    private static final double[] POWERS_OF_TEN = {
+        1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15
+    };
+
+    /** A double holds any whole number of so many digits. */
+    private static final int EXACT_DIGITS = 15;
+
+    private static final int LONG_DIGITS = 18;
+
+    final byte[] text;
+    final int end;
+    final ColumnType[] types;
+    final RowsWriter rows;
+
+    /** The next byte to read. */
+    int at;
+
+    /** What {@link #readDigits} has gathered. */
+    private long digits;
+
+    private int lastTimeFrom;
+    private int lastTimeTo;
+    private long lastTime;
+
+    /** The body must be UTF-8. */
+    RegularScanner(Schema schema, Bytes body) {
+        text = body.array();
+        at = body.offset();
+        end = at + body.length();
+        List<ColumnType> typeList = schema.types();
+        types = typeList.toArray(new ColumnType[0]);
+        rows = new RowsWriter(typeList);
+    }
+
+    /** Null if the body is irregular or at fault. */
+    final @Nullable EncodedRows scan() {
+        try {
+            readRecords();
+            return TextBody.finish(rows);
+        } catch (MillraceException irregular) {
+            return null;
+        }
+    }
+
+    abstract void readRecords();
+
+    /** Whether a value that is not in quotes can end before this byte, which is 0 at the body's end. */
+    abstract boolean endsValue(int next);
+
+    static void require(boolean regular) {
+        if (!regular) {
+            throw new MillraceException(ErrorCode.BAD_RECORD, "left to the full parser");
+        }
+    }
+
+    final int byteAt(int position) {
+        return position < end ? text[position] : 0;
+    }
+
+    /** Takes a short number with no exponent and no leading zero, if one is next, and is all of the value. */
+    final boolean tryNumber(int column) {
+        int start = at;
+        boolean negative = byteAt(start) == '-';
+        int first = negative ? start + 1 : start;
+        digits = 0;
+        int point = readDigits(first);
+        int last = point;
+        ColumnType type = types[column];
+        if (type == ColumnType.DOUBLE && byteAt(point) == '.') {
+            last = readDigits(point + 1);
+        }
+        boolean regular = point > first
+                && last != point + 1
+                && last - first <= (type == ColumnType.DOUBLE ? EXACT_DIGITS : LONG_DIGITS)
+                && (text[first] != '0' || point == first + 1)
+                && endsValue(byteAt(last));
+        if (!regular) {
+            return false;
+        }
+        long value = negative ? -digits : digits;
+        if (type == ColumnType.DOUBLE) {
+            // Both sides are exact, so the division rounds as reading the decimal does.
+            rows.putDouble(column, (double) value / POWERS_OF_TEN[Math.max(0, last - point - 1)]);
+        } else {
+            rows.putLong(column, type == ColumnType.TIMESTAMP ? EpochMillis.checked(value) : value);
+        }
+        at = last;
+        return true;
+    }
+
+    /** Appends a run of digits to {@link #digits}, up to eight in a step, and returns where it ends. */
+    private int readDigits(int from) {
+        int position = from;
+        int count;
+        do {
+            long word = Words.at(text, position, end) ^ ('0' * Words.ONES);
+            count = Words.before(((word + (0x80 - 10) * Words.ONES) | word) & Words.HIGH_BITS);
+            if (count > 0) {
+                word <<= Long.SIZE - Byte.SIZE * count;
+                word = (word * 10 + (word >>> 8)) & 0x00FF00FF00FF00FFL;
+                word = (word * 100 + (word >>> 16)) & 0x0000FFFF0000FFFFL;
+                digits = digits * (long) POWERS_OF_TEN[count] + ((word * 10_000 + (word >>> 32)) & 0xFFFFFFFFL);
+            }
+            position += count;
+        } while (count == Long.BYTES);
+        return position;
+    }
+
+    /** The first position from here that holds one of two bytes or a control character, or else the body's end. */
+    final int find(int from, int one, int other) {
+        for (int position = from; ; position += Long.BYTES) {
+            long word = Words.at(text, position, end);
+            long marks = Words.equal(word, one) | Words.equal(word, other) | Words.below(word, ' ');
+            if (marks != 0) {
+                return position + Words.before(marks);
+            }
+        }
+    }
+
+    /** Takes any other spelling of a value that is not text, by the full parsers' own rules. */
+    final void putSpelled(int column, int from, int to) {
+        if (types[column] == ColumnType.TIMESTAMP) {
+            // Many devices report at each instant, so a time is often the one above it.
+            if (to == from || !Arrays.equals(text, from, to, text, lastTimeFrom, lastTimeTo)) {
+                lastTime = Timestamps.parseInRecord(charsOf(from, to), 0, to - from);
+                lastTimeFrom = from;
+                lastTimeTo = to;
+            }
+            rows.putLong(column, lastTime);
+            return;
+        }
+        char[] spelled = charsOf(from, to);
+        if (types[column] == ColumnType.DOUBLE) {
+            rows.putDouble(column, TextValues.parseDouble(spelled, 0, spelled.length));
+        } else if (types[column] == ColumnType.BOOLEAN) {
+            rows.putLong(column, TextValues.parseBoolean(new String(spelled)) ? 1 : 0);
+        } else {
+            rows.putLong(column, TextValues.parseLong(spelled, 0, spelled.length));
+        }
+    }
+
+    /** Only for ASCII with no space around it. */
+    final char[] charsOf(int from, int to) {
+        require(to > from && text[from] > ' ' && text[to - 1] > ' ');
+        char[] chars = new char[to - from];
+        for (int index = 0; index < chars.length; index++) {
+            require(text[from + index] > 0);
+            chars[index] = (char) text[from + index];
+        }
+        return chars;
+    }
+
+    final String stringOf(int from, int to) {
+        return new String(text, from, to - from, StandardCharsets.UTF_8);
+    }
+
+    static boolean isNumeric(ColumnType type) {
+        return type != ColumnType.VARCHAR && type != ColumnType.BOOLEAN;
+    }
+}
