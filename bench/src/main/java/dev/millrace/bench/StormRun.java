@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -211,6 +212,11 @@ public final class StormRun {
     private void createLateQueries(LoadClock clock) throws InterruptedException {
         if (share.definesQueries()) {
             late.create(settings.scenario().lateQueries(workload.schedule(), subject), clock);
+            OptionalLong endMs = settings.scenario().lateQueriesEndMs(settings.load());
+            if (endMs.isPresent()) {
+                clock.sleepUntil(endMs.getAsLong());
+                late.end();
+            }
         }
     }
 

@@ -9,6 +9,7 @@ import dev.millrace.records.encoding.RowsReader;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.Expr;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -23,7 +24,7 @@ import java.util.stream.Stream;
 
 /**
  * The whole engine on one thread: decode, match, fold, merge and windows, with ten queries created and ten dropped each
- * second. The arguments name workloads; with none, all run. {@code -Dpartials=6} splits each epoch as six folding threads would.
+ * second. The arguments name workloads, or folders of exported ones; with none, all run. {@code -Dpartials=6} splits each epoch as six folding threads would.
  * The command and the figures are in docs/engine-performance.md.
  */
 public final class EngineBenchmark {
@@ -88,7 +89,14 @@ public final class EngineBenchmark {
                     .toList()));
         }
         for (int i = 0; i < workload.queries(); i++) {
-            queries.add(stream.query(i, START, PARTITIONS, workload.select().apply(i, random)));
+            queries.add(stream.query(
+                    i,
+                    START,
+                    PARTITIONS,
+                    workload.select().apply(i, random),
+                    name -> tables.byName().containsKey(name.key())
+                            ? tables.byName().get(name.key()).schema()
+                            : stream.schema()));
         }
         for (Lane lane : Lane.ORDINARY) {
             shards.put(
@@ -100,6 +108,9 @@ public final class EngineBenchmark {
     }
 
     public static void main(String[] names) {
+        Stream.of(names)
+                .filter(name -> name.contains("/"))
+                .forEach(folder -> new EngineBenchmark(ExportedWorkload.read(Path.of(folder))).run());
         for (Workload workload : Workload.all()) {
             if (names.length == 0 || List.of(names).contains(workload.name())) {
                 new EngineBenchmark(workload).run();

@@ -45,7 +45,14 @@ public final class Checker {
 
         Checker checker = new Checker(workload, subject, ledger, startedAt);
         epochs.forEach(epoch -> checker.checkAcks(epoch, horizon));
-        IntStream.range(0, Grid.REGIONS).parallel().forEach(region -> checker.checkRegion(region, epochs, horizon));
+        IntStream.concat(
+                        IntStream.range(0, Grid.REGIONS),
+                        ledger.queries().stream().mapToInt(live -> live.query().region()))
+                .distinct()
+                .boxed()
+                .toList()
+                .parallelStream()
+                .forEach(region -> checker.checkRegion(region, epochs, horizon));
         subject.falseAssumptions(ledger.queries().stream().map(LiveQuery::query).toList())
                 .forEach(ledger.findings()::addWrong);
         return checker.delays;

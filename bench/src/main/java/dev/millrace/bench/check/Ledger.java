@@ -121,7 +121,7 @@ public final class Ledger {
         other.acks.findEpochs();
         other.windows.findEpochs();
         for (long epoch : other.epochs()) {
-            for (int region = 0; region < Grid.REGIONS; region++) {
+            for (int region = 0; region <= Grid.WHOLE; region++) {
                 for (AckEntry ack : other.acksOfProducersIn(region, epoch, Long.MAX_VALUE)) {
                     AcceptedRequest it = ack.accepted();
                     addAck(
@@ -172,7 +172,9 @@ public final class Ledger {
 
     /** Of those, the ones that may have readings from a region. */
     List<AckEntry> acks(int region, long epoch, long horizon) {
-        return schedule.load().shuffled() ? acks(epoch, horizon) : acksOfProducersIn(region, epoch, horizon);
+        return schedule.load().shuffled() || region == Grid.WHOLE
+                ? acks(epoch, horizon)
+                : acksOfProducersIn(region, epoch, horizon);
     }
 
     private List<AckEntry> acksOfProducersIn(int region, long epoch, long horizon) {

@@ -50,7 +50,7 @@ final class Spool {
     private final Path dir;
     private final String name;
     private final List<Pending> byRegion =
-            Stream.generate(Pending::new).limit(Grid.REGIONS).toList();
+            Stream.generate(Pending::new).limit(Grid.WHOLE + 1).toList();
     private final NavigableSet<Long> epochs = new TreeSet<>();
     private ByteBuffer spare = ByteBuffer.allocate(FIRST_BUFFER_BYTES);
 
@@ -68,7 +68,7 @@ final class Spool {
     }
 
     synchronized void flush() {
-        for (int region = 0; region < Grid.REGIONS; region++) {
+        for (int region = 0; region <= Grid.WHOLE; region++) {
             spare = byRegion.get(region).swap(spare);
             while (spare.hasRemaining()) {
                 writeRunOfOneEpoch(region, spare);

@@ -59,12 +59,18 @@ public final class LateQueries implements AutoCloseable {
     /** How far the subscribers are from this time, all added up. */
     public long msShortOf(long time) {
         return followed.stream()
+                .filter(each -> !each.subscription().done().isDone())
                 .mapToLong(each -> Math.max(0, time - each.subscriber().progress()))
                 .sum();
     }
 
     public void drop() {
         followed.forEach(each -> each.subscription().close());
+        end();
+    }
+
+    /** Drops the queries, and goes on reading their last results. */
+    public void end() {
         catalog.drop(followed.stream().flatMap(each -> each.queries().stream()).toList());
     }
 

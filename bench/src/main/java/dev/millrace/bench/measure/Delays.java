@@ -1,6 +1,7 @@
 package dev.millrace.bench.measure;
 
 import dev.millrace.bench.reference.ExpectedWindow;
+import dev.millrace.bench.workload.Grid;
 import dev.millrace.bench.workload.Query;
 import dev.millrace.bench.workload.Schedule;
 import java.util.HashMap;
@@ -52,7 +53,7 @@ public final class Delays {
         int stormRegion = schedule.stormRegionAt(lastMs);
         if (query.isJudgedApart()) {
             // A scenario's own queries are judged apart, and only while the storm is on them.
-            if (query.region() == stormRegion) {
+            if (query.region() == stormRegion || (query.region() == Grid.WHOLE && stormRegion != Schedule.NO_REGION)) {
                 ofLabel(query.label()).recordValue(delayMs);
             }
             return;

@@ -77,6 +77,7 @@ final class RegionTotals {
             }
             case METER_WATCH -> everyMeterBut(-1, from, out);
             case METER_FLOOD -> everyMeterBut((int) query.threshold(), from, out);
+            case METER_LEADER -> highestMeterBut((int) query.threshold(), from, out);
             case REGION_PEAKS -> peaks(query.threshold(), from, out);
             case ALERT, NEW_SHAPE -> throw new IllegalArgumentException("an alert has no totals");
         }
@@ -91,6 +92,24 @@ final class RegionTotals {
         sums(span, after, Grid.METERS_PER_REGION - after, idBase, Double.NEGATIVE_INFINITY, out);
     }
 
+    private void highestMeterBut(int leftOut, long from, WindowDigest out) {
+        RunningSums.Span span = Objects.requireNonNull(kwByMeter).since(from);
+        int idBase = region * Grid.METERS_PER_REGION;
+        int leader = 0;
+        double highest = 0;
+        for (int meter = 0; meter < Grid.METERS_PER_REGION; meter++) {
+            double sum = span.sum(meter, 1);
+            if (sum > highest && idBase + meter != leftOut) {
+                leader = meter;
+                highest = sum;
+            }
+        }
+        if (highest > 0) {
+            out.add(idBase + leader);
+            out.add(highest);
+        }
+    }
+
     private static void mean(RunningSums.Span span, int first, int groups, double below, WindowDigest out) {
         long count = span.count(first, groups);
         if (count > 0) {
@@ -101,7 +120,7 @@ final class RegionTotals {
         }
     }
 
-    private static void sums(RunningSums.Span span, int first, int groups, int idBase, double above, WindowDigest out) {
+    static void sums(RunningSums.Span span, int first, int groups, int idBase, double above, WindowDigest out) {
         for (int group = first; group < first + groups; group++) {
             if (span.count(group, 1) > 0 && span.sum(group, 1) > above) {
                 out.add(idBase + group);

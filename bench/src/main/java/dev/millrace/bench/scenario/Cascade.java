@@ -27,7 +27,11 @@ import java.util.TreeMap;
 final class Cascade extends OneCoreNodes {
     private static final int ONSET_SECONDS = 10;
     private static final int DEFAULT_SECONDS = 70;
-    private static final int FLOOD_QUERIES = 24;
+    private static final int FLOOD_QUERIES = 120;
+
+    /** So many of them give every meter's sum, which is about all that one driver can read. */
+    private static final int GIVING_ALL_ROWS = 24;
+
     private static final int SLIDE_MS = 200;
     private static final int SIZE_MS = 1000;
     private static final long MOST_GAINED_MS = 25;
@@ -76,7 +80,14 @@ final class Cascade extends OneCoreNodes {
             List<Query> queries = new ArrayList<>();
             for (int made = 0; made < (atMs < floodFromMs ? 1 : FLOOD_QUERIES); made++) {
                 int leftOutMeter = region * Grid.METERS_PER_REGION + made;
-                queries.add(new StormQuery(id++, kind, region, Measure.KW, leftOutMeter, SLIDE_MS, SIZE_MS));
+                queries.add(new StormQuery(
+                        id++,
+                        made < GIVING_ALL_ROWS ? kind : QueryKind.METER_LEADER,
+                        region,
+                        Measure.KW,
+                        leftOutMeter,
+                        SLIDE_MS,
+                        SIZE_MS));
             }
             byTime.put(atMs, queries);
         }
@@ -101,6 +112,7 @@ final class Cascade extends OneCoreNodes {
         classes.put("others_by_flood", Phase.FLOOD.others(run));
         classes.put("one_heavy", run.delays().of(QueryKind.METER_WATCH.label()));
         classes.put("flood", run.delays().of(QueryKind.METER_FLOOD.label()));
+        classes.put("flood_leaders", run.delays().of(QueryKind.METER_LEADER.label()));
         return classes;
     }
 
@@ -113,7 +125,8 @@ final class Cascade extends OneCoreNodes {
         }
         shortfalls.addAll(
                 Measured.gainOver(MOST_GAINED_MS, "the flood", Phase.ALONE.others(run), Phase.FLOOD.others(run)));
-        if (run.delays().of(QueryKind.METER_FLOOD.label()).p99() < BEHIND_MS) {
+        if (run.delays().of(QueryKind.METER_FLOOD.label()).p99() < BEHIND_MS
+                && run.delays().of(QueryKind.METER_LEADER.label()).p99() < BEHIND_MS) {
             shortfalls.add("the flood kept up, so the run shows nothing; raise the rate or lengthen the storm");
         } else if (run.nodes().all().stream().noneMatch(sample -> namesCulprit(sample.status()))) {
             shortfalls.add("the status never named a query of the flood as behind");

@@ -55,13 +55,18 @@ public record Measured(Load load, Delays delays, Admissions admissions, NodeSamp
                 : List.of();
     }
 
-    private List<String> shortfalls(Map<String, Percentiles> bounded) {
+    static List<String> overBound(Map<String, Percentiles> bounded) {
         List<String> shortfalls = new ArrayList<>();
         bounded.forEach((name, spread) -> {
             if (spread.p99() >= Delays.BOUND_MS) {
                 shortfalls.add("p99 of %s is %d ms, not under %d".formatted(name, spread.p99(), Delays.BOUND_MS));
             }
         });
+        return shortfalls;
+    }
+
+    private List<String> shortfalls(Map<String, Percentiles> bounded) {
+        List<String> shortfalls = new ArrayList<>(overBound(bounded));
         addGrowth("results", delays.resultSeconds(), shortfalls);
         addGrowth("acks", delays.ackSeconds(), shortfalls);
         return shortfalls;

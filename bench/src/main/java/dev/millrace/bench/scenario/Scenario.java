@@ -4,6 +4,7 @@ import dev.millrace.bench.LoadClock;
 import dev.millrace.bench.Pausable;
 import dev.millrace.bench.measure.Percentiles;
 import dev.millrace.bench.subject.Subject;
+import dev.millrace.bench.workload.Load;
 import dev.millrace.bench.workload.Query;
 import dev.millrace.bench.workload.Schedule;
 import dev.millrace.client.ProducerOptions;
@@ -13,6 +14,7 @@ import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /** A variation on the storm. Whatever it says, a run also needs every request answered and every answer right. */
@@ -47,9 +49,14 @@ public interface Scenario {
         return List.of();
     }
 
-    /** Queries to create while the load runs, by the time from its start. They stand until the run's end. */
+    /** Queries to create while the load runs, by the time from its start. */
     default NavigableMap<Long, List<Query>> lateQueries(Schedule schedule, Subject subject) {
         return new TreeMap<>();
+    }
+
+    /** When the late queries are dropped, if that is before the run's end. */
+    default OptionalLong lateQueriesEndMs(Load load) {
+        return OptionalLong.empty();
     }
 
     /** Classes of delay to report beside the usual ones. */
@@ -90,6 +97,7 @@ public interface Scenario {
                 new SlowNodes(),
                 new PausingNodes(),
                 new Cascade(),
+                new Whale(),
                 new Overload(),
                 new SlowSubscribers());
     }

@@ -1,6 +1,7 @@
 package dev.millrace.bench.subject;
 
 import dev.millrace.bench.reference.ExpectedWindow;
+import dev.millrace.bench.reference.GridReference;
 import dev.millrace.bench.reference.LiveQuery;
 import dev.millrace.bench.reference.Reference;
 import dev.millrace.bench.reference.RegionReference;
@@ -70,6 +71,8 @@ public record StormSubject(Workload workload) implements Subject {
 
     @Override
     public Reference reference(int region, List<LiveQuery> queries, long startedAt, Consumer<ExpectedWindow> out) {
-        return new RegionReference(region, queries, workload.generator(), out);
+        return region == Grid.WHOLE
+                ? new GridReference(queries, workload.generator(), out)
+                : new RegionReference(region, queries, workload.generator(), out);
     }
 }

@@ -12,5 +12,10 @@ public final class Grid {
     public static final int METERS_PER_REGION = FEEDERS_PER_REGION * METERS_PER_FEEDER;
     public static final int FEEDERS = REGIONS * FEEDERS_PER_REGION;
 
+    public static final int METERS = REGIONS * METERS_PER_REGION;
+
+    /** In place of a region, for a query that reads them all. */
+    public static final int WHOLE = REGIONS;
+
     private Grid() {}
 }

@@ -16,6 +16,8 @@ public enum QueryKind {
     METER_WATCH(0, 1, "meter_id", "total"),
     /** The same but for one meter, so that no two share any work. */
     METER_FLOOD(0, 1, "meter_id", "total"),
+    /** The same work, for only the highest sum, so that the cluster is loaded and not the subscriber. */
+    METER_LEADER(0, 1, "meter_id", "total"),
     /** An alert on a range of meters and a sum of columns. */
     NEW_SHAPE(0, Grid.FEEDERS_PER_REGION, "meter_id", "voltage");
 
@@ -52,7 +54,7 @@ public enum QueryKind {
     }
 
     public boolean isByMeter() {
-        return this == METER_SUMS || this == METER_WATCH || this == METER_FLOOD;
+        return this == METER_SUMS || this == METER_WATCH || this == METER_FLOOD || this == METER_LEADER;
     }
 
     public List<String> columns() {

@@ -76,7 +76,8 @@ public final class QueryMix {
                 int region = stormRegions.get(id % stormRegions.size());
                 yield new StormQuery(id, kind, region, Measure.KW, meterSumThreshold, 1000, 1000);
             }
-            case METER_WATCH, METER_FLOOD -> throw new IllegalArgumentException(kind + " is no part of the mix");
+            case METER_WATCH, METER_FLOOD, METER_LEADER ->
+                throw new IllegalArgumentException(kind + " is no part of the mix");
         };
     }
 

@@ -63,9 +63,10 @@ public record StormQuery(int id, QueryKind kind, int target, Measure measure, do
             case METER_WATCH ->
                 "SELECT meter_id, SUM(kw) AS total FROM $windows WHERE region = $target"
                         + " GROUP BY window_end, meter_id";
-            case METER_FLOOD ->
+            case METER_FLOOD, METER_LEADER ->
                 "SELECT meter_id, SUM(kw) AS total FROM $windows WHERE region = $target" + " AND meter_id <> "
-                        + (long) threshold + " GROUP BY window_end, meter_id";
+                        + (long) threshold + " GROUP BY window_end, meter_id"
+                        + (kind == QueryKind.METER_LEADER ? " ORDER BY total DESC LIMIT 1" : "");
         };
         return "AS "
                 + template.replace("$windows", Query.windows(stream, "accepted_at", slideMs, sizeMs))

@@ -4,6 +4,7 @@ import dev.millrace.bench.reference.LiveQuery;
 import dev.millrace.bench.reference.WindowDigest;
 import dev.millrace.bench.workload.Load;
 import dev.millrace.bench.workload.Measure;
+import dev.millrace.bench.workload.QueryKind;
 import dev.millrace.bench.workload.Readings;
 import dev.millrace.bench.workload.Request;
 import dev.millrace.bench.workload.StormQuery;
@@ -57,6 +58,10 @@ final class NaiveRun {
                 .standing(300)
                 .forEach(query -> queries.add(new LiveQuery(query, STARTED_AT - 130, LiveQuery.NOT_DROPPED)));
         addPassingQueriesInStorm();
+        int region = workload.schedule().stormRegions().get(0);
+        StormQuery leader =
+                new StormQuery(2000, QueryKind.METER_LEADER, region, Measure.KW, region * 50_000, 200, 1000);
+        queries.add(new LiveQuery(leader, STARTED_AT + 49_030, STARTED_AT + 52_000));
         queries.forEach(this::evaluate);
     }
 
@@ -125,7 +130,8 @@ final class NaiveRun {
             case FEEDER_SUMS, LOW_VOLTAGE -> row.feeder() / 5 == query.target();
             case REGION_PEAKS -> row.feeder() / 250 == query.target() && row.kw > query.threshold();
             case METER_SUMS, METER_WATCH -> row.feeder() / 250 == query.target();
-            case METER_FLOOD -> row.feeder() / 250 == query.target() && row.meter != (int) query.threshold();
+            case METER_FLOOD, METER_LEADER ->
+                row.feeder() / 250 == query.target() && row.meter != (int) query.threshold();
         };
     }
 
@@ -148,6 +154,13 @@ final class NaiveRun {
             case METER_WATCH, METER_FLOOD ->
                 grouped(rows, Row::meter)
                         .forEach((meter, group) -> Collections.addAll(values, (double) meter, sum(group, Measure.KW)));
+            case METER_LEADER ->
+                grouped(rows, Row::meter).forEach((meter, group) -> {
+                    if (values.isEmpty() || sum(group, Measure.KW) > values.get(1)) {
+                        values.clear();
+                        Collections.addAll(values, (double) meter, sum(group, Measure.KW));
+                    }
+                });
             case METER_SUMS ->
                 grouped(rows, Row::meter).forEach((meter, group) -> {
                     if (sum(group, Measure.KW) > query.threshold()) {

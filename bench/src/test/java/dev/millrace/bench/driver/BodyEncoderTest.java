@@ -2,6 +2,8 @@ package dev.millrace.bench.driver;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.bench.mix.Mixes;
+import dev.millrace.bench.subject.MixSubject;
 import dev.millrace.bench.subject.StormSubject;
 import dev.millrace.bench.subject.Subject;
 import dev.millrace.bench.workload.Load;
@@ -16,20 +18,36 @@ import dev.millrace.records.Schema;
 import dev.millrace.records.encoding.RowsReader;
 import dev.millrace.records.text.RecordFormat;
 import java.util.Arrays;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class BodyEncoderTest {
     private static final Workload WORKLOAD = Workload.of(4, new Load(1000, 0, 1000, 40, 20, 100));
     private static final Subject STORM = new StormSubject(WORKLOAD);
     private static final Schema SCHEMA = schemaOf(STORM);
 
-    private static Schema schemaOf(Subject subject) {
+    static Schema schemaOf(Subject subject) {
         return new Schema(
                 subject.columns().stream()
                         .map(column -> new Column(Name.unquoted(column.name()), column.type()))
                         .toList(),
                 false);
+    }
+
+    @ParameterizedTest
+    @MethodSource("dev.millrace.bench.mix.Mixes#names")
+    void aMixGivesTheSameRowsInEveryFormat(String name) {
+        Subject mix = new MixSubject(Mixes.named(name, 4), WORKLOAD.generator(), 4, 0);
+        Request request = new Request(47, 12, 0, 300, 2000);
+
+        assertThat(Stream.of(RecordFormat.values())
+                        .map(format -> format.parse(
+                                schemaOf(mix),
+                                new BodyEncoder(WORKLOAD.generator(), mix, format).encode(request, 1_800_000_000_000L)))
+                        .distinct())
+                .hasSize(1);
     }
 
     @ParameterizedTest

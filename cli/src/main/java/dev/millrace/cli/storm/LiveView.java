@@ -67,7 +67,7 @@ final class LiveView implements Observer {
             case FEEDER_SUMS -> "kw by feeder in substation " + query.target() + span;
             case LOW_VOLTAGE -> "low voltage at substation " + query.target() + span;
             case REGION_PEAKS -> "peak kw by feeder in region " + query.target() + span;
-            case METER_WATCH, METER_FLOOD -> "every meter in region " + query.target() + span;
+            case METER_WATCH, METER_FLOOD, METER_LEADER -> "every meter in region " + query.target() + span;
             case METER_SUMS -> "heaviest meters in region " + query.target() + span;
         };
     }

@@ -2,6 +2,7 @@ package dev.millrace.cli.storm;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.millrace.bench.Export;
 import dev.millrace.bench.Observer;
 import dev.millrace.bench.Report;
 import dev.millrace.bench.ReportText;
@@ -15,6 +16,7 @@ import dev.millrace.cli.CommandFailure;
 import dev.millrace.cli.output.Terminal;
 import dev.millrace.cli.security.CredentialFlags;
 import dev.millrace.records.text.RecordFormat;
+import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -36,6 +38,7 @@ import picocli.CommandLine.Option;
         footer = "  millrace bench storm")
 final class StormCommand implements Callable<Integer> {
     private static final int PULSE_EVERY_SECONDS = 5;
+    private static final int EXPORTED_RECORDS = 1_000_000;
 
     @Option(names = "--nodes", paramLabel = "N", description = "Nodes to start (3).")
     private @Nullable Integer nodes;
@@ -156,6 +159,12 @@ final class StormCommand implements Callable<Integer> {
     @Option(names = "--merge", paramLabel = "DIR", split = ",", description = "Check these shares' folders as one run.")
     private List<Path> shareFolders = new ArrayList<>();
 
+    @Option(
+            names = "--export",
+            paramLabel = "DIR",
+            description = "Run nothing, and write the SQL and a million records here.")
+    private @Nullable Path exportFolder;
+
     @Option(names = "--json", description = "End with the report as one line of JSON.")
     private boolean json;
 
@@ -169,6 +178,14 @@ final class StormCommand implements Callable<Integer> {
         }
         Observer observer = progressOnStandardError();
         observer.say("Seed " + seed);
+        if (exportFolder != null) {
+            try {
+                Export.write(settings, EXPORTED_RECORDS, exportFolder);
+            } catch (IOException e) {
+                throw new CommandFailure("cannot write to " + exportFolder + ": " + e);
+            }
+            return 0;
+        }
         if (share != null) {
             share.run(settings, new GivenCluster(urls, credentials.read()), observer);
             return 0;
