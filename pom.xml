@@ -282,6 +282,9 @@
             <environmentVariables>
               <MILLRACE_NODE_OPTS>-Dmillrace.warmUpMs=0</MILLRACE_NODE_OPTS>
             </environmentVariables>
+            <systemPropertyVariables>
+              <millrace.warmUpMs>0</millrace.warmUpMs>
+            </systemPropertyVariables>
           </configuration>
         </plugin>
         <plugin>

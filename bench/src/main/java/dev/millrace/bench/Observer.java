@@ -7,6 +7,14 @@ import java.util.Locale;
 
 /** Hears how a run is going. */
 public interface Observer {
+    Observer NONE = new Observer() {
+        @Override
+        public void say(String line) {}
+
+        @Override
+        public void onPulse(Pulse pulse) {}
+    };
+
     /**
      * One second of the load.
      *

@@ -53,6 +53,23 @@ public record Settings(
         }
     }
 
+    /** A plain storm that any machine can carry, with the same kind of input and results. */
+    public Settings inSmall(long lengthMs) {
+        Load small = new Load(200_000, 1000, lengthMs / 2, 0, 0, 200, 20, 100, load.shuffled());
+        return new Settings(
+                Scenario.named("storm"),
+                seed + 1,
+                small,
+                Math.min(queries, 4000),
+                churnPerSecond,
+                60,
+                format,
+                null,
+                null,
+                mix,
+                0);
+    }
+
     Workload workload() {
         return mix == null
                 ? Workload.of(seed, load)

@@ -57,11 +57,6 @@ public record NodeConfig(
                 Boolean.parseBoolean(arguments.get(7)));
     }
 
-    /** For a node of another cluster, which is otherwise like this one. */
-    public NodeConfig asThrowaway(Path folder, Address at, List<Address> founders) {
-        return new NodeConfig(folder, at, founders, null, router, security, false, false);
-    }
-
     NodeOptions toOptions() {
 
         return new NodeOptions(

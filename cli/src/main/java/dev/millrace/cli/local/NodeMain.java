@@ -1,13 +1,20 @@
 package dev.millrace.cli.local;
 
+import dev.millrace.client.ClientOptions;
+import dev.millrace.client.MillraceClient;
 import dev.millrace.server.NodeConfig;
 import dev.millrace.server.NodeProcess;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The entry point for launchers, which spares each node a command-line parser. See {@link NodeConfig#toArguments}. */
 public final class NodeMain {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeMain.class);
+
     /** A system property. Nodes that have no optimising compiler, as in tests, set it to 0. */
     static final String WARM_UP_MS = "millrace.warmUpMs";
 
@@ -19,14 +26,29 @@ public final class NodeMain {
         start(NodeConfig.fromArguments(List.of(arguments)), NodeProcess::startOrExit);
     }
 
-    /** The node votes, stores and catches up at once, and says that it is ready only after its {@link WarmUp}. */
+    /** The node votes, stores and catches up at once, and says that it is ready only after its warm-up. */
     static void start(NodeConfig config, BiConsumer<NodeConfig, CompletableFuture<Void>> starter) {
         CompletableFuture<Void> warm = new CompletableFuture<>();
         starter.accept(config, warm);
-        long warmUpMs = Long.getLong(WARM_UP_MS, DEFAULT_WARM_UP_MS);
-        if (warmUpMs > 0) {
-            WarmUp.run(config, warmUpMs);
+        if (warmUpMs() > 0) {
+            ThrowawayCluster.use(config, NodeMain::warmUpOn)
+                    .ifPresent(failure -> LOG.warn(
+                            "The warm-up ended early, so this node may be slow at first: {}", failure.toString()));
         }
         warm.complete(null);
+    }
+
+    public static long warmUpMs() {
+        return Long.getLong(WARM_UP_MS, DEFAULT_WARM_UP_MS);
+    }
+
+    private static void warmUpOn(ThrowawayCluster cluster) {
+        Duration length = Duration.ofMillis(warmUpMs());
+        long endNanos = System.nanoTime() + length.toNanos();
+        ClientOptions options =
+                ClientOptions.DEFAULTS.withThreads(1).withTimeout(length).withCredentials(cluster.credentials());
+        try (MillraceClient client = MillraceClient.connect(cluster.urls(), options)) {
+            new WarmUpLoad(client).runWhile(() -> System.nanoTime() < endNanos && !cluster.hasFailed());
+        }
     }
 }

@@ -13,6 +13,7 @@ import dev.millrace.bench.scenario.PlainStorm;
 import dev.millrace.bench.scenario.Scenario;
 import dev.millrace.bench.workload.Load;
 import dev.millrace.cli.CommandFailure;
+import dev.millrace.cli.local.NodeMain;
 import dev.millrace.cli.output.Terminal;
 import dev.millrace.cli.security.CredentialFlags;
 import dev.millrace.records.text.RecordFormat;
@@ -210,6 +211,9 @@ final class StormCommand implements Callable<Integer> {
         String wanted = pinned && cpus == null && driverCpus == null ? Cores.first(nodeCount) : cpus;
         String nodeCpus = Cores.divide(wanted, driverCpus, observer::say);
         try (Testbed testbed = new Testbed(dir, keep, observer)) {
+            if (NodeMain.warmUpMs() > 0) {
+                testbed.warmDriver(settings.inSmall(NodeMain.warmUpMs()));
+            }
             if (urls.isEmpty()) {
                 List<String> nodeOptions = router == null ? List.of() : List.of("--router", router);
                 if (secure) {

@@ -9,6 +9,7 @@ import dev.millrace.bench.StormRun;
 import dev.millrace.cli.CommandFailure;
 import dev.millrace.cli.local.LocalCluster;
 import dev.millrace.cli.local.Machine;
+import dev.millrace.cli.local.ThrowawayCluster;
 import dev.millrace.client.Credentials;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -83,9 +84,25 @@ final class Testbed implements AutoCloseable {
         return cluster.urls();
     }
 
+    /**
+     * Runs a small storm on nodes of its own, so that the delays of the driver's first seconds are not taken for the cluster's. The
+     * cluster under test gets none of it.
+     */
+    void warmDriver(Settings small) {
+        ThrowawayCluster.use(
+                        null,
+                        nodes -> run(
+                                small, new GivenCluster(nodes.urls(), nodes.credentials()), "warm-up", Observer.NONE))
+                .ifPresent(failure -> observer.say("The driver's warm-up ended early: " + failure));
+    }
+
     Report run(Settings settings) {
+        return run(settings, cluster, "ledger", observer);
+    }
+
+    private Report run(Settings settings, Cluster on, String ledger, Observer watcher) {
         try {
-            return StormRun.run(settings, cluster, Files.createDirectory(folder.resolve("ledger")), observer);
+            return StormRun.run(settings, on, Files.createDirectory(folder.resolve(ledger)), watcher);
         } catch (IOException e) {
             throw new CommandFailure("cannot write in " + folder);
         } catch (InterruptedException e) {

@@ -1,0 +1,136 @@
+package dev.millrace.cli.local;
+
+import dev.millrace.client.Credentials;
+import dev.millrace.cluster.access.Token;
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.server.NodeConfig;
+import dev.millrace.server.RunningNode;
+import dev.millrace.server.runtime.Address;
+import dev.millrace.server.runtime.QuietThreads;
+import dev.millrace.server.security.Identity;
+import java.io.File;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.commons.io.FileUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Three small nodes in this process, on real sockets and files, for getting code compiled before anybody waits for it. They share no
+ * address or folder with any other node, and log nothing.
+ */
+public final class ThrowawayCluster {
+    private static final String FOLDER_PREFIX = "millrace-warm-up-";
+    private static final Pattern FOLDER_NAME = Pattern.compile(FOLDER_PREFIX + "(\\d{1,10})-\\d+");
+    private static final int NODES = 3;
+    private static final int MOST_CORES_EACH = 2;
+    private static final long MOST_BYTES_EACH = 128 << 20;
+    private static final int HEAP_PARTS = 16;
+
+    private final List<RunningNode> nodes = new ArrayList<>();
+    private final List<URI> urls = new ArrayList<>();
+    private final CompletableFuture<Optional<Throwable>> outcome = new CompletableFuture<>();
+    private Credentials credentials = Credentials.NONE;
+
+    private ThrowawayCluster() {}
+
+    /**
+     * Starts it, hands it to the user, and clears it away. Gives the first failure of either.
+     *
+     * @param like a node whose routing and security to copy, so that a secure process never listens unguarded
+     */
+    public static Optional<Throwable> use(@Nullable NodeConfig like, Consumer<ThrowawayCluster> user) {
+        ThrowawayCluster cluster = new ThrowawayCluster();
+        QuietThreads.run(() -> cluster.lend(like, user));
+        return cluster.outcome.join();
+    }
+
+    public List<URI> urls() {
+        return List.copyOf(urls);
+    }
+
+    public Credentials credentials() {
+        return credentials;
+    }
+
+    boolean hasFailed() {
+        return outcome.isDone();
+    }
+
+    private void lend(@Nullable NodeConfig like, Consumer<ThrowawayCluster> user) {
+        Path folder = null;
+        try {
+            clearLeftovers();
+            folder = Files.createTempDirectory(
+                    FOLDER_PREFIX + ProcessHandle.current().pid() + "-");
+            start(like, folder);
+            user.accept(this);
+            // What the nodes throw as they are torn down is of no interest.
+            outcome.complete(Optional.empty());
+        } catch (IOException | RuntimeException e) {
+            fail(e);
+        } finally {
+            nodes.forEach(RunningNode::close);
+            FileUtils.deleteQuietly(folder == null ? null : folder.toFile());
+        }
+    }
+
+    private void start(@Nullable NodeConfig like, Path folder) throws IOException {
+        Identity identity = null;
+        String host = LocalCluster.HOST;
+        if (like != null && like.security() != null) {
+            String secret = UUID.randomUUID().toString();
+            Identity own = Identity.read(like.security(), like.address());
+            identity = new Identity(own.files(), own.expiresAt(), Token.first(Token.hashOf(secret)));
+            credentials = new Credentials(secret, own.files().authority());
+            host = like.address().host();
+        }
+        String router = like == null ? new NodeFlags().router() : like.router();
+        List<Address> addresses = Machine.freeAddresses(host, NODES);
+        long bytes = Math.min(MOST_BYTES_EACH, Runtime.getRuntime().maxMemory() / HEAP_PARTS);
+        int cores = Math.min(MOST_CORES_EACH, Runtime.getRuntime().availableProcessors());
+        for (Address address : addresses) {
+            nodes.add(new RunningNode(
+                    new NodeConfig(
+                            folder.resolve("node-" + nodes.size()),
+                            address,
+                            addresses,
+                            null,
+                            router,
+                            null,
+                            false,
+                            false),
+                    identity,
+                    new RunningNode.Means(new MemoryAccount(bytes), cores, this::fail),
+                    CompletableFuture.completedFuture(null)));
+            urls.add(URI.create((identity == null ? "http://" : "https://") + address));
+        }
+    }
+
+    private void fail(Throwable failure) {
+        outcome.complete(Optional.of(failure));
+    }
+
+    /** A process that was killed could not delete its folder. */
+    private static void clearLeftovers() {
+        for (File entry :
+                Objects.requireNonNullElse(FileUtils.getTempDirectory().listFiles(), new File[0])) {
+            Matcher name = FOLDER_NAME.matcher(entry.getName());
+            if (name.matches()
+                    && !Files.isSymbolicLink(entry.toPath())
+                    && ProcessHandle.of(Long.parseLong(name.group(1))).isEmpty()) {
+                FileUtils.deleteQuietly(entry);
+            }
+        }
+    }
+}
