@@ -22,6 +22,7 @@ import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.cluster.status.Vitals;
 import dev.millrace.cluster.tables.TableVersion;
 import dev.millrace.cluster.ticks.NodeReport;
+import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.cluster.view.StreamInfo;
@@ -102,7 +103,10 @@ public final class Node implements Backend {
     public CompletableFuture<Ack> ingest(
             String stream, RecordFormat format, Bytes body, @Nullable ProducerNumber number) {
         CompletableFuture<Ack> reply = new CompletableFuture<>();
-        environment.loop().executeSoon(() -> reserve.ingest(new Ingest(stream, format, body, number), reply));
+        environment.loop().executeSoon(() -> {
+            parts.timedProducers.note(stream, number);
+            reserve.ingest(new Ingest(stream, format, body, number), reply);
+        });
         return reply;
     }
 
@@ -193,6 +197,11 @@ public final class Node implements Backend {
     @Override
     public long backlogMs() {
         return parts.backlogMs();
+    }
+
+    /** Use it on the loop. */
+    public Ticks ticks() {
+        return parts.ticks;
     }
 
     /** This node's copy of the log's ticks. Use it on the loop. */

@@ -2,7 +2,6 @@ package dev.millrace.cluster;
 
 import dev.millrace.cluster.access.Administration;
 import dev.millrace.cluster.admission.Admission;
-import dev.millrace.cluster.admission.StallMeter;
 import dev.millrace.cluster.admission.StrainMeter;
 import dev.millrace.cluster.alarms.RaisedAlarms;
 import dev.millrace.cluster.consensus.Consensus;
@@ -15,6 +14,7 @@ import dev.millrace.cluster.fold.Remit;
 import dev.millrace.cluster.fold.RerunService;
 import dev.millrace.cluster.fold.ShardMail;
 import dev.millrace.cluster.log.Log;
+import dev.millrace.cluster.log.TimedProducers;
 import dev.millrace.cluster.overview.OverviewService;
 import dev.millrace.cluster.routing.Crew;
 import dev.millrace.cluster.routing.Dispatcher;
@@ -34,6 +34,7 @@ import dev.millrace.cluster.status.DelayMeter;
 import dev.millrace.cluster.status.StandingChanges;
 import dev.millrace.cluster.status.StatusService;
 import dev.millrace.cluster.tables.TableHost;
+import dev.millrace.cluster.ticks.SlownessMeter;
 import dev.millrace.cluster.ticks.TickLink;
 import java.util.stream.Stream;
 
@@ -66,7 +67,8 @@ final class Parts {
 
     // What watches the node.
     final StrainMeter strain;
-    final StallMeter stalls;
+    final SlownessMeter slowness;
+    final TimedProducers timedProducers;
     final DelayMeter delays;
     final Chronicle chronicle;
 
@@ -101,7 +103,8 @@ final class Parts {
         shards = new ShardHost(environment, messenger, ticks, log, tables, transfers, delivery, options.shardBudget());
         alarms = new RaisedAlarms(environment.loop(), messenger, ticks, delivery);
 
-        stalls = new StallMeter(environment.loop(), environment.clock(), ticks.view());
+        timedProducers = new TimedProducers(environment.clock(), ticks.view());
+        slowness = new SlownessMeter(environment, messenger, ticks, log.history()::syncMs);
         strain = new StrainMeter(shards::forEachLag);
         sql = new SqlRequests(
                 environment, ticks, tables::memoryRefusal, new DefinitionTexts(messenger, ticks, sequencer));
@@ -109,7 +112,7 @@ final class Parts {
         delays = new DelayMeter(environment.clock());
         chronicle = new Chronicle(ticks);
         // They hear each tick in this order.
-        Stream.of(tables, chronicle, admission, strain, stalls, crew, dispatcher, shards)
+        Stream.of(tables, chronicle, admission, strain, crew, dispatcher, shards)
                 .forEach(ticks::addListener);
 
         consensus = sequencer.start(ticks, state -> new RaftConsensus(environment, messenger, options.join(), state));

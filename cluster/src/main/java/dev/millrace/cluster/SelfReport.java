@@ -41,6 +41,7 @@ final class SelfReport {
                 parts.log.history().syncedThrough(),
                 reserve.service(),
                 environment.cpuCount(),
+                parts.timedProducers.recent(),
                 health);
     }
 
@@ -89,7 +90,7 @@ final class SelfReport {
                 parts.messenger.framesSent(),
                 environment.clock().cpuMs(),
                 parts.messenger.recentPeers(),
-                parts.strain.strain(parts.admission.heaviestProducerRate(), parts.stalls.typicalMs()),
+                parts.strain.strain(parts.admission.heaviestProducerRate(), parts.slowness.measureMs()),
                 steps,
                 parts.delays.reportedCounts(),
                 parts.shards.progress(),

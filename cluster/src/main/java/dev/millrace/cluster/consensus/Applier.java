@@ -22,6 +22,7 @@ final class Applier implements StateMachine {
     private final Supplier<RaftState> raft;
     private List<Long> electors = List.of();
     private long appliedIndex;
+    private long bytesSinceSnapshot;
 
     Applier(
             ReplicatedState state,
@@ -40,6 +41,10 @@ final class Applier implements StateMachine {
         return appliedIndex;
     }
 
+    long bytesSinceSnapshot() {
+        return bytesSinceSnapshot;
+    }
+
     /** Sets the starts that this voter's next first entry of a term will name. */
     void setElectors(List<Long> starts) {
         electors = starts;
@@ -56,7 +61,10 @@ final class Applier implements StateMachine {
         executor.later(() -> {
             appliedIndex = index;
             if (operation instanceof Operation.Command command) {
+                bytesSinceSnapshot += command.bytes().length();
                 state.apply(command.bytes());
+            } else if (operation instanceof Operation.NewTerm) {
+                state.onLeaderChanged();
             }
         });
         return index;
@@ -64,6 +72,7 @@ final class Applier implements StateMachine {
 
     @Override
     public void takeSnapshot(long index, Consumer<Object> chunks) {
+        bytesSinceSnapshot = 0;
         int term = raft.get().log().getLogEntry(index).getTerm();
         Snapshot header = new Snapshot(index, term, RaftModels.roster(raft.get().committedGroupMembers()), Bytes.EMPTY);
         executor.later(() -> storage.saveSnapshot(header, state.snapshot()));

@@ -14,8 +14,8 @@ import java.util.function.Consumer;
  * a gated vote like any other. Every attempt begins with a trial, so a voter that cannot win disturbs nobody.
  */
 final class Elections {
-    private static final long MIN_ATTEMPT_MS = 75;
-    private static final long MAX_ATTEMPT_MS = 150;
+    private static final long MIN_ATTEMPT_MS = 30;
+    private static final long MAX_ATTEMPT_MS = 80;
 
     private record Ballot(String voter, long start, boolean gated, boolean complete, List<Peers.Start> knownStarts) {}
 

@@ -6,15 +6,15 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 
 /**
- * The time by which a voter judges silence. It cuts short this node's own stalls, and slows down while the box is overloaded
- * or elections keep failing, so that every timeout backs off together.
+ * The time by which a voter judges silence. It cuts short this node's own stalls, and slows down while the box is overloaded,
+ * the leader falters or elections keep failing, so that every timeout backs off together.
  */
 final class PatientClock extends java.time.Clock {
     /** The library's timeouts are whole seconds, so it sees this many of its milliseconds in each of ours. */
-    static final int LIBRARY_SPEEDUP = 20;
+    static final int LIBRARY_SPEEDUP = 40;
 
     /** A voter advances the clock at every beat, so a longer gap than this is a stall. */
-    private static final long STALL_MICROS = 150_000;
+    private static final long STALL_MICROS = 70_000;
 
     private static final int MAX_SLOWDOWN = 16;
     private static final int SLOWDOWN_AFTER_STALL = 2;
@@ -29,6 +29,7 @@ final class PatientClock extends java.time.Clock {
     private int slowdown = SLOWDOWN_AFTER_STALL;
     private long troubledAtMicros;
     private long electedAtMicros;
+    private long leaderHeardAtMs;
 
     PatientClock(Clock steady) {
         this.steady = steady;
@@ -52,6 +53,15 @@ final class PatientClock extends java.time.Clock {
         nowMicros += Math.min(gapMicros, STALL_MICROS) / slowdown;
         if (slowdown > 1 && realMicros - troubledAtMicros > CALM_MICROS) {
             slowDownTo(slowdown / 2);
+        }
+    }
+
+    /** A leader that was very nearly given up on is on a host that stalls, and is likely to stall for longer next time. */
+    void onLeaderHeard(long timeoutMs) {
+        long gapMs = nowMs() - leaderHeardAtMs;
+        leaderHeardAtMs += gapMs;
+        if (gapMs > timeoutMs * 2 / 3 && readAtMicros - electedAtMicros > gapMs * 1_000 * slowdown) {
+            slowDownTo(Math.min(MAX_SLOWDOWN, 2 * slowdown));
         }
     }
 

@@ -27,13 +27,16 @@ import java.util.function.Supplier;
  * Sends the library's messages. A leader's go at once, so that its own sync overlaps its followers'. All others speak
  * for what is on this voter's disk, and wait until it is.
  *
- * <p>The library resends whatever is unanswered after 50 ms, however large. So entries and snapshots are left out of a
+ * <p>The library resends whatever is unanswered after 25 ms, however large. So entries and snapshots are left out of a
  * message while an earlier copy may still be on its way, or while the follower is silent.
  */
 final class RaftOutbox implements Transport {
     private static final int MAX_APPEND_BYTES = 4 << 20;
     private static final int SLOWEST_BYTES_PER_MS = 20_000;
     private static final long SILENT_MS = 500;
+
+    /** The library announces every commit. Followers get their ticks through the tree, so that can wait for the next append. */
+    private static final long LEAST_EMPTY_GAP_MS = 15;
 
     /** The last entries or snapshot sent to a follower. */
     private record Shipment(long toStart, long firstIndex, long lastIndex, long dueAtMs) {}
@@ -45,6 +48,7 @@ final class RaftOutbox implements Transport {
     private final Supplier<RaftState> raft;
     private final long start;
     private final Map<String, Shipment> shipments = new HashMap<>();
+    private final Map<String, Long> appendedAtMs = new HashMap<>();
     private final Set<String> awaitingSnapshotRead = new HashSet<>();
 
     RaftOutbox(Voter.Host host, long clusterId, VoteGate gate, RaftStorage storage, Supplier<RaftState> raft) {
@@ -65,7 +69,9 @@ final class RaftOutbox implements Transport {
     public void send(RaftEndpoint endpoint, RaftMessage message) {
         Seat to = (Seat) endpoint;
         if (message instanceof AppendEntriesRequest append) {
-            sendNow(to, append.getTerm(), append(to, append));
+            if (isWorthSending(to, append)) {
+                sendNow(to, append.getTerm(), append(to, append));
+            }
         } else if (message instanceof InstallSnapshotRequest offer) {
             offerSnapshot(to, offer);
         } else if (gate.isIntroduced()) {
@@ -82,6 +88,18 @@ final class RaftOutbox implements Transport {
         Seat from = (Seat) raft.get().localEndpoint();
         return new RaftEnvelope(
                 clusterId, from, start, to.number(), host.peers().startOf(to.address()), !gate.isOpen(), term, body);
+    }
+
+    private boolean isWorthSending(Seat to, AppendEntriesRequest request) {
+        long nowMs = host.environment().clock().steadyMs();
+        Long lastMs = appendedAtMs.get(to.address());
+        boolean hasAll = raft.get().leaderState().getFollowerState(to).matchIndex()
+                == raft.get().log().lastLogOrSnapshotIndex();
+        if (hasAll && request.getLogEntries().isEmpty() && lastMs != null && nowMs - lastMs < LEAST_EMPTY_GAP_MS) {
+            return false;
+        }
+        appendedAtMs.put(to.address(), nowMs);
+        return true;
     }
 
     private RaftEnvelope.Append append(Seat to, AppendEntriesRequest request) {

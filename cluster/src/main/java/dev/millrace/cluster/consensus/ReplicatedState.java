@@ -8,6 +8,9 @@ public interface ReplicatedState {
     /** Applies a committed command. After a restart, the commands since the last snapshot come again. */
     void apply(Bytes command);
 
+    /** {@link Consensus#leader} or {@link Consensus#isLeader} may have changed. */
+    default void onLeaderChanged() {}
+
     /** Captures the state cheaply. The supplier encodes it, and may be called later on another thread. */
     Supplier<Bytes> snapshot();
 

@@ -6,5 +6,5 @@ package dev.millrace.cluster.consensus;
  * @param hasGate false only to show that the tests notice a missing gate
  */
 record Tuning(int commitsPerSnapshot, boolean hasGate) {
-    static final Tuning PRODUCT = new Tuning(1_000, true);
+    static final Tuning PRODUCT = new Tuning(5_000, true);
 }

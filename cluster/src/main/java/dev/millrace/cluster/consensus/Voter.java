@@ -25,8 +25,11 @@ import org.slf4j.LoggerFactory;
 /** This node's life in one seat of the group, first as a learner if it is not a founder. */
 final class Voter {
     private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
-    private static final long BEAT_MS = 50;
-    private static final long LEADER_TIMEOUT_MS = 250;
+    private static final long BEAT_MS = 25;
+    private static final long LEADER_TIMEOUT_MS = 100;
+
+    /** The log since the last snapshot is in memory, and a large cluster's entries are large. */
+    private static final long MOST_BYTES_PER_SNAPSHOT = 32 << 20;
 
     /** Room for a log that was restored from behind a snapshot that a crash kept from being saved. */
     private static final int SPARE_LOG_ENTRIES = 20_000;
@@ -57,6 +60,7 @@ final class Voter {
     private final Elections elections;
     private final RaftScrubber scrubber;
     private @Nullable Leadership leadership;
+    private @Nullable String announcedLeader;
     private long beats;
     private boolean warnedOfLoss;
 
@@ -105,6 +109,7 @@ final class Voter {
         executor.close();
         storage.close();
         host.state().restore(Bytes.EMPTY);
+        host.state().onLeaderChanged();
     }
 
     Seat seat() {
@@ -178,6 +183,9 @@ final class Voter {
         int term = envelope.term();
         RaftEnvelope.Body body = envelope.body();
         if (body instanceof RaftEnvelope.Append append) {
+            if (from.equals(raft().leader())) {
+                clock.onLeaderHeard(LEADER_TIMEOUT_MS);
+            }
             node.handle(RaftModels.append(from, term, append));
         } else if (body instanceof RaftEnvelope.SnapshotOffer offer) {
             onSnapshotOffer(from, term, offer);
@@ -193,6 +201,15 @@ final class Voter {
             leadership.onReply(envelope);
         }
         elections.noticeTerm();
+        noticeLeader();
+    }
+
+    private void noticeLeader() {
+        String leader = leader();
+        if (!Objects.equals(leader, announcedLeader)) {
+            announcedLeader = leader;
+            host.state().onLeaderChanged();
+        }
     }
 
     /** The library would not answer an offer that this voter is already past. It does answer an append from there. */
@@ -217,9 +234,13 @@ final class Voter {
         } else if (gate.isIntroduced()) {
             elections.onBeat(mayStand());
         }
-        if (!gate.isIntroduced() || beats % (Peers.GREETING_GAP_MS / BEAT_MS) == 0) {
+        if (beats % (gate.isIntroduced() ? Peers.GREETING_GAP_MS / BEAT_MS : 2) == 0) {
             greet();
         }
+        if (applier.bytesSinceSnapshot() > MOST_BYTES_PER_SNAPSHOT) {
+            takeSnapshot();
+        }
+        noticeLeader();
         beats++;
         // The jitter keeps voters that started together from standing together.
         executor.after(BEAT_MS - host.environment().random().nextLong(BEAT_MS / 5), this::beat);

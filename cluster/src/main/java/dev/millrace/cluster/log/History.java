@@ -12,6 +12,7 @@ import dev.millrace.cluster.view.Tick;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
@@ -24,7 +25,7 @@ final class History implements TickHistory {
     private static final int OTHERS_TO_ASK = 3;
     private static final int MAX_WAITING_READS = 64;
     private static final int FAILURES_TO_REPORT = 5;
-    private static final int MARGIN_TICKS = 12;
+    private static final int MARGIN_TICKS = 24;
 
     record FetchTicks(long fromIndex) {}
 
@@ -43,6 +44,7 @@ final class History implements TickHistory {
     private final Lineage lineage;
 
     private long syncedThrough;
+    private final long[] lastSyncsMs = new long[3];
     private boolean saving;
     private boolean searched;
     private int failuresInARow;
@@ -69,6 +71,11 @@ final class History implements TickHistory {
     @Override
     public long syncedThrough() {
         return syncedThrough;
+    }
+
+    @Override
+    public long syncMs() {
+        return Arrays.stream(lastSyncsMs).min().orElse(0);
     }
 
     @Override
@@ -101,7 +108,7 @@ final class History implements TickHistory {
     /** Saves early if large ticks are leaving memory so fast that this node would have to ask the voters for them. */
     void onTick() {
         lineage.onView();
-        if (failuresInARow == 0 && ticks.recent(Math.max(1, syncedThrough - MARGIN_TICKS)) == null) {
+        if (failuresInARow == 0 && !saving && ticks.recent(Math.max(1, syncedThrough - MARGIN_TICKS)) == null) {
             save();
         }
     }
@@ -136,6 +143,7 @@ final class History implements TickHistory {
 
     private void storeThenContinue(List<Tick> page, long goal) {
         long firstKeptTick = view.cut().firstKeptTick();
+        long beganAtMs = environment.clock().steadyMs();
         io.submit(
                 () -> {
                     if (!page.isEmpty()) {
@@ -144,6 +152,10 @@ final class History implements TickHistory {
                     return archive.contiguousThrough(firstKeptTick);
                 },
                 through -> {
+                    if (!page.isEmpty()) {
+                        System.arraycopy(lastSyncsMs, 0, lastSyncsMs, 1, lastSyncsMs.length - 1);
+                        lastSyncsMs[0] = environment.clock().steadyMs() - beganAtMs;
+                    }
                     syncedThrough = through;
                     saving = through < goal;
                     if (saving) {

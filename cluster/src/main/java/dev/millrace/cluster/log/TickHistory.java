@@ -11,4 +11,7 @@ public interface TickHistory {
 
     /** This disk has synced every tick from the first kept one through this index. */
     long syncedThrough();
+
+    /** The quickest of its last few syncs, which shows a slow disk on a node that stores nothing else. */
+    long syncMs();
 }

@@ -36,7 +36,7 @@ final class NodeLoads implements Comparator<Member> {
 
     /** Forks keep away from the replicas that the other queries' subscribers are waiting for. */
     void addForks(ClusterView view, List<Fork> working) {
-        view.stragglers().forEach(id -> points[id] += AVOIDED);
+        view.slow().forEach(id -> points[id] += AVOIDED);
         ShardId.allOf(Lane.WHOLE_SECONDS)
                 .flatMap(shard -> Stream.ofNullable(view.member(view.roles().primaryOf(shard))))
                 .forEach(primary -> add(primary, 2 * REPLICA));

@@ -133,6 +133,12 @@ public final class Messenger {
         ask(to, new SignOfLife(), SignOfLife.class, timeoutMs, sign -> onAlive.run(), onSilence);
     }
 
+    /** For a peer that has fallen silent. Ask again and again, since each call may begin the attempt that a later one reports. */
+    public boolean isRefusedBy(String peer) {
+        health.suspect(peer);
+        return environment.network().isRefusedBy(peer);
+    }
+
     /** How long ago anything came from this node. Long.MAX_VALUE if nothing ever has. */
     public long silenceMs(String peer) {
         if (peer.equals(address())) {

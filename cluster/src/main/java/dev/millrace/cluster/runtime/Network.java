@@ -13,6 +13,11 @@ public interface Network {
     /** As {@link #send}, for a frame that others never have to wait behind. */
     void sendBulk(String to, Bytes frame);
 
+    /** Whether the peer's machine answered the last attempt to connect, and said that nothing listens there. */
+    default boolean isRefusedBy(String peer) {
+        return false;
+    }
+
     /** The receiver is called on the loop with the sender's address, and may keep the frame. */
     void listen(BiConsumer<String, Bytes> receiver);
 }

@@ -25,8 +25,8 @@ final class RecentPoints {
 
     private static final int BUCKETS = Integer.highestOneBit(Limits.REMEMBERED_POINTS) << 1;
 
-    /** Ticks and not time, so that neither a long shutdown nor a wrong clock forgets anything. The fastest are 10 ms. */
-    static final long KEPT_TICKS = Limits.REMEMBERED_POINTS_MS / 10;
+    /** Ticks and not time, so that neither a long shutdown nor a wrong clock forgets anything. The fastest are 5 ms. */
+    static final long KEPT_TICKS = Limits.REMEMBERED_POINTS_MS / 5;
 
     record SavedBlock(long lastTick, byte[] fingerprints) {}
 

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,30 @@ public final class Reports implements Evidence {
     public int coresOf(Member member) {
         NodeReport report = of(member);
         return report == null ? 0 : report.cores();
+    }
+
+    long ageMs(Member member) {
+        Received received = byAddress.get(member.address());
+        return received == null ? Long.MAX_VALUE : clock.steadyMs() - received.atMs();
+    }
+
+    /** The newest from the member's current start, even if it came before this node was leading. */
+    @Nullable
+    NodeReport lastOf(Member member) {
+        Received received = byAddress.get(member.address());
+        return received != null && received.report().startId() == member.startId() ? received.report() : null;
+    }
+
+    /** Of the active members that are up and have reported, the lower of the middle two if there are two. 0 if there are none. */
+    long median(ClusterView view, ToLongFunction<NodeReport> figure) {
+        long[] sorted = view.roles().active().stream()
+                .filter(Member::up)
+                .map(this::of)
+                .filter(Objects::nonNull)
+                .mapToLong(figure)
+                .sorted()
+                .toArray();
+        return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
     }
 
     /** What the shard's replicas last said of it. Some may have said nothing. */

@@ -5,12 +5,15 @@ import dev.millrace.cluster.consensus.Consensus;
 import dev.millrace.cluster.consensus.ReplicatedState;
 import dev.millrace.cluster.placement.PlacementController;
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.Envelope;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Root;
 import dev.millrace.cluster.ticks.TickLink;
+import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.Roles;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.records.wire.Bytes;
@@ -24,24 +27,29 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** This node's sequencer. As a voter it applies proposals, and as the leader it makes one for each tick. */
 public final class Sequencer implements Root {
-    private static final int MOST_UNAPPLIED_PROPOSALS = 10;
+    private static final int MOST_UNAPPLIED_PROPOSALS = 20;
     private static final int MOST_WAITING_ENVELOPES = 20_000;
     private static final long REVIEW_GAP_MS = 200;
-    private static final long FOLLOWER_CHECK_GAP_MS = 25;
-    private static final long DORMANT_CHECK_GAP_MS = 1000;
+    private static final long RETRY_GAP_MS = 2;
 
     private record EnvelopeName(int incarnation, long number) {}
 
+    /** So that a leader's successor knows as much of it as of any other node that has died. */
+    record LeadersReport(NodeReport report) {}
+
     private final Environment environment;
+    private final Messenger messenger;
     private final SequencerState state = new SequencerState();
     private final Reports reports;
     private final TickPace pace;
+    private final NodeHealth health;
     private final Staffing staffing;
     private final Supervisor supervisor;
     private final PlacementController placement;
@@ -58,22 +66,27 @@ public final class Sequencer implements Root {
     private @Nullable Consensus consensus;
     private @Nullable TickLink link;
     private @Nullable String knownLeader;
+    private Loop.Timer nextTurn = () -> {};
+    private long nextTurnAtMs = Long.MAX_VALUE;
     private long reviewAtMs;
 
     private long lastReviewTime;
 
     public Sequencer(Environment environment, Messenger messenger, long shardBudget) {
         this.environment = environment;
+        this.messenger = messenger;
         reports = new Reports(environment.clock());
-        pace = new TickPace(environment.clock(), state.view(), reports);
+        pace = new TickPace(state.view(), reports);
+        health = new NodeHealth(state.view(), reports);
         staffing = new Staffing(state.view(), reports);
         supervisor = new Supervisor(state.view(), reports);
-        placement = new PlacementController(state.view(), reports, staffing::isShunned, shardBudget);
-        stalls = new Stalls(state.view(), reports);
+        placement = new PlacementController(state.view(), reports, health::isLastinglySlow, shardBudget);
+        stalls = new Stalls(state.view(), reports, messenger::isRefusedBy);
         callUps = new CallUps(state.view(), reports, messenger);
         agreedClock = new AgreedClock(environment.clock(), environment.address());
         timekeeper = new Timekeeper(environment.clock());
         reviewAtMs = environment.clock().steadyMs();
+        messenger.on(LeadersReport.class, (from, own) -> reports.add(own.report()));
     }
 
     /** Joins the Raft group. The link and Raft each need the sequencer before it can have them. */
@@ -81,7 +94,6 @@ public final class Sequencer implements Root {
         link = tickLink;
         Consensus started = raft.apply(new Replicated(tickLink));
         consensus = started;
-        environment.loop().execute(() -> runAgainAndAgain(started));
         return started;
     }
 
@@ -131,13 +143,23 @@ public final class Sequencer implements Root {
     @Override
     public void take(List<Envelope> envelopes, List<NodeReport> nodeReports) {
         noteLeader();
+        boolean wasIdle = waiting.isEmpty();
         for (Envelope envelope : envelopes) {
+            pace.onSubmission(envelope);
             if (waiting.size() < MOST_WAITING_ENVELOPES) {
                 waiting.put(new EnvelopeName(envelope.incarnation(), envelope.number()), envelope);
             }
         }
+        if (wasIdle && !waiting.isEmpty() && consensus != null && consensus.isLeader()) {
+            agreedClock.nowMs(consensus.voters()).ifPresent(agreedMs -> takeTurnWithin(untilNextTickMs(agreedMs)));
+        }
         for (NodeReport report : nodeReports) {
             reports.add(report);
+            if (report.address().equals(environment.address())) {
+                List<String> others = new ArrayList<>(state.view().voters());
+                others.remove(report.address());
+                messenger.sendAll(others, new LeadersReport(report));
+            }
             agreedClock.observe(report.address(), report.wallMs(), report.heldStepMs());
             if (report.joining() && !isOverdue(report)) {
                 boolean reservist = report.service() != NodeReport.Service.REGULAR;
@@ -159,11 +181,27 @@ public final class Sequencer implements Root {
         return !joining.admitted() && member != null && member.startId() == joining.startId();
     }
 
-    private void runAgainAndAgain(Consensus raft) {
+    private void takeTurnWithin(long gapMs) {
+        long atMs = environment.clock().steadyMs() + gapMs;
+        if (atMs < nextTurnAtMs) {
+            nextTurn.cancel();
+            nextTurnAtMs = atMs;
+            nextTurn = environment.loop().schedule(gapMs, this::takeTurn);
+        }
+    }
+
+    private void takeTurn() {
+        nextTurnAtMs = Long.MAX_VALUE;
         noteLeader();
-        long gapMs =
-                raft.isLeader() ? lead(raft) : raft.voters().isEmpty() ? DORMANT_CHECK_GAP_MS : FOLLOWER_CHECK_GAP_MS;
-        environment.loop().schedule(gapMs, () -> runAgainAndAgain(raft));
+        if (consensus != null && consensus.isLeader()) {
+            takeTurnWithin(lead(consensus));
+        }
+    }
+
+    /** A tick costs every node something, so between the idle ones there is one only for a submission. */
+    private long untilNextTickMs(long agreedMs) {
+        long periodMs = waiting.isEmpty() ? Roles.IDLE_TICK_MS : state.view().tickPeriodMs();
+        return periodMs - Math.floorMod(agreedMs, periodMs);
     }
 
     private void noteLeader() {
@@ -177,6 +215,7 @@ public final class Sequencer implements Root {
         unapplied.clear();
         lastReviewTime = 0;
         reports.startListening();
+        health.forget();
         Objects.requireNonNull(link).check();
     }
 
@@ -184,19 +223,16 @@ public final class Sequencer implements Root {
     private long lead(Consensus raft) {
         OptionalLong agreed = agreedClock.nowMs(raft.voters());
         if (agreed.isEmpty() || unapplied.size() >= MOST_UNAPPLIED_PROPOSALS) {
-            return 2;
+            return RETRY_GAP_MS;
         }
-        if (!waiting.isEmpty()) {
-            pace.onSubmissions();
-        }
-        long periodMs = pace.periodMs();
+        long periodMs = state.view().tickPeriodMs();
         long agreedMs = agreed.getAsLong();
         long lastTime = unapplied.isEmpty() ? state.view().time() : unapplied.lastKey();
         timekeeper.due(agreedMs, lastTime, periodMs).ifPresent(time -> {
             long shownMs = agreedClock.shownMs(raft.voters()).orElse(agreedMs);
             propose(raft, time, timekeeper.onTick(time, lastTime, agreedMs, shownMs));
         });
-        return periodMs - Math.floorMod(agreedMs, periodMs);
+        return untilNextTickMs(agreedMs);
     }
 
     private void propose(Consensus raft, long time, Decision.@Nullable OutOfStep outOfStep) {
@@ -217,10 +253,10 @@ public final class Sequencer implements Root {
             reviewAtMs = proposedAtMs + REVIEW_GAP_MS;
             lastReviewTime = time;
             supervisor.review(raft.voters(), decisions::add);
-
-            pace.review();
+            Consumer<Change> make = change -> decisions.add(new Decision.Make(change));
+            pace.review(make);
             callUps.review(decisions::add);
-            staffing.review(decisions::add);
+            health.review(make);
             placement.review(
                     new PlacementOrders(decisions),
                     decisions.stream().noneMatch(Decision.ShardsSaved.class::isInstance));
@@ -231,6 +267,9 @@ public final class Sequencer implements Root {
         waiting.clear();
         admissions.clear();
         raft.propose(Proposal.CODEC.encode(proposal));
+        if (health.isLeaderSlow(environment.address())) {
+            raft.handOver();
+        }
     }
 
     private final class Replicated implements ReplicatedState {
@@ -249,6 +288,11 @@ public final class Sequencer implements Root {
                 timekeeper.onOthersTick();
             }
             tickLink.offer(tick, state.view());
+        }
+
+        @Override
+        public void onLeaderChanged() {
+            takeTurnWithin(0);
         }
 
         @Override

@@ -1,7 +1,6 @@
 package dev.millrace.cluster.sequencer;
 
 import dev.millrace.cluster.placement.Candidates;
-import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import java.util.ArrayList;
@@ -9,7 +8,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Consumer;
 
 /** Decides which nodes are voters. */
 public final class Staffing {
@@ -18,24 +16,10 @@ public final class Staffing {
 
     private final ClusterView view;
     private final Reports reports;
-    private final Stragglers stragglers;
 
     Staffing(ClusterView view, Reports reports) {
         this.view = view;
         this.reports = reports;
-        stragglers = new Stragglers(view, reports);
-    }
-
-    /** Call a few times a second. */
-    void review(Consumer<Decision> decide) {
-        stragglers.review();
-        if (!stragglers.spared().equals(view.stragglers())) {
-            decide.accept(new Decision.Make(new Change.StragglersChanged(stragglers.spared())));
-        }
-    }
-
-    boolean isShunned(Member member) {
-        return stragglers.includes(member);
     }
 
     boolean isSettled() {

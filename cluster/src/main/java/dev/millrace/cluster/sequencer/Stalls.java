@@ -1,46 +1,110 @@
 package dev.millrace.cluster.sequencer;
 
+import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.Absence;
+import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
-import java.util.HashSet;
-import java.util.Set;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** The leader's watch for the delays that no entry node can report: ticks that stopped, and nodes that fell silent. */
+/**
+ * The leader's watch for the delays that no entry node can report: ticks that stopped, and nodes that fell silent. The view
+ * lists those that it has stopped waiting for, so that the next leader does not wait again.
+ */
 final class Stalls {
+    /** A firewall can refuse connections too. By now a node that runs behind one has answered every request that it held. */
+    private static final long GONE_AFTER_MS = Ticks.SUBMIT_WITHIN_MS;
+
+    /** A report that this node kept from an earlier term says nothing of a node's last minutes. */
+    private static final long LAST_REPORT_WITHIN_MS = 1000;
+
+    private static final long LOOK_GAP_MS = 40;
+
     private final ClusterView view;
     private final Reports reports;
+    private final Predicate<String> refusesConnections;
+    private long lookedAt;
 
-    /** The members that have been silent for too long to wait for. Never iterated. */
-    private final Set<Integer> givenUp = new HashSet<>();
-
-    Stalls(ClusterView view, Reports reports) {
+    Stalls(ClusterView view, Reports reports, Predicate<String> refusesConnections) {
         this.view = view;
         this.reports = reports;
+        this.refusesConnections = refusesConnections;
     }
 
     /** For each proposal. The previous tick's time is 0 if there was none. */
     void review(long previousTime, long time, Consumer<Decision> decide) {
         boolean heldUp = previousTime > 0 && time - previousTime > Ticks.HELD_UP_MS;
         boolean pastBound = false;
-        for (Member member : view.members()) {
-            if (member.isReserve()) {
-                continue;
+        if (heldUp || time - lookedAt >= LOOK_GAP_MS) {
+            lookedAt = time;
+            List<Absence> absences = new ArrayList<>();
+            for (Member member : view.members()) {
+                Absence before = view.absence(member);
+                Absence now = member.isReserve() ? null : absenceOf(member, before);
+                boolean counts = member.standing() != Member.Standing.LOST;
+                if (now != null) {
+                    absences.add(now);
+                    // Its windows are marked once, as the wait ends. Clients have had time to go elsewhere.
+                    pastBound |= before == null && !now.ended() && counts;
+                } else if (before != null) {
+                    // Rows that waited for it all this time are about to land, unless that process has indeed ended.
+                    pastBound |= !before.ended() || before.incarnation() == member.incarnation();
+                } else {
+                    heldUp |= counts && !member.isReserve() && isSilent(member);
+                }
             }
-            long silenceMs = reports.silenceMs(member.address());
-            if (silenceMs > HoldRule.BOUND_MS + Ticks.HELD_UP_MS) {
-                // Its windows are marked once, as the wait ends. Clients have had time to go elsewhere.
-                pastBound |= givenUp.add(member.id()) && member.standing() != Member.Standing.LOST;
-            } else if (silenceMs > view.roles().reportPeriodMs() + Ticks.HELD_UP_MS) {
-                heldUp |= !givenUp.contains(member.id()) && member.standing() != Member.Standing.LOST;
-            } else if (reports.of(member) != null) {
-                // Rows that waited for it all this time are about to land.
-                pastBound |= givenUp.remove(member.id());
+            if (!absences.equals(view.absences())) {
+                decide.accept(new Decision.Make(new Change.AbsencesChanged(absences)));
             }
         }
         if (heldUp || pastBound) {
             decide.accept(new Decision.AllHeldUp(pastBound));
         }
+    }
+
+    /** Null if it is heard from, or still waited for. */
+    private @Nullable Absence absenceOf(Member member, @Nullable Absence before) {
+        if (!isSilent(member)) {
+            return reports.of(member) == null ? before : null;
+        } else if (before != null) {
+            return before;
+        }
+        long silenceMs = reports.silenceMs(member.address());
+        if (refusesConnections.test(member.address()) && silenceMs > GONE_AFTER_MS && hasNoProducerOfItsOwn(member)) {
+            return new Absence(member.id(), member.incarnation(), true);
+        }
+        return silenceMs > HoldRule.BOUND_MS + Ticks.HELD_UP_MS
+                ? new Absence(member.id(), member.incarnation(), false)
+                : null;
+    }
+
+    /** One that has been seen at no other node may be keeping its rows until this one restarts. */
+    private boolean hasNoProducerOfItsOwn(Member silent) {
+        NodeReport last = reports.lastOf(silent);
+        if (last == null || reports.ageMs(silent) > reports.silenceMs(silent.address()) + LAST_REPORT_WITHIN_MS) {
+            return false;
+        }
+        IntSet unseen = new IntOpenHashSet(last.timedProducers());
+        for (Member other : view.members()) {
+            NodeReport report = isSilent(other) ? null : reports.of(other);
+            if (report != null) {
+                Arrays.stream(report.timedProducers())
+                        .filter(producer -> producer != NodeReport.UNNAMED_PRODUCER)
+                        .forEach(unseen::remove);
+            }
+        }
+        return unseen.isEmpty();
+    }
+
+    private boolean isSilent(Member member) {
+        return reports.silenceMs(member.address()) > view.roles().reportPeriodMs() + Ticks.HELD_UP_MS;
     }
 }

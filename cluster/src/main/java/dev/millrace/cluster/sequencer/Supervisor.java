@@ -27,13 +27,11 @@ final class Supervisor {
     private final ClusterView view;
     private final Reports reports;
     private final Throttle throttle = new Throttle();
-    private final WarmUps warmUps;
     private long archivedThrough;
 
     Supervisor(ClusterView view, Reports reports) {
         this.view = view;
         this.reports = reports;
-        warmUps = new WarmUps(view, reports);
     }
 
     void review(List<String> voters, Consumer<Decision> decide) {
@@ -41,7 +39,6 @@ final class Supervisor {
         if (!voters.equals(view.voters())) {
             decide.accept(new Decision.Make(new Change.VotersChanged(voters)));
         }
-        warmUps.review(change -> decide.accept(new Decision.Make(change)));
         long archived = archivedThrough(voters);
         if (archived > archivedThrough) {
             archivedThrough = archived;

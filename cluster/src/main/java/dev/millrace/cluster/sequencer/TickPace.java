@@ -1,47 +1,65 @@
 package dev.millrace.cluster.sequencer;
 
-import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.ticks.Envelope;
+import dev.millrace.cluster.ticks.NodeReport;
+import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
-import dev.millrace.cluster.view.Member;
-import java.util.Objects;
+import dev.millrace.cluster.view.Roles;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.function.Consumer;
 
-/** How often the leader ticks. Quick ticks cut every record's wait, but cost CPU, so they need records and time to spare. */
+/**
+ * Chooses the period that batches and ticks share. A short one cuts every record's wait and costs messages, so it is the
+ * shortest that the leader and the typical node can afford.
+ */
 final class TickPace {
-    private static final long MOST_BACKLOG_MS = 25;
-    private static final long STAY_SLOW_MS = 2000;
+    /** Every node reads every batch's entry in a tick, so this bounds their work as well as the leader's. */
+    private static final long MOST_BATCHES_A_SECOND = 12_000;
 
-    private final Clock clock;
+    /** A period costs a busy node about a dozen messages. With this much CPU to each, they take under a tenth of it. */
+    private static final long CORE_MS_A_PERIOD = 15;
+
+    private static final long QUICKEN_AFTER_MS = 2000;
+
     private final ClusterView view;
     private final Reports reports;
-    private long busyUntilMs = Long.MIN_VALUE;
-    private long slowUntilMs = Long.MIN_VALUE;
+    private final IntSet senders = new IntOpenHashSet();
+    private long neededAt;
 
-    TickPace(Clock clock, ClusterView view, Reports reports) {
-        this.clock = clock;
+    TickPace(ClusterView view, Reports reports) {
         this.view = view;
         this.reports = reports;
     }
 
-    void onSubmissions() {
-        busyUntilMs = clock.steadyMs() + view.roles().tickPeriodMs();
+    void onSubmission(Envelope envelope) {
+        senders.add(envelope.incarnation());
     }
 
-    /** Call a few times a second. */
-    void review() {
-        boolean pressed = view.roles().active().stream()
-                .filter(Member::up)
-                .map(reports::of)
-                .filter(Objects::nonNull)
-                .anyMatch(report -> report.cores() == 1 || report.health().backlogMs() > MOST_BACKLOG_MS);
-        if (pressed) {
-            slowUntilMs = clock.steadyMs() + STAY_SLOW_MS;
+    /** Call a few times a second. It slows down at once, and speeds up only after a while. */
+    void review(Consumer<Change> make) {
+        long periodMs = periodFor(
+                senders.size(),
+                reports.median(view, NodeReport::cores),
+                reports.median(view, report -> report.health().strain().slownessMs()));
+        senders.clear();
+        long currentMs = view.roles().tickPeriodMs();
+        if (periodMs >= currentMs) {
+            neededAt = view.time();
+        }
+        if (periodMs > currentMs || (periodMs < currentMs && view.time() - neededAt >= QUICKEN_AFTER_MS)) {
+            neededAt = view.time();
+            make.accept(new Change.PaceChanged(periodMs));
         }
     }
 
-    long periodMs() {
-        long nowMs = clock.steadyMs();
-        return nowMs < busyUntilMs && nowMs >= slowUntilMs
-                ? view.roles().busyTickPeriodMs()
-                : view.roles().tickPeriodMs();
+    /** Ticks gain little by coming faster than a message gets through a node, which is also how a full machine shows. */
+    static long periodFor(int senders, long cores, long slownessMs) {
+        return Roles.TICK_PERIODS_MS.stream()
+                .filter(periodMs -> senders * 1000L <= MOST_BATCHES_A_SECOND * periodMs
+                        && periodMs * Math.max(1, cores) >= CORE_MS_A_PERIOD
+                        && periodMs >= slownessMs)
+                .findFirst()
+                .orElse(Roles.IDLE_TICK_MS);
     }
 }

@@ -68,19 +68,31 @@ final class Children {
         }
     }
 
+    /** A new leader does not wait to be found. It serves these until they have had time to ask for themselves. */
+    void adopt(List<String> addresses) {
+        addresses.forEach(address -> children.computeIfAbsent(address, unused -> {
+            Child child = new Child();
+            child.nextIndex = view.tickIndex() + 1;
+            child.eager = true;
+            child.heardAtMs = environment.clock().steadyMs();
+            return child;
+        }));
+    }
+
     boolean anyIsEager() {
         return children.values().stream().anyMatch(child -> child.eager);
     }
 
     /** Call when the view has moved on. */
     void pushNews() {
+        if (children.isEmpty()) {
+            return;
+        }
         long nowMs = environment.clock().steadyMs();
         boolean idleToo = nowMs >= idlePushAtMs;
         if (idleToo) {
             idlePushAtMs = nowMs + IDLE_PUSH_GAP_MS;
             children.values().removeIf(child -> nowMs - child.heardAtMs > FORGET_AFTER_MS);
-        }
-        if (idleToo) {
             offerWholeView();
         }
         push(child -> idleToo || child.eager);

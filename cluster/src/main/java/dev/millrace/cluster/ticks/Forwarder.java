@@ -1,5 +1,6 @@
 package dev.millrace.cluster.ticks;
 
+import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.TreeMessages.Upward;
@@ -7,56 +8,79 @@ import dev.millrace.cluster.view.Roles;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
-/** Gathers what children send up, so that the leader gets a few messages from each relay and not one from each node. */
+/** Gathers what this node and its children send up, so that its parent gets about two messages a period from all of them. */
 final class Forwarder {
-    private static final int MAX_HOPS = 3;
+    private static final int MAX_HOPS = 6;
     private static final long REPORT_WAIT_MS = 100;
 
-    private final Loop loop;
+    private final Environment environment;
     private final Messenger messenger;
     private final Root root;
     private final Roles roles;
-    private final Supplier<@Nullable String> leader;
+    private final Supplier<String> parent;
     private final List<Envelope> envelopes = new ArrayList<>();
     private final List<NodeReport> reports = new ArrayList<>();
     private int hops;
+    private Loop.Timer nextFlush = () -> {};
+    private long quietUntilMs;
 
-    Forwarder(Loop loop, Messenger messenger, Root root, Roles roles, Supplier<@Nullable String> leader) {
-        this.loop = loop;
+    Forwarder(Environment environment, Messenger messenger, Root root, Roles roles, Supplier<String> parent) {
+        this.environment = environment;
         this.messenger = messenger;
         this.root = root;
         this.roles = roles;
-        this.leader = leader;
+        this.parent = parent;
+        quietUntilMs = environment.clock().steadyMs();
     }
 
+    /** For what a child has sent. */
     void take(Upward message) {
-        if (messenger.address().equals(root.leader())) {
+        if (leads()) {
             root.take(message.envelopes(), message.reports());
-            return;
+        } else if (message.hops() < MAX_HOPS) {
+            hops = Math.max(hops, message.hops() + 1);
+            add(message.envelopes(), message.reports());
         }
-        if (message.hops() >= MAX_HOPS) {
-            return;
-        }
-        if (envelopes.isEmpty() && !message.envelopes().isEmpty()) {
-            loop.schedule(roles.relayWaitMs(), this::flush);
-        } else if (reports.isEmpty() && !message.reports().isEmpty()) {
-            loop.schedule(REPORT_WAIT_MS, this::flush);
-        }
-        hops = Math.max(hops, message.hops() + 1);
-        envelopes.addAll(message.envelopes());
-        reports.addAll(message.reports());
     }
 
-    /** With no leader in sight it all goes, since the senders try again. */
-    private void flush() {
-        String to = leader.get();
-        if (to != null && !(envelopes.isEmpty() && reports.isEmpty())) {
-            messenger.send(to, new Upward(hops, List.copyOf(envelopes), List.copyOf(reports)));
+    /** It goes on a later turn of the loop. */
+    void add(List<Envelope> moreEnvelopes, List<NodeReport> moreReports) {
+        if (envelopes.isEmpty() && !moreEnvelopes.isEmpty()) {
+            flushAfter(leads() ? 0 : quietUntilMs - environment.clock().steadyMs());
+        } else if (envelopes.isEmpty() && reports.isEmpty() && !moreReports.isEmpty()) {
+            flushAfter(REPORT_WAIT_MS);
         }
+        envelopes.addAll(moreEnvelopes);
+        reports.addAll(moreReports);
+    }
+
+    private void flushAfter(long waitMs) {
+        nextFlush.cancel();
+        if (waitMs > 0) {
+            nextFlush = environment.loop().schedule(waitMs, this::flush);
+        } else {
+            environment.loop().execute(this::flush);
+        }
+    }
+
+    /** With no parent it all goes, since the senders try again. */
+    private void flush() {
+        Upward gathered = new Upward(hops, List.copyOf(envelopes), List.copyOf(reports));
         envelopes.clear();
         reports.clear();
         hops = 0;
+        if (leads()) {
+            root.take(gathered.envelopes(), gathered.reports());
+        } else if (!parent.get().equals(messenger.address())) {
+            messenger.send(parent.get(), gathered);
+        }
+        if (!gathered.envelopes().isEmpty()) {
+            quietUntilMs = environment.clock().steadyMs() + roles.tickPeriodMs() / 2;
+        }
+    }
+
+    private boolean leads() {
+        return messenger.address().equals(root.leader());
     }
 }

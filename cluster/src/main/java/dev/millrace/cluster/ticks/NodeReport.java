@@ -16,6 +16,7 @@ import java.util.List;
  * @param admitted it has seen this start in the view
  * @param wallMs its clock, less the step that it does not yet believe
  * @param historySynced see {@link TickHistory#syncedThrough}
+ * @param timedProducers hashes of the ids of those that have lately sent it rows for a stream with a watermark
  */
 public record NodeReport(
         String address,
@@ -28,7 +29,11 @@ public record NodeReport(
         long historySynced,
         Service service,
         int cores,
+        int[] timedProducers,
         Health health) {
+
+    /** Stands for any number of producers that cannot be told apart. */
+    public static final int UNNAMED_PRODUCER = 0;
     /** Whether the node was started as a reserve, and if so whether it has the view. */
     public enum Service {
         REGULAR,
@@ -105,10 +110,10 @@ public record NodeReport(
      * What the leader needs to limit the input.
      *
      * @param heaviestProducerRate in rows of work a second
-     * @param stallMs how late its timers typically are
+     * @param slownessMs see {@link SlownessMeter}
      * @param overdueMs by partition, the longest that this node's replicas have lately been past an epoch's end
      */
-    public record Strain(long heaviestProducerRate, long stallMs, long[] overdueMs) {}
+    public record Strain(long heaviestProducerRate, long slownessMs, long[] overdueMs) {}
 
     /**
      * What one replica's windows cost.

@@ -16,8 +16,6 @@ final class ParentChoice {
     /** Longer than the leader takes to mark a dead node down, so that nobody goes back to one. */
     private static final long DETOUR_MS = 5000;
 
-    private static final int RELAYS_TRIED = 3;
-
     private final String self;
     private final List<String> seeds;
     private final Root root;
@@ -65,6 +63,15 @@ final class ParentChoice {
         candidatesVersion = -1;
     }
 
+    /** A former parent goes on pushing for a while. If it is first with a tick, its silence was no fault of its own. */
+    boolean onNewsFrom(String address) {
+        boolean isBack = detours > 0 && !candidates.isEmpty() && address.equals(candidates.get(0));
+        if (isBack) {
+            endDetour();
+        }
+        return isBack;
+    }
+
     void endDetour() {
         detours = 0;
         retryingNatural = false;
@@ -89,19 +96,9 @@ final class ParentChoice {
     private List<String> candidates(@Nullable String leader) {
         Set<String> ordered = new LinkedHashSet<>();
         Member member = view.member(self);
-        List<Member> relays = view.roles().relays();
-        if (member != null
-                && !relays.isEmpty()
-                && !view.voters().contains(self)
-                && !view.roles().isRelay(member)) {
-            for (int step = 0; step < RELAYS_TRIED; step++) {
-                Member relay = relays.get((member.id() + step) % relays.size());
-                if (relay.up()) {
-                    ordered.add(relay.address());
-                }
-            }
-        }
-        if (member == null && sponsor != null) {
+        if (member != null) {
+            view.roles().tree().relaysFor(member).forEach(relay -> ordered.add(relay.address()));
+        } else if (sponsor != null) {
             ordered.add(sponsor);
         }
         if (leader != null) {

@@ -4,7 +4,6 @@ import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.TreeMessages.FollowTicks;
-import dev.millrace.cluster.ticks.TreeMessages.Upward;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Roles;
@@ -13,12 +12,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Follows one parent at a time: sends it heartbeats that ask for ticks, and turns to another when it falls silent. */
 final class ParentLink {
-    /** Besides the gap between two pushes, a parent may be silent for this long. */
-    static final long GRACE_MS = 120;
+
+    /** So many may well have failed together. After them the leader is probably missing, and there is no hurry. */
+    private static final int PARENTS_TRIED_QUICKLY = 2;
 
     private static final int MOST_PATIENCE_DOUBLINGS = 3;
     private static final long STAY_EAGER_MS = 3000;
-    private static final long EAGER_CHECK_GAP_MS = 40;
+    private static final long LEAST_REWIND_GAP_MS = 40;
+
+    /** A check that is this late was held up here, and the ticks may be waiting right behind it. */
+    private static final long OWN_STALL_MS = 10;
 
     private final Environment environment;
     private final Messenger messenger;
@@ -41,6 +44,8 @@ final class ParentLink {
     private long heartbeatAtMs;
     private long rewoundAtMs;
     private long eagerUntilMs;
+    private long checkDueAtMs;
+    private long excusedUntilMs = Long.MIN_VALUE;
 
     ParentLink(
             Environment environment,
@@ -62,7 +67,8 @@ final class ParentLink {
 
     void start(TickLink.Reporter nodeReporter) {
         reporter = nodeReporter;
-        checkAgainAndAgain();
+        checkDueAtMs = nowMs();
+        check();
     }
 
     void stop() {
@@ -74,8 +80,8 @@ final class ParentLink {
         return address.equals(parent);
     }
 
-    void send(Upward message) {
-        messenger.send(parent, message);
+    String address() {
+        return parent;
     }
 
     void suggest(String firstParent) {
@@ -86,18 +92,26 @@ final class ParentLink {
         eagerUntilMs = nowMs() + STAY_EAGER_MS;
         if (!followingEagerly) {
             heartbeat(false);
+            checkLater();
         }
     }
 
     /** The parent has skipped ticks, and must go back for them. */
     void rewind() {
-        if (nowMs() - rewoundAtMs > EAGER_CHECK_GAP_MS) {
+        if (nowMs() - rewoundAtMs > LEAST_REWIND_GAP_MS) {
             heartbeat(true);
         }
     }
 
     void onServed() {
         servedAtMs = nowMs();
+    }
+
+    void onNews(String from) {
+        if (choice.onNewsFrom(from) || !Objects.equals(ticks.leader(), followedLeader)) {
+            onServed();
+            check();
+        }
     }
 
     void onProgress() {
@@ -112,11 +126,15 @@ final class ParentLink {
 
     void check() {
         long nowMs = nowMs();
-        long pushGapMs = view.roles().tickPeriodMs() + (followingEagerly ? 0 : 2 * Children.IDLE_PUSH_GAP_MS);
-        long patienceMs = (pushGapMs + GRACE_MS) << Math.min(silentParents, MOST_PATIENCE_DOUBLINGS);
-        boolean silent = nowMs - Math.max(servedAtMs, followedSinceMs) > patienceMs;
+        if (nowMs - checkDueAtMs > OWN_STALL_MS && excusedUntilMs < Math.max(servedAtMs, followedSinceMs)) {
+            excusedUntilMs = nowMs + OWN_STALL_MS;
+        }
+        boolean silent = nowMs >= silentAtMs();
         if (silent) {
             silentParents++;
+            if (!parent.equals(environment.address())) {
+                messenger.health().suspect(parent);
+            }
             choice.giveUpOnParent(servedAtMs > followedSinceMs);
         }
         String leader = ticks.leader();
@@ -130,13 +148,33 @@ final class ParentLink {
         } else if (nowMs >= heartbeatAtMs) {
             heartbeat(false);
         }
-        submissions.resend(rerouted);
+        if (rerouted) {
+            submissions.resendAll();
+        } else {
+            submissions.resendAfter(graceMs());
+        }
+        checkLater();
     }
 
-    private void checkAgainAndAgain() {
-        check();
-        long gapMs = followingEagerly ? EAGER_CHECK_GAP_MS : Children.IDLE_PUSH_GAP_MS;
-        nextCheck = environment.loop().schedule(gapMs, this::checkAgainAndAgain);
+    /** Besides the gap between two pushes, a parent may be silent for this long. */
+    long graceMs() {
+        return messenger.health().patienceMs() + 2 * view.roles().tickPeriodMs();
+    }
+
+    private long silentAtMs() {
+        long pushGapMs = Roles.IDLE_TICK_MS + (followingEagerly ? 0 : 2 * Children.IDLE_PUSH_GAP_MS);
+        int doublings = Math.min(Math.max(0, silentParents - PARENTS_TRIED_QUICKLY), MOST_PATIENCE_DOUBLINGS);
+        return Math.max(excusedUntilMs, Math.max(servedAtMs, followedSinceMs) + ((pushGapMs + graceMs()) << doublings));
+    }
+
+    private void checkLater() {
+        nextCheck.cancel();
+        if (reporter != null) {
+            long nowMs = nowMs();
+            long resendAtMs = submissions.isEmpty() ? Long.MAX_VALUE : nowMs + graceMs();
+            checkDueAtMs = Math.max(nowMs + 1, Math.min(resendAtMs, Math.min(heartbeatAtMs, silentAtMs())));
+            nextCheck = environment.loop().schedule(checkDueAtMs - nowMs, this::check);
+        }
     }
 
     private void heartbeat(boolean rewind) {
@@ -149,7 +187,7 @@ final class ParentLink {
             followedSinceMs = nowMs;
         }
         followingEagerly = eager;
-        heartbeatAtMs = nowMs + view.roles().reportPeriodMs() - EAGER_CHECK_GAP_MS;
+        heartbeatAtMs = nowMs + view.roles().reportPeriodMs();
         if (rewind) {
             rewoundAtMs = nowMs;
         }
@@ -163,7 +201,6 @@ final class ParentLink {
         Roles roles = view.roles();
         return self == null
                 || nowMs < eagerUntilMs
-                || roles.relays().isEmpty()
                 || roles.isOwner(self)
                 || roles.isRelay(self)
                 || view.voters().contains(self.address())

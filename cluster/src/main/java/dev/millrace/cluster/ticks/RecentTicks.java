@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
 /** The newest ticks, with their encoded form, which a relay passes on without encoding again. */
 final class RecentTicks {
     /** Enough to bridge the gap between two pushes to an idle child, however large the ticks are. */
-    private static final int ALWAYS_KEPT = 32;
+    private static final int ALWAYS_KEPT = 64;
 
-    private static final int NEVER_MORE_THAN = 2048;
+    private static final int NEVER_MORE_THAN = 4096;
 
     /** A decoded tick takes about this many times the room of its bytes. */
     private static final int DECODED_RATIO = 8;
@@ -25,7 +25,7 @@ final class RecentTicks {
      * Enough for the history and the audit. A decoded tick has several objects for each batch in the whole cluster, and
      * keeping them all makes every node's collections grow with the cluster.
      */
-    private static final int KEPT_DECODED = 128;
+    private static final long KEPT_DECODED_MS = 2500;
 
     private record Entry(@Nullable Tick tick, Bytes encoded) {}
 
@@ -33,6 +33,7 @@ final class RecentTicks {
     private final long budgetBytes;
     private long first = 1;
     private long next = 1;
+    private long firstDecoded = 1;
     private final MemoryAccount.Share.Holding held;
     private long bytes;
 
@@ -46,9 +47,10 @@ final class RecentTicks {
             bytes -= weightOf(ring[slot(first)].encoded());
             ring[slot(first++)] = null;
         }
-        if (has(next - KEPT_DECODED)) {
-            int aging = slot(next - KEPT_DECODED);
-            ring[aging] = new Entry(null, ring[aging].encoded());
+        for (firstDecoded = Math.max(firstDecoded, first);
+                firstDecoded < next && tick(firstDecoded).time() < tick.time() - KEPT_DECODED_MS;
+                firstDecoded++) {
+            ring[slot(firstDecoded)] = new Entry(null, ring[slot(firstDecoded)].encoded());
         }
         ring[slot(next++)] = new Entry(tick, encoded);
         bytes += weightOf(encoded);

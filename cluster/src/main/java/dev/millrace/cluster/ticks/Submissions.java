@@ -6,7 +6,6 @@ import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.Tick;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -15,14 +14,16 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's submissions that have no receipt yet. It sends each again until one comes or it is too late. */
 final class Submissions {
-    private static final long RESEND_AFTER_MS = 250;
-    private static final int RESENDS_BEFORE_GIVING_UP = 16;
+    private static final long LONGEST_RESEND_GAP_MS = 250;
     private static final int STATEMENTS_PER_EXTRA_MS = 20;
+
+    /** A long script is given time for about this many tries. */
+    private static final int TRIES = 16;
 
     private static final class Pending {
         final Submission submission;
         final Consumer<Outcome> then;
-        final long patienceMs;
+        final long extraMs;
         final long madeAtMs;
         long sentAtMs;
 
@@ -32,7 +33,7 @@ final class Submissions {
             int statements = submission instanceof Submission.Definitions many
                     ? many.statements().size()
                     : 0;
-            patienceMs = RESEND_AFTER_MS + statements / STATEMENTS_PER_EXTRA_MS;
+            extraMs = statements / STATEMENTS_PER_EXTRA_MS;
             madeAtMs = nowMs;
             sentAtMs = nowMs;
         }
@@ -67,7 +68,7 @@ final class Submissions {
         if (wereSent) {
             giveUp(entry -> true);
         } else {
-            resend(true);
+            resendAll();
         }
     }
 
@@ -82,21 +83,39 @@ final class Submissions {
         }
     }
 
-    /** Sends again those that have waited too long, or all of them if the way to the leader has changed. */
-    void resend(boolean all) {
+    /** Sends again those that have waited longer than this, and less often as they age. */
+    void resendAfter(long patienceMs) {
+        resend(entry -> clock.steadyMs() - entry.sentAtMs
+                >= entry.extraMs
+                        + Math.max(patienceMs, Math.min(entry.sentAtMs - entry.madeAtMs, LONGEST_RESEND_GAP_MS)));
+    }
+
+    /** For when the way to the leader has changed. */
+    void resendAll() {
+        resend(entry -> true);
+    }
+
+    boolean isEmpty() {
+        return pending.isEmpty();
+    }
+
+    private void resend(Predicate<Pending> isDue) {
+        if (pending.isEmpty()) {
+            return;
+        }
         long nowMs = clock.steadyMs();
-        giveUp(entry -> nowMs - entry.madeAtMs > RESENDS_BEFORE_GIVING_UP * entry.patienceMs);
+        giveUp(entry -> nowMs - entry.madeAtMs > Ticks.SUBMIT_WITHIN_MS + TRIES * entry.extraMs);
         if (incarnation == null) {
             return;
         }
         List<Envelope> due = new ArrayList<>();
-        for (Map.Entry<Long, Pending> numbered : pending.entrySet()) {
-            Pending entry = numbered.getValue();
-            if (all || nowMs - entry.sentAtMs >= entry.patienceMs) {
+        pending.forEach((number, entry) -> {
+            if (isDue.test(entry)) {
                 entry.sentAtMs = nowMs;
-                due.add(new Envelope(incarnation, numbered.getKey(), pending.firstKey(), entry.submission));
+                due.add(new Envelope(
+                        Objects.requireNonNull(incarnation), number, pending.firstKey(), entry.submission));
             }
-        }
+        });
         if (!due.isEmpty()) {
             sendUp.accept(due);
         }

@@ -10,6 +10,7 @@ import dev.millrace.cluster.ticks.TreeMessages.WholeView;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Outcome;
+import dev.millrace.cluster.view.Roles;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.records.ErrorCode;
@@ -54,8 +55,8 @@ public final class TickLink implements Ticks {
         submissions = new Submissions(environment.clock(), this::sendUp);
         ParentChoice choice = new ParentChoice(environment.address(), seeds, root, view, environment.clock());
         parent = new ParentLink(environment, messenger, this, choice, children, submissions);
-        forwarder = new Forwarder(environment.loop(), messenger, root, view.roles(), this::leader);
-        messenger.on(Upward.class, (from, message) -> forwarder.take(message));
+        forwarder = new Forwarder(environment, messenger, root, view.roles(), parent::address);
+        messenger.on(Upward.class, (from, message) -> passUp(message));
         messenger.on(FollowTicks.class, (from, follow) -> {
             if (!from.equals(environment.address())) {
                 children.onFollow(from, follow);
@@ -83,7 +84,14 @@ public final class TickLink implements Ticks {
 
     /** Sends another node's report on towards the leader. */
     public void passUp(NodeReport report) {
-        forwarder.take(new Upward(0, List.of(), List.of(report)));
+        passUp(new Upward(0, List.of(), List.of(report)));
+    }
+
+    /** A node that knows of no leader may be in no cluster yet, and must not bring strangers' requests into one. */
+    private void passUp(Upward message) {
+        if (leader() != null) {
+            forwarder.take(message);
+        }
     }
 
     /** For a node that is not following: the leader, and a node to get its first view from. */
@@ -143,6 +151,13 @@ public final class TickLink implements Ticks {
 
     /** Call it when Raft names another leader, so that submissions find their way at once. */
     public void check() {
+        if (environment.address().equals(root.leader())) {
+            children.adopt(view.roles().active().stream()
+                    .filter(member -> member.up() && view.roles().tree().parentOf(member) == null)
+                    .map(Member::address)
+                    .filter(address -> !address.equals(environment.address()))
+                    .toList());
+        }
         parent.check();
     }
 
@@ -170,18 +185,23 @@ public final class TickLink implements Ticks {
         if (known < 0) {
             if (parent.is(from)) {
                 parent.rewind();
+            } else if (from.equals(run.leader())) {
+                hintedLeader = from;
+                parent.onNews(from);
             }
         } else if (known < run.ticks().size()) {
             hintedLeader = run.leader();
             List<Bytes> news = run.ticks().subList((int) known, run.ticks().size());
             advance(news.stream().map(TICKS::decode).toList(), news);
+            parent.onNews(from);
         }
     }
 
     /** While it waited for the first, this node may have asked others too. To decode each would keep it behind. */
     private void onWholeView(String from, WholeView whole) {
         // A former parent may think this node far behind. To jump a tick for that would cost it its open partials.
-        boolean needless = !parent.is(from) && (nowMs() < nextWholeViewAtMs || silenceMs() <= ParentLink.GRACE_MS);
+        boolean needless = !parent.is(from)
+                && (nowMs() < nextWholeViewAtMs || silenceMs() <= Roles.IDLE_TICK_MS + parent.graceMs());
         if (whole.tickIndex() > view.tickIndex() && !needless) {
             replaceView(Codec.of(ClusterView.Snapshot.class).decode(whole.snapshot()));
             parent.onServed();
@@ -226,7 +246,7 @@ public final class TickLink implements Ticks {
     }
 
     private void sendUp(List<Envelope> envelopes) {
-        parent.send(new Upward(0, envelopes, List.of()));
+        forwarder.add(envelopes, List.of());
     }
 
     private long nowMs() {

@@ -19,6 +19,9 @@ public interface Ticks {
     /** A tick, a report or a reply that is overdue by this much counts as holding rows up. */
     long HELD_UP_MS = 500;
 
+    /** A submission that has had no receipt for this long has an unknown outcome. */
+    long SUBMIT_WITHIN_MS = 4_000;
+
     /** Always the same object. It is empty at first, and may be stale: see {@link #afterFreshTick}. */
     ClusterView view();
 

@@ -30,8 +30,8 @@ public sealed interface Change
                 Change.StreamDropped,
                 Change.TableChanged,
                 Change.RowsWritten,
-                Change.WarmingChanged,
-                Change.StragglersChanged,
+                Change.ReturningChanged,
+                Change.SlowChanged,
                 Change.RulesChanged,
                 Change.TimeBent,
                 Change.TimeUncounted,
@@ -40,7 +40,9 @@ public sealed interface Change
                 Change.QueryStopped,
                 Change.ShardSplit,
                 Change.ForkStaged,
-                Change.FloorRaised {
+                Change.FloorRaised,
+                Change.PaceChanged,
+                Change.AbsencesChanged {
     record StreamCreated(StreamInfo stream) implements Change {}
 
     record QueryCreated(QueryInfo query) implements Change {}
@@ -95,14 +97,14 @@ public sealed interface Change
     /** What one SQL statement writes to a table. It is no part of the view: every node's copy of the table takes it. */
     record RowsWritten(int tableId, Bytes rows, int[] kept) implements Change {}
 
-    /** The owners that are down, or have not long been back. They leave the first turn to other replicas. */
-    record WarmingChanged(List<Integer> memberIds) implements Change {}
+    /** The members that are degraded because they are down, or have not long been back. */
+    record ReturningChanged(List<Integer> memberIds) implements Change {}
 
     /** The tick with this time moved a watermark that follows the data. It comes before the tick's definitions. */
     record WatermarkMoved(int streamId, long time, long watermark) implements Change {}
 
-    /** The members that are short of CPU, and are to be spared what others could do. */
-    record StragglersChanged(List<Integer> memberIds) implements Change {}
+    /** The members that are degraded because their CPU, link or disk is slow. */
+    record SlowChanged(List<Integer> memberIds) implements Change {}
 
     /** Up to the tick with this time, the log is judged by the rules of release 0.1.0. In a new cluster that is the first tick. */
     record RulesChanged(long time) implements Change {}
@@ -143,4 +145,9 @@ public sealed interface Change
 
     /** The shard's replicas may save checkpoints through this time, and no later split of it is dated earlier. */
     record FloorRaised(ShardId shard, long time) implements Change {}
+
+    /** The period that batches and ticks share. */
+    record PaceChanged(long periodMs) implements Change {}
+
+    record AbsencesChanged(List<Absence> absences) implements Change {}
 }

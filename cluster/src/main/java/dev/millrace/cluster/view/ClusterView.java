@@ -23,6 +23,8 @@ public final class ClusterView {
     /** How many nodes hold each batch and each shard, where there are that many. */
     public static final int COPIES = 3;
 
+    private static final long FIRST_TICK_PERIOD_MS = 25;
+
     /** The whole view, for a node that cannot get there tick by tick. */
     public record Snapshot(long tickIndex, long time, long[] nextOffsets, List<Change> changes) {}
 
@@ -39,8 +41,10 @@ public final class ClusterView {
     private final Map<Integer, WatermarkTrail> trails = new TreeMap<>();
     private final Map<Integer, Spells> spells = new TreeMap<>();
     private List<String> voters = List.of();
-    private List<Integer> warming = List.of();
-    private List<Integer> stragglers = List.of();
+    private List<Integer> returning = List.of();
+    private List<Integer> slow = List.of();
+    private List<Absence> absences = List.of();
+    private long tickPeriodMs = FIRST_TICK_PERIOD_MS;
     private Change.Cut cut = new Change.Cut(0, 1);
     private boolean overloaded;
     private long producerLimit;
@@ -130,13 +134,41 @@ public final class ClusterView {
         return heavyLanes.get(lane);
     }
 
-    /** The ids of the members that are short of CPU, in rising order. */
-    public List<Integer> stragglers() {
-        return stragglers;
+    /** See {@link Change.ReturningChanged}. */
+    public List<Integer> returning() {
+        return returning;
+    }
+
+    /** See {@link Change.SlowChanged}. */
+    public List<Integer> slow() {
+        return slow;
+    }
+
+    /** The leader's verdict that others should do whatever they can in its place. */
+    public boolean isDegraded(Member member) {
+        return slow.contains(member.id()) || returning.contains(member.id());
+    }
+
+    public List<Absence> absences() {
+        return absences;
+    }
+
+    public @Nullable Absence absence(Member member) {
+        for (Absence absence : absences) {
+            if (absence.memberId() == member.id()) {
+                return absence;
+            }
+        }
+        return null;
+    }
+
+    /** See {@link Roles#tickPeriodMs}. */
+    public long tickPeriodMs() {
+        return tickPeriodMs;
     }
 
     public boolean isStraggler(Member member) {
-        return stragglers.contains(member.id());
+        return slow.contains(member.id());
     }
 
     public Roles roles() {
@@ -147,9 +179,8 @@ public final class ClusterView {
         return voters;
     }
 
-    /** See {@link Change.WarmingChanged}. */
     public List<Integer> warming() {
-        return warming;
+        return returning;
     }
 
     public Change.Cut cut() {
@@ -240,6 +271,10 @@ public final class ClusterView {
             overloaded = changed.overloaded();
         } else if (change instanceof Change.ProducerLimitChanged changed) {
             producerLimit = changed.rate();
+        } else if (change instanceof Change.PaceChanged changed) {
+            tickPeriodMs = changed.periodMs();
+        } else if (change instanceof Change.AbsencesChanged changed) {
+            absences = changed.absences();
         } else if (change instanceof Change.RulesChanged changed) {
             rulesChangedAt = changed.time();
         } else if (change instanceof Change.LossAccepted accepted) {
@@ -272,10 +307,10 @@ public final class ClusterView {
             if (staged.stage() == Fork.Stage.RETIRED) {
                 replicas.remove(staged.shard().partition());
             }
-        } else if (change instanceof Change.WarmingChanged changed) {
-            warming = changed.memberIds();
-        } else if (change instanceof Change.StragglersChanged changed) {
-            stragglers = changed.memberIds();
+        } else if (change instanceof Change.ReturningChanged changed) {
+            returning = changed.memberIds();
+        } else if (change instanceof Change.SlowChanged changed) {
+            slow = changed.memberIds();
         } else {
             voters = ((Change.VotersChanged) change).addresses();
         }
@@ -290,8 +325,10 @@ public final class ClusterView {
         changes.add(new Change.LossAccepted(lossAcceptedThrough));
         changes.add(new Change.RulesChanged(rulesChangedAt));
         changes.add(new Change.VotersChanged(voters));
-        changes.add(new Change.WarmingChanged(warming));
-        changes.add(new Change.StragglersChanged(stragglers));
+        changes.add(new Change.ReturningChanged(returning));
+        changes.add(new Change.SlowChanged(slow));
+        changes.add(new Change.AbsencesChanged(absences));
+        changes.add(new Change.PaceChanged(tickPeriodMs));
         tokens.all().forEach(token -> changes.add(new Change.TokenChanged(token)));
         members.forEach(member -> changes.add(new Change.MemberChanged(member)));
         changes.addAll(shardMap.toChanges());

@@ -42,8 +42,7 @@ public record Duties(List<String> fronts, List<Member> folders, int freeFolders)
             Optional<Member> front = replicas.stream()
                     .min(Comparator.comparing((Member member) -> !member.up())
                             .thenComparing(member -> replicas.indexOf(member) >= ClusterView.COPIES)
-                            .thenComparing(view::isStraggler)
-                            .thenComparing(member -> view.warming().contains(member.id()))
+                            .thenComparing(view::isDegraded)
                             .thenComparing(byWeight));
             front.ifPresent(member -> weights.merge(member.id(), FRONT_WEIGHT, Integer::sum));
             fronts.add(front.map(Member::address).orElse(""));

@@ -18,23 +18,25 @@ public final class Roles {
     /** How often a reserve reports. */
     public static final long CHECK_IN_PERIOD_MS = 1000;
 
-    /** Up to this many nodes, every node talks to the leader itself. */
-    private static final int FLAT_TREE_NODES = 16;
+    /** The longest gap between two ticks. It divides 200, so that the long panes close on a tick. */
+    public static final long IDLE_TICK_MS = 50;
+
+    /** The periods that the leader chooses from, the shortest first. Each divides the idle one. */
+    public static final List<Long> TICK_PERIODS_MS = List.of(5L, 10L, 25L, IDLE_TICK_MS);
+
+    private static final long SHORTEST_REPORT_PERIOD_MS = 250;
+    private static final long MOST_REPORTS_A_SECOND = 2000;
 
     /** Up to this many nodes, a partial has so few places to go that combining would not pay. */
     private static final int DIRECT_PARTIAL_NODES = 8;
 
     private static final int MOST_OWNERS_TAKING_TURNS = 12;
     private static final int LARGE_NODES = 64;
-    private static final long LARGE_PATIENCE_MS = 60;
-    private static final int QUICK_TICK_NODES = 5;
-
-    private static final long SHORTEST_TICK_MS = 20;
 
     private final ClusterView view;
+    private final Tree tree;
     private long version = -1;
     private List<Member> active = List.of();
-    private List<Member> relays = List.of();
     private List<Member> combiners = List.of();
     private Set<Integer> owners = Set.of();
     private final Set<Integer> forkOwners = new HashSet<>();
@@ -43,6 +45,7 @@ public final class Roles {
 
     Roles(ClusterView view) {
         this.view = view;
+        tree = new Tree(view);
     }
 
     /** In order of id. */
@@ -51,10 +54,13 @@ public final class Roles {
         return active;
     }
 
-    /** Those that pass ticks down and reports up. None in a small cluster. */
+    public Tree tree() {
+        return tree;
+    }
+
+    /** Those that pass ticks down and reports up. */
     public List<Member> relays() {
-        refresh();
-        return relays;
+        return tree.relays();
     }
 
     /** Those that merge partials on their way to the shards. None in a small cluster. */
@@ -109,32 +115,19 @@ public final class Roles {
         return Math.max(0, turns.get(shard.partition()).indexOf(address));
     }
 
-    /** Each divides 200, so that the long panes close on a tick. Large clusters trade delay for fewer messages. */
+    /** A submission waits for the next multiple of this. With none waiting, ticks are {@link #IDLE_TICK_MS} apart. */
     public long tickPeriodMs() {
-        int nodes = active().size();
-        return nodes <= FLAT_TREE_NODES ? SHORTEST_TICK_MS : nodes <= 400 ? 25 : 50;
+        return view.tickPeriodMs();
     }
 
-    /** While records keep coming. Each waits for a tick, and between a few nodes ticks cost little. */
-    public long busyTickPeriodMs() {
-        return active().size() <= QUICK_TICK_NODES ? tickPeriodMs() / 2 : tickPeriodMs();
-    }
-
-    /**
-     * How much longer than in a small cluster to wait before doing work again. Partials take more hops here, and when
-     * hundreds of nodes lose patience together, their repeats cost more than the wait.
-     */
+    /** How much longer than at the quickest pace to wait before doing work again. At a slow one, repeats cost more than the wait. */
     public long extraPatienceMs() {
-        return 4 * (tickPeriodMs() - SHORTEST_TICK_MS) + (isLarge() ? LARGE_PATIENCE_MS : 0);
-    }
-
-    /** How long a relay gathers submissions. It holds what the leader gets from all relays to about 4,000 messages a second. */
-    public long relayWaitMs() {
-        return Math.max(3, relays().size() / 4);
+        return 3 * (tickPeriodMs() - TICK_PERIODS_MS.get(0));
     }
 
     public long reportPeriodMs() {
-        return isLarge() ? 500 : 250;
+        long affordableMs = active().size() * 1000L / MOST_REPORTS_A_SECOND;
+        return Math.min(CHECK_IN_PERIOD_MS, Math.max(SHORTEST_REPORT_PERIOD_MS, affordableMs));
     }
 
     /** A reserve may be dozing. */
@@ -142,7 +135,7 @@ public final class Roles {
         return member.isReserve() ? CHECK_IN_PERIOD_MS : reportPeriodMs();
     }
 
-    /** First turns are shared out evenly. A replica that is down, warming up or added in another's place goes last. */
+    /** First turns are shared out evenly. A replica that is down, degraded or added in another's place goes last. */
     private List<List<String>> shareOutTurns() {
         List<List<String>> byPartition = new ArrayList<>();
         Map<Integer, Integer> firstTurns = new HashMap<>();
@@ -151,7 +144,7 @@ public final class Roles {
             List<Member> ordered = new ArrayList<>(replicas);
             ordered.sort(Comparator.comparing(
                             (Member member) -> !member.up() || replicas.indexOf(member) >= ClusterView.COPIES)
-                    .thenComparing(member -> view.warming().contains(member.id()))
+                    .thenComparing(view::isDegraded)
                     .thenComparing(member -> firstTurns.getOrDefault(member.id(), 0)));
             ordered.stream().limit(1).forEach(first -> firstTurns.merge(first.id(), 1, Integer::sum));
             byPartition.add(ordered.stream().map(Member::address).toList());
@@ -179,14 +172,13 @@ public final class Roles {
         boolean roomy = active.size() > ClusterView.PARTITIONS * ClusterView.COPIES;
         List<Member> leastBusyFirst = active.stream()
                 .filter(member -> !view.voters().contains(member.address()))
-                .sorted(Comparator.comparing(view::isStraggler)
+                .sorted(Comparator.comparing(view::isDegraded)
                         .thenComparing(member -> roomy && owners.contains(member.id())))
                 .toList();
         int width = (int) Math.min(Math.sqrt(active.size()), leastBusyFirst.size() / 2.0);
-        relays = active.size() > FLAT_TREE_NODES ? leastBusyFirst.subList(0, width) : List.of();
-        combiners = active.size() > DIRECT_PARTIAL_NODES ? leastBusyFirst.subList(width, 2 * width) : List.of();
+        combiners = active.size() > DIRECT_PARTIAL_NODES ? leastBusyFirst.subList(0, width) : List.of();
         List<Member> messengers =
-                Stream.concat(relays.stream(), combiners.stream().limit(1)).toList();
+                Stream.concat(relays().stream(), combiners.stream().limit(1)).toList();
         duties = hasFronts ? Duties.shareOut(view, active, messengers) : Duties.NONE;
     }
 }

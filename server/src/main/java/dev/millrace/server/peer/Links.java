@@ -11,9 +11,12 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -33,6 +36,7 @@ final class Links {
     private final Executor nameLookups;
     private final @Nullable Tls tls;
     private final Map<String, Link> byPeer = new HashMap<>();
+    private final Set<Address> refusing = new HashSet<>();
 
     Links(NettyLoop loop, Supplier<ByteBuf> greeting, SendBudget budget, Executor nameLookups, @Nullable Tls tls) {
         this.loop = loop;
@@ -52,6 +56,10 @@ final class Links {
         link.send(frame);
     }
 
+    boolean isRefusedBy(String peer) {
+        return refusing.contains(Address.parse(peer));
+    }
+
     void closeIdle() {
         byPeer.values().removeIf(Link::closeIfIdle);
     }
@@ -60,16 +68,22 @@ final class Links {
         Executor lookups = peer.isNumeric() ? loop : nameLookups;
         lookups.execute(() -> {
             InetSocketAddress socket = peer.peerSocket();
-            loop.execute(() -> connect(socket, tls == null ? handler : tls.dialling(peer, handler), then));
+            loop.execute(() -> connect(peer, socket, tls == null ? handler : tls.dialling(peer, handler), then));
         });
     }
 
-    private void connect(InetSocketAddress socket, ChannelHandler handler, Consumer<@Nullable Channel> then) {
+    private void connect(
+            Address peer, InetSocketAddress socket, ChannelHandler handler, Consumer<@Nullable Channel> then) {
         ChannelFuture attempt = Sockets.dialer(loop.thread(), PATIENCE_MS)
                 .option(ChannelOption.WRITE_BUFFER_WATER_MARK, SOCKET_FEED)
                 .handler(handler)
                 .connect(socket);
         attempt.addListener(done -> loop.execute(() -> {
+            if (isRefusal(attempt.cause())) {
+                refusing.add(peer);
+            } else {
+                refusing.remove(peer);
+            }
             if (attempt.isSuccess()) {
                 attempt.channel().write(greeting.get());
                 then.accept(attempt.channel());
@@ -77,5 +91,11 @@ final class Links {
                 then.accept(null);
             }
         }));
+    }
+
+    /** A timeout is a {@link ConnectException} too, and only its text tells them apart. In another language, none counts. */
+    private static boolean isRefusal(@Nullable Throwable failure) {
+        return failure instanceof ConnectException
+                && String.valueOf(failure.getMessage()).contains("refused");
     }
 }

@@ -71,6 +71,11 @@ public final class PeerNetwork implements Network {
         bulkLoop.execute(() -> bulk.send(to, frame));
     }
 
+    @Override
+    public boolean isRefusedBy(String peer) {
+        return urgent.isRefusedBy(peer);
+    }
+
     /** Closes connections that have fallen out of use. */
     void sweep() {
         urgent.closeIdle();

@@ -12,20 +12,24 @@ public record Shape(int nodes, int racks, int mostCpus, long memoryBytes, long s
     /** Far below a real heap, so that a small load fills the caches and queues. */
     private static final long LEAST_MEMORY_BYTES = 128 << 10;
 
-    /** Mostly small, since those runs are quick. Combiners appear from 9 nodes, and relays from 17. */
+    /** Mostly small, since those runs are quick. There is one relay from 18 nodes, and several at 40 and 70. */
     public static Shape draw(Dice dice) {
         int roll = dice.between(1, 100);
-        int nodes = roll <= 6
-                ? 1
-                : roll <= 46
-                        ? 3
-                        : roll <= 54 ? 4 : roll <= 80 ? 5 : roll <= 89 ? 7 : roll <= 95 ? 12 : dice.between(20, 24);
+        int nodes = sizeFor(roll, dice);
         int racks = dice.chance(0.3) ? dice.between(2, 4) : 0;
         // With a tiny budget, queries keep moving to the heavy lanes all through the faults.
         long shardBudget = dice.chance(0.5) ? dice.anyScale(1, 100) : NodeOptions.DEFAULT_SHARD_BUDGET;
         int reserves = nodes >= 3 && roll % 7 == 0 ? 1 + roll % 3 : 0;
         return new Shape(
                 nodes, racks, dice.between(1, 4), dice.anyScale(LEAST_MEMORY_BYTES, 256 << 20), shardBudget, reserves);
+    }
+
+    private static int sizeFor(int roll, Dice dice) {
+        if (roll <= 95) {
+            return roll <= 6 ? 1 : roll <= 46 ? 3 : roll <= 54 ? 4 : roll <= 80 ? 5 : roll <= 89 ? 7 : 12;
+        }
+        int nodes = dice.between(20, 24);
+        return roll <= 98 ? nodes : roll == 99 ? 40 : 70;
     }
 
     public Shape withShardBudget(long budget) {

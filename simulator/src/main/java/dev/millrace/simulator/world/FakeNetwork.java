@@ -112,6 +112,10 @@ public final class FakeNetwork {
                         .allMatch(from -> from.equals(address) || cutLinks.contains(new Link(from, address)));
     }
 
+    boolean connects(String one, String other) {
+        return !cutLinks.contains(new Link(one, other)) && !cutLinks.contains(new Link(other, one));
+    }
+
     public long framesSent() {
         return framesSent;
     }

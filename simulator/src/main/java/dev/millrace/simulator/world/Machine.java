@@ -23,6 +23,7 @@ public final class Machine {
     private long cpuTaskNanos = 20_000;
     private long backgroundWaitNanos;
     private long clockErrorMs;
+    private boolean powered = true;
 
     Machine(World world, String address, SplittableRandom random) {
         this.world = world;
@@ -51,6 +52,7 @@ public final class Machine {
     /** Begins a new process. If the disk may fail while the node is built, build it inside {@link #execute}. */
     public Environment start() {
         Invariants.check(process == null, address + " is down before it starts");
+        powered = true;
         process = new NodeProcess(world, this, random.split(), cpuCount, new MemoryAccount(plannedBytes, heapBytes));
         return process.environment();
     }
@@ -69,6 +71,7 @@ public final class Machine {
     /** Kills the node if it is up, and damages what the disk has not synced. */
     public void cutPower() {
         kill();
+        powered = false;
         disk.losePower();
     }
 
@@ -115,6 +118,11 @@ public final class Machine {
     /** Makes the wall clock jump to this far from the true time. */
     public void setClockErrorMs(long errorMs) {
         clockErrorMs = errorMs;
+    }
+
+    /** A machine with no power is merely silent. */
+    boolean refusesConnections() {
+        return powered && process == null;
     }
 
     long wallMs() {

@@ -152,6 +152,12 @@ final class NodeProcess implements Loop, Clock, Network {
     }
 
     @Override
+    public boolean isRefusedBy(String peer) {
+        return world.network().connects(machine.address(), peer)
+                && world.machine(peer).refusesConnections();
+    }
+
+    @Override
     public void listen(BiConsumer<String, Bytes> newReceiver) {
         receiver = newReceiver;
     }

@@ -358,7 +358,7 @@ class RaftConsensusTest {
     }
 
     private void begin(List<String> founders) {
-        group = new Group(1, founders, Tuning.PRODUCT);
+        group = new Group(1, founders, new Tuning(1_000, true));
         world = group.world;
     }
 

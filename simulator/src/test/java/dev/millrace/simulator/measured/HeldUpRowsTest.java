@@ -6,6 +6,8 @@ import dev.millrace.cluster.Node;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.status.Vitals;
+import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.Spells;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.text.RecordFormat;
@@ -23,6 +25,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A meter reads ten times a second, and sends each reading to one node until it is taken, whatever the cluster does. */
 final class HeldUpRowsTest {
@@ -38,6 +41,7 @@ final class HeldUpRowsTest {
         ALL_RESTARTED,
         ENTRY_PAUSED,
         ENTRY_RESTARTED,
+        ENTRY_KILLED,
         ENTRY_CUT_OFF,
         OTHERS_PAUSED,
         SLOW_DISKS,
@@ -141,6 +145,47 @@ final class HeldUpRowsTest {
         assertThat(desk.now() - progressIn(held)).isLessThan(3_000);
     }
 
+    /** Each of the three is tried, so one is the leader. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void aKilledNodeWhoseProducersKnowAnotherIsNotWaitedForLong(int killed) {
+        desk = new Desk(ReportedTimeFaultsTest.ON_CLOCK + RULES);
+        for (int host = 0; host < 3; host++) {
+            Bytes body = Bytes.of(("{\"ts\":" + desk.now() + ",\"kw\":1}").getBytes(StandardCharsets.UTF_8));
+            var unused = desk.fleet
+                    .hosts()
+                    .get(host)
+                    .node()
+                    .ingest("s", RecordFormat.NDJSON, body, new ProducerNumber("roamer", host));
+            desk.world.runFor(600);
+        }
+        stop(desk.fleet.hosts().subList(killed, killed + 1), Machine::kill);
+        desk.world.runFor(9_000);
+
+        Ticks ticks = ((Node) desk.fleet.hosts().get((killed + 1) % 3).node()).ticks();
+        Spells spells = ticks.view().spells(0);
+        assertThat(spells.holds().lastUntil()).isBetween(desk.now() - 3_000, desk.now() - 1_000);
+        assertThat(spells.markedBefore()).isLessThan(desk.now() - 9_000);
+    }
+
+    @Test
+    void aNewLeaderDoesNotWaitAgainForANodeThatTheLastOneGaveUpOn() {
+        desk = new Desk(ReportedTimeFaultsTest.ON_CLOCK + RULES);
+        desk.fleet.addHost();
+        Host dead = desk.fleet.addHost();
+        desk.world.runFor(5_000);
+        stop(List.of(dead), Machine::cutPower);
+        desk.world.runFor(25_000);
+        Ticks ticks = ((Node) desk.fleet.hosts().get(0).node()).ticks();
+        long heldUntil = ticks.view().spells(0).holds().lastUntil();
+
+        for (Host host : desk.fleet.hosts().subList(0, 4)) {
+            var unused = ((Node) host.node()).prepareToStop();
+            desk.world.runFor(1_500);
+        }
+        assertThat(ticks.view().spells(0).holds().lastUntil()).isEqualTo(heldUntil);
+    }
+
     @Test
     void aLateRowIsCountedOnceHoweverOftenItIsSent() {
         desk = new Desk(ReportedTimeFaultsTest.ON_CLOCK);
@@ -167,8 +212,9 @@ final class HeldUpRowsTest {
             case ALL_PAUSED -> each(all, Machine::pause, Machine::resume);
             case ENTRY_PAUSED -> each(entry, Machine::pause, Machine::resume);
             case OTHERS_PAUSED -> each(all.subList(1, 3), Machine::pause, Machine::resume);
-            case ALL_RESTARTED -> stop(all);
-            case ENTRY_RESTARTED -> stop(entry);
+            case ALL_RESTARTED -> stop(all, Machine::cutPower);
+            case ENTRY_RESTARTED -> stop(entry, Machine::cutPower);
+            case ENTRY_KILLED -> stop(entry, Machine::kill);
             case ENTRY_CUT_OFF ->
                 each(
                         entry,
@@ -192,9 +238,9 @@ final class HeldUpRowsTest {
                 machine -> machine.disk().setCapacityBytes(1L << 40));
     }
 
-    private static Runnable stop(List<Host> hosts) {
+    private static Runnable stop(List<Host> hosts, Consumer<Machine> how) {
         hosts.forEach(Host::hold);
-        hosts.forEach(host -> host.machine().cutPower());
+        hosts.forEach(host -> how.accept(host.machine()));
         return () -> hosts.forEach(Host::release);
     }
 

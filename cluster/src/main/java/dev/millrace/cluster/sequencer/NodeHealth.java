@@ -1,0 +1,194 @@
+package dev.millrace.cluster.sequencer;
+
+import dev.millrace.cluster.ticks.NodeReport;
+import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Member;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+
+/**
+ * The leader's one verdict on a node: it is <em>degraded</em> while it is down, is starting, or is much slower than
+ * most. Others then do whatever they can in its place. Nodes are compared with each other, so load alone degrades none.
+ */
+final class NodeHealth {
+    private static final long SLOWER_BY_MS = 20;
+
+    /** Healthy replicas do not all close a window at once, and so may be almost this far apart. */
+    private static final long TRAILING_BY_MS = 400;
+
+    private static final long DEGRADED_AFTER_MS = 800;
+    private static final long PROBATION_MS = 10_000;
+
+    /** A node is warm when it first says that it is ready, and has only its newest checkpoint to save. */
+    private static final long SETTLING_MS = 2000;
+
+    /** Moving shards costs far more than moving the other duties, so it waits until a node has been slow for this long. */
+    private static final long LASTING_MS = 4000;
+
+    /** With no shards a node cannot be seen to trail, so it is tried again: each time after twice as long. */
+    private static final long FIRST_REST_MS = 60_000;
+
+    private static final long LONGEST_REST_MS = 3_600_000;
+
+    /** The others must have room for what the slow ones leave. */
+    private static final int NODES_PER_SLOW_ONE = 3;
+
+    /** A longer gap between two reviews says nothing about the time in it. */
+    private static final long LONGEST_STEP_MS = 300;
+
+    private static final class Standing {
+        int incarnation;
+        boolean hasBeenReady;
+        long slowMs;
+        long slowUntil;
+        long returningUntil;
+        long restsUntil;
+        long nextRestMs = FIRST_REST_MS;
+    }
+
+    private final ClusterView view;
+    private final Reports reports;
+
+    /** Never iterated. */
+    private final Map<Integer, Standing> byMember = new HashMap<>();
+
+    private long reviewedAt;
+
+    NodeHealth(ClusterView view, Reports reports) {
+        this.view = view;
+        this.reports = reports;
+    }
+
+    /** Whether it is degraded, and has been slow for long enough that its shards should move. */
+    boolean isLastinglySlow(Member member) {
+        Standing standing = byMember.get(member.id());
+        return standing != null && view.time() < standing.restsUntil;
+    }
+
+    /** Whether every tick is being held up by this leader, while most voters would do better. */
+    boolean isLeaderSlow(String leader) {
+        Member self = view.member(leader);
+        return self != null
+                && view.slow().contains(self.id())
+                && 2
+                                * view.voters().stream()
+                                        .map(view::member)
+                                        .filter(voter -> voter != null && !view.isDegraded(voter))
+                                        .count()
+                        > view.voters().size();
+    }
+
+    /** A new leader has no suspicions, and starts the probation again for those that the last one named. */
+    void forget() {
+        byMember.clear();
+    }
+
+    /** Call a few times a second. */
+    void review(Consumer<Change> make) {
+        long stepMs = Math.min(LONGEST_STEP_MS, view.time() - reviewedAt);
+        reviewedAt = view.time();
+        List<Member> active = view.roles().active();
+        Set<Integer> slow = slowerThanMost();
+        for (int partition = 0; partition < ClusterView.PARTITIONS; partition++) {
+            addTrailingReplicas(partition, slow);
+        }
+        long room = active.size() / NODES_PER_SLOW_ONE
+                - active.stream()
+                        .filter(member -> isLastinglySlow(member) || (isHeldSlow(member) && slow.contains(member.id())))
+                        .count();
+        for (Member member : active) {
+            Standing standing = standingOf(member);
+            noteReturn(member, standing);
+            boolean isSlow = slow.contains(member.id());
+            standing.slowMs = Math.max(0, Math.min(LASTING_MS, standing.slowMs + (isSlow ? stepMs : -stepMs)));
+            if (isSlow && standing.slowMs >= DEGRADED_AFTER_MS && (isHeldSlow(member) || room-- > 0)) {
+                holdSlow(standing);
+            }
+        }
+        List<Integer> heldSlow = idsOf(this::isHeldSlow);
+        if (!heldSlow.equals(view.slow())) {
+            make.accept(new Change.SlowChanged(heldSlow));
+        }
+        List<Integer> returning = idsOf(member -> view.time() < standingOf(member).returningUntil);
+        if (!returning.equals(view.returning())) {
+            make.accept(new Change.ReturningChanged(returning));
+        }
+    }
+
+    private List<Integer> idsOf(Predicate<Member> chosen) {
+        return view.roles().active().stream().filter(chosen).map(Member::id).toList();
+    }
+
+    private Standing standingOf(Member member) {
+        return byMember.computeIfAbsent(member.id(), unused -> {
+            Standing standing = new Standing();
+            standing.incarnation = member.incarnation();
+            standing.returningUntil = view.returning().contains(member.id()) ? view.time() + SETTLING_MS : 0;
+            standing.slowUntil = view.slow().contains(member.id()) ? view.time() + PROBATION_MS : 0;
+            return standing;
+        });
+    }
+
+    private void noteReturn(Member member, Standing standing) {
+        boolean isBack = member.incarnation() != standing.incarnation;
+        standing.incarnation = member.incarnation();
+        standing.hasBeenReady = member.up() && !isBack && (standing.hasBeenReady || isReady(member));
+        if (!standing.hasBeenReady && (isBack || !member.up() || reports.of(member) != null)) {
+            standing.returningUntil = view.time() + SETTLING_MS;
+        }
+    }
+
+    private boolean isReady(Member member) {
+        NodeReport report = reports.of(member);
+        return report != null && report.health().ready();
+    }
+
+    private boolean isHeldSlow(Member member) {
+        return view.time() < standingOf(member).slowUntil;
+    }
+
+    private void holdSlow(Standing standing) {
+        if (standing.slowMs == LASTING_MS && view.time() >= standing.restsUntil) {
+            standing.restsUntil = view.time() + standing.nextRestMs;
+            standing.nextRestMs = Math.min(LONGEST_REST_MS, 2 * standing.nextRestMs);
+        }
+        standing.slowUntil = Math.max(standing.restsUntil, view.time() + PROBATION_MS);
+    }
+
+    private Set<Integer> slowerThanMost() {
+        ToLongFunction<NodeReport> slownessMs =
+                report -> report.health().strain().slownessMs();
+        long limitMs = 3 * reports.median(view, slownessMs) + SLOWER_BY_MS;
+        Set<Integer> slow = new HashSet<>();
+        for (Member member : view.roles().active()) {
+            NodeReport report = reports.of(member);
+            if (member.up() && report != null && slownessMs.applyAsLong(report) > limitMs) {
+                slow.add(member.id());
+            }
+        }
+        return slow;
+    }
+
+    /** Replicas of a shard do the same work, so one that trails the best is short of CPU, whatever the load is. */
+    private void addTrailingReplicas(int partition, Set<Integer> slow) {
+        // One that is being added, and so is last, or is still starting, is behind through no fault of its own.
+        List<Member> replicas = view.replicaMembers(partition).stream()
+                .limit(ClusterView.COPIES)
+                .filter(member -> member.up() && reports.of(member) != null && standingOf(member).hasBeenReady)
+                .toList();
+        ToLongFunction<Member> overdueMs = member ->
+                Objects.requireNonNull(reports.of(member)).health().strain().overdueMs()[partition];
+        long bestMs = replicas.stream().mapToLong(overdueMs).min().orElse(0);
+        replicas.stream()
+                .filter(member -> overdueMs.applyAsLong(member) > 2 * bestMs + TRAILING_BY_MS)
+                .forEach(member -> slow.add(member.id()));
+    }
+}

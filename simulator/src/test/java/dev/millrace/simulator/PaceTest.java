@@ -1,0 +1,214 @@
+package dev.millrace.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.cluster.Node;
+import dev.millrace.cluster.NodeOptions;
+import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Outcome;
+import dev.millrace.cluster.view.Submission;
+import dev.millrace.simulator.fleet.Fleet;
+import dev.millrace.simulator.fleet.Host;
+import dev.millrace.simulator.fleet.Operator;
+import dev.millrace.simulator.fleet.Shape;
+import dev.millrace.simulator.world.World;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** How long a submission waits for its tick, on machines of four cores that are 2 ms apart. All times are simulated. */
+final class PaceTest {
+    private static final int RACKS = 5;
+    private static final int RELAY = 16;
+
+    enum Trouble {
+        KILLED,
+        PAUSED,
+        SLOW_LINK,
+        SLOW_DISK
+    }
+
+    private final World world = new World(Long.getLong("seed", 1));
+    private final Set<Host> troubled = new HashSet<>();
+    private List<Host> hosts = List.of();
+    private long longestWaitMs;
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 24})
+    void aHealthyClusterAnswersWithinAPeriodAndAFewHops(int nodes) {
+        begin(nodes);
+        assertThat(view().roles().tickPeriodMs()).isEqualTo(5);
+        assertThat(longestWaitIn(1000)).isLessThan(20);
+    }
+
+    @Test
+    void anIdleClusterTicksAboutTwentyTimesASecond() {
+        start(3);
+        long before = view().tickIndex();
+        world.runFor(5000);
+        assertThat(view().tickIndex() - before).isBetween(99L, 120L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, KILLED", "3, PAUSED", "3, SLOW_DISK", "24, KILLED", "24, PAUSED"})
+    void theLeaderIsSoonReplaced(int nodes, Trouble trouble) {
+        begin(nodes);
+        suffer(leader(), trouble);
+        assertThat(longestWaitIn(2000)).isLessThan(250);
+    }
+
+    @Test
+    void aLeaderThatGrowsSlowByDegreesHandsOver() {
+        begin(5);
+        Host leader = leader();
+        troubled.add(leader);
+        for (int delayMs = 10; delayMs <= 60; delayMs += 10) {
+            world.network().setSlowLinks((from, to) -> from.equals(leader.address()), delayMs);
+            world.runFor(200);
+        }
+        world.runFor(2500);
+        assertThat(view().isDegraded(Objects.requireNonNull(view().member(leader.address()))))
+                .isTrue();
+        assertThat(longestWaitIn(1000)).isLessThan(20);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"KILLED", "PAUSED", "SLOW_LINK"})
+    void aRelaysChildrenGoRoundIt(Trouble trouble) {
+        begin(24);
+        suffer(hostAt(view().roles().relays().get(0).address()), trouble);
+        assertThat(longestWaitIn(7000)).isLessThan(130);
+    }
+
+    @Test
+    void theLeadersRackIsLostWithARelay() {
+        begin(24);
+        int rack = hosts.indexOf(leader()) % RACKS;
+        suffer(hostAt(view().member(RELAY).address()), Trouble.KILLED);
+        for (int index = rack; index < hosts.size(); index += RACKS) {
+            suffer(hosts.get(index), Trouble.KILLED);
+        }
+        assertThat(longestWaitIn(2000)).isLessThan(350);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SLOW_LINK", "SLOW_DISK"})
+    void aSlowNodeIsDegradedAloneAndLaterForgiven(Trouble trouble) {
+        begin(5);
+        Host slow = hosts.get((hosts.indexOf(leader()) + 1) % hosts.size());
+        suffer(slow, trouble);
+        world.runFor(7000);
+        assertThat(view().slow())
+                .containsExactly(
+                        Objects.requireNonNull(view().member(slow.address())).id());
+
+        world.network().setSlowLinks((from, to) -> false, 0);
+        slow.machine().disk().setLatencyMicros(500, 100);
+        assertThat(world.runUntil(() -> view().slow().isEmpty(), 70_000)).isTrue();
+    }
+
+    /** The first long stall may cost an election. After it the voters know to wait longer. */
+    @Test
+    void aHostThatStealsTimeDoesNotKeepChangingLeaders() {
+        begin(3);
+        int changes = 0;
+        for (int round = 0; round < 60; round++) {
+            Host leader = leader();
+            Host stalled = hosts.get(world.random().nextInt(hosts.size()));
+            stalled.machine().pause();
+            world.runFor(world.random().nextLong(20, 150));
+            stalled.machine().resume();
+            world.runFor(300);
+            changes += leader().equals(leader) ? 0 : 1;
+        }
+        assertThat(changes).isLessThanOrEqualTo(2);
+    }
+
+    private void start(int nodes) {
+        world.network().setDelayMicros(900, 1100);
+        Fleet fleet = new Fleet(
+                world, new Shape(nodes, RACKS, 4, 256 << 20, NodeOptions.DEFAULT_SHARD_BUDGET, 0), line -> {});
+        hosts = fleet.hosts();
+        hosts.forEach(host -> host.machine().setCpuCount(4));
+        CompletableFuture<Boolean> ready = new CompletableFuture<>();
+        new Operator(fleet).whenReady(() -> ready.complete(true));
+        assertThat(world.runUntil(ready::isDone, 60_000)).isTrue();
+        world.runFor(4000);
+    }
+
+    private void begin(int nodes) {
+        start(nodes);
+        hosts.forEach(host -> world.every(7, () -> host.machine().execute(() -> submitAt(host))));
+        world.runFor(500);
+    }
+
+    private void submitAt(Host host) {
+        long sentAtMs = world.nowMs();
+        ticksOf(host).submit(new Submission.Barrier(), outcome -> {
+            if (!troubled.contains(host)) {
+                assertThat(outcome).isInstanceOf(Outcome.Done.class);
+                longestWaitMs = Math.max(longestWaitMs, world.nowMs() - sentAtMs);
+            }
+        });
+    }
+
+    private long longestWaitIn(long spanMs) {
+        longestWaitMs = 0;
+        world.runFor(spanMs);
+        hosts.stream()
+                .filter(host -> !troubled.contains(host))
+                .forEach(host -> assertThat(ticksOf(host).silenceMs()).isLessThan(20));
+        return longestWaitMs;
+    }
+
+    private void suffer(Host host, Trouble trouble) {
+        troubled.add(host);
+        host.hold();
+        switch (trouble) {
+            case KILLED -> host.machine().cutPower();
+            case PAUSED -> host.machine().pause();
+            case SLOW_LINK -> world.network().setSlowLinks((from, to) -> from.equals(host.address()), 150);
+            case SLOW_DISK -> host.machine().disk().setLatencyMicros(400_000, 100);
+        }
+    }
+
+    private Host leader() {
+        CompletableFuture<ClusterStatus> status = nodeOf(healthy()).status();
+        assertThat(world.runUntil(status::isDone, 5000)).isTrue();
+        return hostAt(status.join().leader());
+    }
+
+    private Host hostAt(String address) {
+        return hosts.stream()
+                .filter(host -> host.address().equals(address))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private Host healthy() {
+        return hosts.stream()
+                .filter(host -> !troubled.contains(host))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private ClusterView view() {
+        return ticksOf(healthy()).view();
+    }
+
+    private static Ticks ticksOf(Host host) {
+        return nodeOf(host).ticks();
+    }
+
+    private static Node nodeOf(Host host) {
+        return (Node) Objects.requireNonNull(host.node());
+    }
+}
