@@ -175,13 +175,16 @@ final class Budget {
                 loads.stream().mapToLong(Overflow.Load::amount).sum());
     }
 
-    /** If nothing comes of it, the epoch is tried with more room. */
+    /** If nothing comes of it, the epoch is tried with more room, and then with more patience. */
     private void submit(Submission.Outgrown request, FoldTask.Orders orders) {
         unanswered++;
         ticks.submit(request, outcome -> {
             unanswered--;
             if (map.changedAt() == orders.mapChangedAt()) {
                 roomyUntil = Math.max(roomyUntil, request.epochEnd());
+                if (orders.limits().bytes() >= mostBytes()) {
+                    patientUntil = Math.max(patientUntil, request.epochEnd());
+                }
             }
         });
     }

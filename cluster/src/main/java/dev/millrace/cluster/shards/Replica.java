@@ -1,8 +1,8 @@
 package dev.millrace.cluster.shards;
 
 import dev.millrace.cluster.coverage.LanePartial;
-import dev.millrace.cluster.coverage.RerunRequests;
 import dev.millrace.cluster.delivery.ShardResults;
+import dev.millrace.cluster.reruns.RerunRequests;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Transfers;
 import dev.millrace.cluster.ticks.NodeReport;

@@ -172,6 +172,7 @@ public final class Evaluator {
         int knownCount = left.mayHaveNulls ? Vectors.selectKnown(left, rows, count, passed, unknown) : count;
         if (call.operator() == Operator.LIKE) {
             effort.read(left, known, knownCount);
+            knownCount = effort.isSpent() ? 0 : knownCount;
         }
         if (Predicates.readsLiterals(call)) {
             return Predicates.selectByLiterals(call, left, known, knownCount, passed);

@@ -38,7 +38,10 @@ final class Texts {
         IntUnaryOperator mapping = codePoint -> mapped(nest, codePoint);
         for (int i = 0; i < count; i++) {
             String text = source.texts[rows[i]];
-            if (isAscii(text)) {
+            effort.makeText(text.length());
+            if (effort.isSpent()) {
+                result.setNull(rows[i]);
+            } else if (isAscii(text)) {
                 boolean lower = nest.operator() == Operator.LOWER;
                 result.texts[rows[i]] = lower ? text.toLowerCase(Locale.ROOT) : text.toUpperCase(Locale.ROOT);
             } else {
@@ -46,7 +49,6 @@ final class Texts {
                 text.codePoints().forEach(point -> changed.appendCodePoint(known.computeIfAbsent(point, mapping)));
                 result.texts[rows[i]] = changed.toString();
             }
-            effort.makeText(text.length());
         }
     }
 

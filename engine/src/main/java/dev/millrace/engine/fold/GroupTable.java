@@ -31,6 +31,9 @@ final class GroupTable extends FoldTable {
     private long longestText;
     private final int textColumns;
 
+    /** How many groups there were before any was copied down a ladder. */
+    private int groupsOfRows;
+
     GroupTable(Template template, KeyRange keys) {
         super(template, keys);
         shape = template.shape;
@@ -56,6 +59,7 @@ final class GroupTable extends FoldTable {
             noteText(column, rows, count);
         }
         grouping.assign(keyColumns, rows, entries, count, rowCells, work);
+        groupsOfRows = grouping.limit();
         if (!mayHold(heldBytes(), work)) {
             return;
         }
@@ -100,7 +104,7 @@ final class GroupTable extends FoldTable {
     long bytesOf(int entry, FoldWorkspace work) {
         work.groups.clear();
         grouping.list(entry, work.groups);
-        return work.groups.size() * (groupBytes + textBytes() / Math.max(1, grouping.limit()));
+        return work.groups.size() * (groupBytes + textBytes() / Math.max(1, groupsOfRows));
     }
 
     @Override

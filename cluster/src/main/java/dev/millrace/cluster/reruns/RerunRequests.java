@@ -1,5 +1,6 @@
-package dev.millrace.cluster.coverage;
+package dev.millrace.cluster.reruns;
 
+import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.log.BatchSource;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Messenger;
@@ -32,7 +33,7 @@ public final class RerunRequests {
     private static final int MOST_DOUBLINGS = 3;
 
     /** Forks are background work, so their deadlines and turns are longer. */
-    public static final int FORKS_SLOWER = 4;
+    static final int FORKS_SLOWER = 4;
 
     private static final long NOT_AWAITED = Long.MAX_VALUE;
 
@@ -63,7 +64,7 @@ public final class RerunRequests {
     }
 
     /** How long a healthy node may take over a partial, or over an answer. */
-    public long deadlineMs() {
+    long deadlineMs() {
         return messenger.health().patienceMs() + view.roles().tickPeriodMs();
     }
 
@@ -72,7 +73,7 @@ public final class RerunRequests {
      *
      * @return whether every copy of one of them seems to be gone
      */
-    public boolean want(ShardId shard, List<BatchRef> missing) {
+    boolean want(ShardId shard, List<BatchRef> missing) {
         boolean gone = false;
         for (List<BatchRef> group : groups(missing)) {
             Chase chase = chases.computeIfAbsent(

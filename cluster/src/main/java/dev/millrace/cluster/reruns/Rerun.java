@@ -1,5 +1,6 @@
-package dev.millrace.cluster.coverage;
+package dev.millrace.cluster.reruns;
 
+import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.runtime.Timed;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.Lane;

@@ -1,15 +1,16 @@
-package dev.millrace.cluster.shards;
+package dev.millrace.cluster.reruns;
 
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.coverage.Epoch;
-import dev.millrace.cluster.coverage.RerunRequests;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ShardId;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.function.LongPredicate;
 
 /** Asks for reruns of the batches that a shard's ended epochs still lack. */
-final class Chaser {
+public final class Chaser {
     private static final int MOST_EPOCHS_CHASED = 64;
 
     /** An epoch of a large cluster has hundreds, and all that are chased are gone through on every tick. */
@@ -19,26 +20,28 @@ final class Chaser {
 
     private final ShardId shard;
     private final Ticks ticks;
-    private final Inbox inbox;
+    private final NavigableMap<Long, Epoch> epochs;
+    private final LongPredicate hasRoomFor;
 
-    Chaser(ShardId shard, Ticks ticks, Inbox inbox) {
+    /** The epochs are by end, and {@code hasRoomFor} is asked about one only if it lacks something. */
+    public Chaser(ShardId shard, Ticks ticks, NavigableMap<Long, Epoch> epochs, LongPredicate hasRoomFor) {
         this.shard = shard;
         this.ticks = ticks;
-        this.inbox = inbox;
+        this.epochs = epochs;
+        this.hasRoomFor = hasRoomFor;
     }
 
     /** Asks for the batches that are overdue, oldest first. Returns whether one of them seems lost for good. */
-    boolean chase(long sealedThrough, RerunRequests reruns) {
+    public boolean chase(long sealedThrough, RerunRequests reruns) {
         int slower = shard.isForked() ? RerunRequests.FORKS_SLOWER : 1;
         long overdueThrough = Math.min(sealedThrough, ticks.view().time() - slower * reruns.deadlineMs());
         boolean lost = false;
         long rows = 0;
         int count = 0;
         int batches = 0;
-        for (Map.Entry<Long, Epoch> epoch :
-                inbox.epochs().headMap(overdueThrough, true).entrySet()) {
+        for (Map.Entry<Long, Epoch> epoch : epochs.headMap(overdueThrough, true).entrySet()) {
             List<BatchRef> missing = epoch.getValue().settle();
-            if (!missing.isEmpty() && !inbox.takes(epoch.getKey())) {
+            if (!missing.isEmpty() && !hasRoomFor.test(epoch.getKey())) {
                 break;
             }
             lost |= reruns.want(shard, missing);

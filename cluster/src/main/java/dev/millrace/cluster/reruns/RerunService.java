@@ -1,9 +1,10 @@
-package dev.millrace.cluster.fold;
+package dev.millrace.cluster.reruns;
 
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.coverage.LanePartial;
-import dev.millrace.cluster.coverage.Rerun;
-import dev.millrace.cluster.coverage.RerunRequests;
+import dev.millrace.cluster.fold.FoldStage;
+import dev.millrace.cluster.fold.LoadedBatch;
+import dev.millrace.cluster.fold.ShardMail;
 import dev.millrace.cluster.log.BatchSource;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.MemoryAccount;
