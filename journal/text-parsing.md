@@ -1,4 +1,4 @@
-# Text is parsed by libraries, straight into columns, and never guessed at
+# Text is parsed straight into columns, and never guessed at
 
 **Problem.** 3M NDJSON or 5M CSV records a second on 8 shared cores leaves about 500 and 250 ns a record for parsing.
 
@@ -15,7 +15,7 @@ loop, on a machine with other load. The same code differed by up to 30% between 
 | 20 | 280 | 149 |
 | 1 | 616 | 712 |
 
-Both are at about half their budgets, so no parser was written by hand.
+Both are at about half their budgets, so at first no parser was written by hand.
 
 **A wrong guess.** The first NDJSON parser remembered which field came at each place, and had Jackson match that name in place.
 Run side by side, it took 273 ns a record with that on and 217 ns with it off (1,000 rows). It was removed.
@@ -28,3 +28,36 @@ is never a title.
 
 **Two rulings that could have gone the other way.** A time with no offset is UTC, since refusing it would refuse most exported
 files. A row of bare separators is blank, as spreadsheets save it, and not a record of NULLs.
+
+## Scanners in front of the libraries
+
+**Problem.** The targets rose to 10M CSV and 6M NDJSON records a second on the same 8 cores. At the costs below, parsing alone would take
+1.6 and 2 cores, and far more for rows with text.
+
+| Option | Why not, or why |
+|---|---|
+| Tune the calls to the libraries | Not tried again. They decode to `char`s and hand over a field at a time, and the wrong guess above had gained nothing |
+| A SIMD library | Those for Java need the incubating Vector API and a JDK newer than 17. Not measured |
+| Replace the libraries | Every message, and all the leniency for spreadsheets, would have to be written again |
+| **Scan regular bodies, and give up on the rest** | Chosen. A scanner has no errors of its own, so its whole contract is to agree with the full parser, which a test checks byte for byte on 120,000 seeded bodies |
+
+Numbers are read eight digits at a step. In NDJSON the bytes between two values are compared with those that came there in the last record,
+so any field order costs the same. Texts go from the body into the chunk's dictionary with no `String` between.
+
+`ParsingBenchmark`, ns a record and bytes allocated, before and after. Single runs side by side, on a machine with other load.
+
+| Records | Rows in a body | NDJSON | CSV | Bytes, CSV |
+|---|---|---|---|---|
+| storm | 20,000 | 336, 125 | 156, 90 | 27, 25 |
+| storm | 100 | 347, 144 | 241, 117 | 272, 147 |
+| `topics` | 4,000 | 314, 207 | 233, 129 | 493, 204 |
+| `web` | 4,000 | 533, 262 | 394, 227 | 627, 296 |
+| `payments` | 4,000 | 1,706, 860 | 910, 688 | 646, 312 |
+
+Checking a binary body took 0.3 to 16 ns before, and 0.3 to 15 after.
+
+**A wrong guess.** The estimate was 30 to 40 ns for the storm's CSV. What is left has no peak in a profile. The largest items are growing the
+column and output buffers (about a sixth), so sizing those from the body's length is the next thing to try.
+
+**Still slow.** Files with a stated dialect, padded CSV, decimal commas and nested JSON in ignored fields go to the full parser, after a
+scan that may have reached the body's end.

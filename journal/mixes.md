@@ -1,0 +1,34 @@
+# Mixes are data, and the reference knows where each query can match
+
+**Problem.** The storm's filters are nearly all `column = constant`. Other realistic workloads held as little as 0.3% of their rates, and the
+project's own field workloads had missed that, being small and run on the engine alone. A full-size mix must still have every answer
+checked, and 40,000 queries on 84M records is 3 × 10^12 tests.
+
+| Option for the check | Why not, or why |
+|---|---|
+| A reference written for each mix, as the storm has | Fast, but ten of them, and none possible for a drawn mix |
+| A general index in the reference | A second engine, open to the same mistakes as the first |
+| Check a sample of queries | A bound that is off by one rounding spoils few windows |
+| **The generator says which sites a query can match** | Chosen. A record is tried on about a dozen queries, by plain closures that were built beside the SQL |
+
+Wrong knowledge would make the reference miss rows that the engine has, which fails the run. It could hide a fault only if the engine missed
+the same rows, so a naive pass tries up to 10^8 pairs of a query and a record, and fails the run on a match outside the named sites.
+`usage`, the largest in state, took 7 s to check for 11M records and a million windows on 8 cores.
+
+**Sites have the even slots.** Every kind of key, whether id, path, host, map square or set point, is a function of a slot. A near miss is then
+the same code given an odd slot, and lies between two real keys in whatever order an index uses. That alone would be too easy for a hash
+table, so half of those that have a threshold name a real site, and a level just past the highest.
+
+**A mix rides on the storm's readings.** It takes the meter and the random bits of each, so skew, shuffling, ramps, faults and shares needed
+no change. The price is that no query spans regions. The `whale`'s two do, and have a small reference of their own.
+
+**What the first runs found.** `process` had 4,876 wrong windows of 9,393. The new reference was suspected first, wrongly: release 0.1.0 gave
+the same, and counted 81% of all records for a query on three sites. In `a / b BETWEEN x AND y` the index took only the lower bound, because a
+division after the first condition may need a guard, and then both bounds were removed from what is retested. The reference did have one
+mistake: an alarm on a stream with a watermark is timed by it unless told otherwise.
+
+**The whale's baseline.** One run cannot have the hour-long window both full and absent, except in turn. So both queries stand from the start,
+and are dropped in mid-storm. A shorter warm-up shortens the slide and keeps the 60 panes.
+
+**The flood.** On four-core machines 24 queries can keep up. More with all rows would test the driver, which already reads 6M rows a second
+for them. The 96 added do the same work and give one row. That size is an estimate, and the run fails if the flood keeps up.
