@@ -21,6 +21,7 @@
     <module>sql</module>
     <module>engine</module>
     <module>cluster</module>
+    <module>rivals</module>
     <module>server</module>
     <module>client</module>
     <module>kafka</module>
@@ -81,6 +82,11 @@
       <dependency>
         <groupId>dev.millrace</groupId>
         <artifactId>millrace-cluster</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.millrace</groupId>
+        <artifactId>millrace-rivals</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

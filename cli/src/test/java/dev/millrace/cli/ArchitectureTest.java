@@ -22,8 +22,8 @@ class ArchitectureTest {
     private static final JavaClasses PRODUCT = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
             .importPackages("dev.millrace");
-    private static final List<String> LAYERS =
-            List.of("records", "sql", "engine", "cluster", "server", "client", "kafka", "bench", "cli", "simulator");
+    private static final List<String> LAYERS = List.of(
+            "records", "sql", "engine", "cluster", "rivals", "server", "client", "kafka", "bench", "cli", "simulator");
     private static final String[] CORE = packagesOf(List.of("engine", "cluster"));
 
     @Test

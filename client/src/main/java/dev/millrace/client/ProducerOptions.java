@@ -40,7 +40,7 @@ public final class ProducerOptions {
         return with(copy -> copy.entryNodes = List.copyOf(urls));
     }
 
-    /** Whether to move to nodes that report less backlog, as by default. A failed node is left either way. */
+    /** Whether to send straight to the node that the cluster names, as by default. A failed node is left either way. */
     public ProducerOptions withSpreading(boolean on) {
         return with(copy -> copy.spreads = on);
     }

@@ -181,31 +181,48 @@ class ProducerTest {
     }
 
     @Test
-    void producersLeaveANodeThatReportsABacklog() throws Exception {
-        try (FakeCluster cluster = new FakeCluster(2)) {
-            FakeNode busy = cluster.nodes.get(0);
-            List<Producer> producers = Stream.generate(() -> cluster.client.producer("s"))
-                    .limit(40)
-                    .toList();
-            Set<String> startedThere = new HashSet<>();
-            Set<String> moved = new HashSet<>();
-            for (int round = 0; round < 2000 && moved.size() < 3; round++) {
-                List<CompletableFuture<Ack>> acks =
-                        producers.stream().map(ProducerTest::send).toList();
-                for (int i = 0; i < acks.size(); i++) {
-                    Received request = cluster.next();
-                    String id = request.header("Producer-Id");
-                    if (request.node() == busy) {
-                        startedThere.add(id);
-                        request.exchange().getResponseHeaders().add("Backlog-Ms", "500");
-                    } else if (startedThere.contains(id)) {
-                        moved.add(id);
-                    }
-                    request.ack();
-                }
-                Thread.sleep(10);
+    void aProducerGoesToTheNodeThatAReplyNamesIfItWasGivenThatNode() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(3)) {
+            Producer producer = cluster.client.producer("s");
+            FakeNode named = cluster.nodes.get(2);
+
+            assertThat(sendAndName(cluster, producer, 0, named.url().getAuthority())
+                            .header("Follows-Next-Node"))
+                    .isEqualTo("true");
+            assertThat(sendAndName(cluster, producer, 1, "127.0.0.1:1").node()).isSameAs(named);
+            Received last = sendAndName(cluster, producer, 2, "127.0.0.1:1");
+
+            assertThat(last.node()).isSameAs(named);
+            assertThat(last.header("Follows-Next-Node")).isNull();
+        }
+    }
+
+    private static Received sendAndName(FakeCluster cluster, Producer producer, long sequence, String next)
+            throws Exception {
+        CompletableFuture<Ack> ack = send(producer);
+        Received request = cluster.next();
+        while (request.sequence() < sequence) {
+            request = cluster.next();
+        }
+        request.exchange().getResponseHeaders().add("Next-Node", next);
+        request.ack();
+        ack.get();
+        return request;
+    }
+
+    @Test
+    void aRequestGetsPastAWholeRackOfSilentNodes() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(5)) {
+            cluster.nodes.forEach(node -> node.answerProbes(false));
+            // It ends before any attempt would time out.
+            CompletableFuture<Ack> ack = send(cluster.client.producer("s", STICKY.withTimeout(Duration.ofSeconds(9))));
+            for (int silent = 0; silent < 4; silent++) {
+                cluster.next();
             }
-            assertThat(moved).hasSizeGreaterThanOrEqualTo(3);
+
+            cluster.ack(0);
+
+            assertThat(ack.get().accepted()).isOne();
         }
     }
 

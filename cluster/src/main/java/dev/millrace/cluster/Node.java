@@ -196,7 +196,12 @@ public final class Node implements Backend {
 
     @Override
     public long backlogMs() {
-        return parts.backlogMs();
+        return parts.local.lastDelayMs();
+    }
+
+    @Override
+    public @Nullable String nextNode(ProducerNumber number, boolean follows) {
+        return parts.entrance.nextNode(number, follows);
     }
 
     /** Use it on the loop. */

@@ -81,4 +81,12 @@ public interface NodeApi {
 
     /** How long new work would wait here. */
     long backlogMs();
+
+    /**
+     * The address of the node that this producer's next request should go to, or null if that is this one.
+     *
+     * @param follows whether it will go there. If not, this node passes its requests on
+     */
+    @Nullable
+    String nextNode(ProducerNumber number, boolean follows);
 }

@@ -2,6 +2,7 @@ package dev.millrace.cluster;
 
 import dev.millrace.cluster.access.Administration;
 import dev.millrace.cluster.admission.Admission;
+import dev.millrace.cluster.admission.RequestMemory;
 import dev.millrace.cluster.admission.StrainMeter;
 import dev.millrace.cluster.alarms.RaisedAlarms;
 import dev.millrace.cluster.consensus.Consensus;
@@ -16,14 +17,13 @@ import dev.millrace.cluster.log.Log;
 import dev.millrace.cluster.log.TimedProducers;
 import dev.millrace.cluster.overview.OverviewService;
 import dev.millrace.cluster.reruns.RerunService;
-import dev.millrace.cluster.routing.Crew;
-import dev.millrace.cluster.routing.Dispatcher;
 import dev.millrace.cluster.routing.Entrance;
-import dev.millrace.cluster.routing.OwnLoad;
+import dev.millrace.cluster.routing.LocalEntry;
+import dev.millrace.cluster.routing.OwnBatches;
 import dev.millrace.cluster.routing.PartialRouter;
-import dev.millrace.cluster.routing.Router;
 import dev.millrace.cluster.routing.Routers;
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.runtime.Transfers;
 import dev.millrace.cluster.sequencer.DefinitionTexts;
@@ -49,7 +49,8 @@ final class Parts {
     final Entrance entrance;
     final Admission admission;
     final Log log;
-    final Dispatcher dispatcher;
+    final LocalEntry local;
+    final OwnBatches ownBatches;
     final TableHost tables;
     final PartialRouter partials;
     final Combiner combiner;
@@ -72,9 +73,6 @@ final class Parts {
     final DelayMeter delays;
     final Chronicle chronicle;
 
-    /** Written on the loop, and read from any thread. */
-    private volatile long backlogMs;
-
     Parts(Environment environment, NodeOptions options) {
         long memory = environment.memory().plannedBytes();
         messenger = new Messenger(environment);
@@ -85,19 +83,18 @@ final class Parts {
         tables = new TableHost(environment, ticks, log, transfers);
 
         ShardMail mail = new ShardMail(messenger, ticks.view());
-        Crew crew = new Crew(environment.clock(), ticks.view());
-        partials = new PartialRouter(messenger, environment.clock(), ticks, mail, crew);
+
+        partials = new PartialRouter(messenger, environment.clock(), ticks, mail);
         FoldStage folds =
                 new FoldStage(environment, ticks, Remit.ordinary(environment, memory, tables), partials::send);
-        combiner = new Combiner(environment.loop(), messenger, ticks, folds, mail, crew::isFew);
-        OwnLoad load = new OwnLoad(environment.clock(), folds, crew, log::parseWaitMs);
-        Router.Context routing =
-                new Router.Context(environment, messenger, ticks, mail, tables, crew, load::soon, memory);
-        dispatcher =
-                new Dispatcher(routing, Routers.named(options.router()).apply(routing), log.batches(), folds, load);
-        admission = new Admission(environment.clock(), ticks.view(), this::measureWaitMs, folds::isFull);
-        entrance = new Entrance(routing, log, admission, dispatcher, load);
-        reruns = new RerunService(environment, messenger, ticks, log.batches(), folds, mail, dispatcher::isRouting);
+        combiner = new Combiner(environment.loop(), messenger, ticks, folds, mail, () -> true);
+        ownBatches = new OwnBatches(environment.clock(), ticks, log.batches(), folds);
+        RequestMemory requests = new RequestMemory(environment.memory().share(MemoryUse.INGEST));
+        admission = new Admission(environment.clock(), environment.loop(), ticks.view(), requests);
+        local = new LocalEntry(admission, tables, log, ownBatches);
+        entrance = new Entrance(
+                environment, messenger, ticks, log.holdUps(), local, requests, Routers.named(options.router()));
+        reruns = new RerunService(environment, messenger, ticks, log.batches(), folds, mail, (batch, lane) -> false);
 
         delivery = new Delivery(environment, messenger, ticks, memory / 4);
         shards = new ShardHost(environment, messenger, ticks, log, tables, transfers, delivery, options.shardBudget());
@@ -112,22 +109,11 @@ final class Parts {
         delays = new DelayMeter(environment.clock());
         chronicle = new Chronicle(ticks);
         // They hear each tick in this order.
-        Stream.of(tables, chronicle, admission, strain, crew, dispatcher, shards)
-                .forEach(ticks::addListener);
+        Stream.of(tables, chronicle, admission, strain, ownBatches, shards).forEach(ticks::addListener);
 
         consensus = sequencer.start(ticks, state -> new RaftConsensus(environment, messenger, options.join(), state));
         status = new StatusService(messenger, ticks, sequencer, consensus::problem);
         overview = new OverviewService(messenger, environment.clock(), ticks, sequencer, status, shards::takeTallies);
         standings = new StandingChanges(environment.loop(), messenger, ticks, consensus);
-    }
-
-    long backlogMs() {
-        return backlogMs;
-    }
-
-    private double measureWaitMs() {
-        double waitMs = dispatcher.entryWaitMs();
-        backlogMs = Math.round(waitMs);
-        return waitMs;
     }
 }

@@ -76,7 +76,7 @@ final class SelfReport {
     private NodeReport.Health measure(boolean ready) {
         List<ClusterStatus.StepCounts> steps = List.of(
                 parts.entrance.counts(),
-                parts.dispatcher.counts(),
+                parts.ownBatches.counts(),
                 new ClusterStatus.StepCounts("rerun", 0, 0, parts.reruns.rowsRun()),
                 parts.partials.counts(parts.combiner));
         return new NodeReport.Health(
@@ -84,13 +84,13 @@ final class SelfReport {
                 parts.log.auditedThrough(),
                 parts.tables.savedThrough(),
                 parts.log.copiesShort(),
-                Math.round(parts.dispatcher.waitMs()),
+                Math.round(parts.local.delayMs()),
                 parts.log.recordsEntered(),
                 parts.log.requestsRefused() + parts.admission.requestsRefused(),
                 parts.messenger.framesSent(),
                 environment.clock().cpuMs(),
                 parts.messenger.recentPeers(),
-                parts.strain.strain(parts.admission.heaviestProducerRate(), parts.slowness.measureMs()),
+                parts.strain.strain(parts.slowness.measureMs()),
                 steps,
                 parts.delays.reportedCounts(),
                 parts.shards.progress(),

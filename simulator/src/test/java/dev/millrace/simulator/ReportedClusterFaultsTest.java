@@ -35,24 +35,21 @@ class ReportedClusterFaultsTest {
         // The first node is slow so that it has to pass its work on.
         scene.machine(0).setCpuTaskMicros(SLOW_TASK_MICROS);
         scene.machine(4).setCpuTaskMicros(10 * SLOW_TASK_MICROS);
-        // In time the slowest node's shards move, some to the sender, whose own queue is then a reason to refuse.
-        long ownShards = shardsOn(scene, 0);
         List<CompletableFuture<Ack>> replies = new ArrayList<>();
-        while (replies.size() < 200 && shardsOn(scene, 0) <= ownShards) {
+        while (replies.size() < 200) {
             replies.add(scene.ingest(0, 1, 500));
             scene.world.runFor(50);
         }
         scene.world.runFor(2000);
 
         long sent = replies.size() * 500L;
-        assertThat(replies)
-                .hasSizeGreaterThan(80)
-                .allMatch(reply -> reply.isDone() && !reply.isCompletedExceptionally());
+        assertThat(replies).allMatch(reply -> reply.isDone() && !reply.isCompletedExceptionally());
+
         assertThat(scene.results().stream().mapToLong(Long::longValue).sum()).isEqualTo(sent);
         long byQuickNodes = IntStream.of(1, 2, 3)
-                .mapToLong(node -> foldedForOthers(scene, node))
+                .mapToLong(node -> takenForOthers(scene, node))
                 .sum();
-        assertThat(byQuickNodes).isGreaterThan(Math.max(sent / 2, 10 * foldedForOthers(scene, 4)));
+        assertThat(byQuickNodes).isGreaterThan(Math.max(sent / 2, 10 * takenForOthers(scene, 4)));
     }
 
     @Test
@@ -156,17 +153,11 @@ class ReportedClusterFaultsTest {
         return scene.await(reply.handle((opened, failure) -> ((MillraceException) failure).code()));
     }
 
-    private static long shardsOn(Scene scene, int node) {
-        return scene.await(scene.node(1).status()).shards().stream()
-                .filter(shard -> shard.replicas().contains(scene.machine(node).address()))
-                .count();
-    }
-
-    private static long foldedForOthers(Scene scene, int node) {
+    private static long takenForOthers(Scene scene, int node) {
         return scene.await(scene.node(1).status()).nodes().stream()
                 .filter(status -> status.address().equals(scene.machine(node).address()))
                 .flatMap(status -> status.steps().stream())
-                .filter(step -> step.step().equals("fold"))
+                .filter(step -> step.step().equals("ingest"))
                 .mapToLong(ClusterStatus.StepCounts::ranForOthers)
                 .sum();
     }

@@ -18,7 +18,7 @@ class ReroutingTest {
     private final List<CompletableFuture<Ack>> replies = new ArrayList<>();
 
     @Test
-    void foldWorkLeavesANodeWhileItIsSlow() {
+    void workLeavesANodeWhileItIsSlow() {
         scene.subscribe(1);
         ClusterStatus.StepCounts healthy = loadFirstNode();
         scene.machine(0).setCpuTaskMicros(60_000);
@@ -30,7 +30,7 @@ class ReroutingTest {
         assertThat(healthy.routedOn()).isZero();
         assertThat(slow.routedOn()).isGreaterThan(4 * (slow.ranHere() - healthy.ranHere()));
         assertThat(IntStream.range(1, 5)
-                        .mapToLong(node -> foldCounts(node).ranForOthers())
+                        .mapToLong(node -> ingestCounts(node).ranForOthers())
                         .sum())
                 .isGreaterThanOrEqualTo(slow.routedOn());
         assertThat(replies).allMatch(CompletableFuture::isDone);
@@ -46,14 +46,14 @@ class ReroutingTest {
             scene.world.runFor(20);
         }
         scene.world.runFor(1000);
-        return foldCounts(0);
+        return ingestCounts(0);
     }
 
-    private ClusterStatus.StepCounts foldCounts(int node) {
+    private ClusterStatus.StepCounts ingestCounts(int node) {
         return scene.await(scene.node(node).status()).nodes().stream()
                 .filter(status -> status.address().equals(scene.machine(node).address()))
                 .flatMap(status -> status.steps().stream())
-                .filter(counts -> counts.step().equals("fold"))
+                .filter(counts -> counts.step().equals("ingest"))
                 .findAny()
                 .orElseThrow();
     }

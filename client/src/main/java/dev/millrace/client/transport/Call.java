@@ -13,9 +13,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Pursues one request until some node answers it for good. Runs on its route's thread. */
 final class Call {
+    /** Not counting those at silent nodes, or a lost rack could hold all of them until they timed out. */
     private static final int MOST_AT_ONCE = 3;
+
     private static final long ATTEMPT_TIMEOUT_MS = 10_000;
-    private static final long LEAST_RECHECK_MS = 50;
+    private static final long LEAST_RECHECK_MS = 20;
 
     private final Route route;
     private final Dispatcher dispatcher;
@@ -41,9 +43,7 @@ final class Call {
     }
 
     void start() {
-        if (policy.spreads()) {
-            route.spreadByBacklog();
-        }
+
         onTimer();
     }
 
@@ -73,17 +73,18 @@ final class Call {
 
     /** A copy is free when it stands in for silent nodes, since it then adds nothing to the cluster's load. */
     private void considerHedge() {
-        boolean allSilent = true;
+        int atLiveNodes = 0;
         for (Attempt attempt : open) {
             if (attempt.node.silentForMs() > dispatcher.hedging().delayMs() / 2) {
                 attempt.node.onSilent();
                 dispatcher.probeIfDue(attempt.node);
             }
-            allSilent &= attempt.node.health() == Node.Health.SILENT;
+            atLiveNodes += attempt.node.health() == Node.Health.SILENT ? 0 : 1;
         }
+        boolean allSilent = atLiveNodes == 0;
         // A request that still waits for a connection is held up by this client, and a copy would only add to that.
         boolean mayHelp = allSilent || open.get(open.size() - 1).isSent();
-        Node other = mayHelp && open.size() < MOST_AT_ONCE ? route.best(this::isOpenAt) : null;
+        Node other = mayHelp && atLiveNodes < MOST_AT_ONCE ? route.best(this::isOpenAt) : null;
         if (other != null
                 && other.health() != Node.Health.SILENT
                 && (allSilent || dispatcher.hedging().trySpend())) {
@@ -155,7 +156,7 @@ final class Call {
         private final long sentAtMs = Dispatcher.nowMs();
 
         Attempt(Node node) {
-            super(node, request);
+            super(node, policy.spreads() && route.canFollow() ? request.following() : request);
         }
 
         @Override
@@ -179,6 +180,10 @@ final class Call {
                 return;
             }
             dispatcher.hedging().onReply(Math.max(0, Dispatcher.nowMs() - sentAtMs - allowanceMs));
+            String next = nextNode();
+            if (next != null && policy.spreads()) {
+                route.follow(next);
+            }
             for (Attempt overtaken : open) {
                 if (overtaken.sentAtMs < sentAtMs) {
                     overtaken.node.onFailedToServe();

@@ -19,6 +19,7 @@ abstract class Exchange implements ConnectionPool.Waiter, Connection.Receiver {
     private final Request request;
     private @Nullable Connection connection;
     private int status;
+    private @Nullable String nextNode;
     private @Nullable Future<?> timer;
     private boolean over;
 
@@ -51,6 +52,11 @@ abstract class Exchange implements ConnectionPool.Waiter, Connection.Receiver {
         });
     }
 
+    /** Where the reply says that the producer's next request should go. */
+    final @Nullable String nextNode() {
+        return nextNode;
+    }
+
     final boolean isSent() {
         return connection != null;
     }
@@ -69,10 +75,7 @@ abstract class Exchange implements ConnectionPool.Waiter, Connection.Receiver {
     @Override
     public final void onHead(HttpResponse head) {
         status = head.status().code();
-        Integer backlogMs = head.headers().getInt("Backlog-Ms");
-        if (backlogMs != null) {
-            node.onBacklog(backlogMs);
-        }
+        nextNode = head.headers().get("Next-Node");
     }
 
     @Override

@@ -2,14 +2,16 @@ package dev.millrace.client.transport;
 
 /** When an unanswered request is also sent to a second node. The budget keeps copies from deepening an overload. */
 final class Hedging {
-    private static final long LEAST_DELAY_MS = 150;
+    private static final long LEAST_DELAY_MS = 30;
     private static final long GREATEST_DELAY_MS = 2000;
     private static final double USUAL_REPLIES_TO_WAIT = 3;
     private static final double SMOOTHING = 0.01;
     private static final double COPIES_PER_REPLY = 0.05;
     private static final double MOST_SAVED_COPIES = 100;
 
-    private double usualReplyMs;
+    /** It starts high, since the first requests also wait for connections and cold code. */
+    private double usualReplyMs = 50;
+
     private double savedCopies = MOST_SAVED_COPIES;
 
     long delayMs() {

@@ -20,7 +20,6 @@ final class Node {
     private static final long PROBE_GAP_MS = 200;
     private static final long AILING_MS = 1000;
     private static final long LEAST_OUTAGE_MS = 2000;
-    private static final long BACKLOG_HALF_LIFE_MS = 2000;
 
     private final URI url;
     private final Security security;
@@ -31,8 +30,6 @@ final class Node {
     private volatile long nextProbeAtMs = Long.MIN_VALUE / 2;
     private volatile long unwellSinceMs;
     private volatile long returnedAtMs = Long.MIN_VALUE / 2;
-    private volatile long backlogMs;
-    private volatile long backlogAtMs = Dispatcher.nowMs();
 
     Node(URI url, Security security) {
         if (!("http".equals(url.getScheme()) || Security.isEncrypted(url)) || url.getHost() == null) {
@@ -45,6 +42,11 @@ final class Node {
 
     URI url() {
         return url;
+    }
+
+    /** As the cluster names it, if the URL uses the same host name. */
+    String address() {
+        return url.getRawAuthority();
     }
 
     Security security() {
@@ -102,16 +104,6 @@ final class Node {
         become(found);
         nextProbeAtMs = Dispatcher.nowMs() + PROBE_GAP_MS;
         probing.set(false);
-    }
-
-    void onBacklog(long reportedMs) {
-        backlogMs = reportedMs;
-        backlogAtMs = Dispatcher.nowMs();
-    }
-
-    /** An old report fades, or a node that everyone has left would never be tried again. */
-    long backlogMs() {
-        return backlogMs >> Math.min(Long.SIZE - 1, (Dispatcher.nowMs() - backlogAtMs) / BACKLOG_HALF_LIFE_MS);
     }
 
     private void become(Health next) {

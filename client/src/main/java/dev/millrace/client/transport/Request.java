@@ -13,18 +13,23 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
-/** An HTTP request. It is a GET if it has no content type. */
+/**
+ * An HTTP request. It is a GET if it has no content type.
+ *
+ * @param follows its sender will go to the node that the reply names
+ */
 public record Request(
         String path,
         @Nullable String contentType,
         Bytes body,
-        @Nullable ProducerNumber number) {
+        @Nullable ProducerNumber number,
+        boolean follows) {
     public static Request get(String path) {
-        return new Request(path, null, Bytes.EMPTY, null);
+        return new Request(path, null, Bytes.EMPTY, null, false);
     }
 
     public static Request post(String path, String contentType, Bytes body) {
-        return new Request(path, contentType, body, null);
+        return new Request(path, contentType, body, null, false);
     }
 
     public static String streamPath(String stream) {
@@ -45,7 +50,11 @@ public record Request(
     }
 
     Request numbered(ProducerNumber producerNumber) {
-        return new Request(path, contentType, body, producerNumber);
+        return new Request(path, contentType, body, producerNumber, follows);
+    }
+
+    Request following() {
+        return new Request(path, contentType, body, number, true);
     }
 
     FullHttpRequest toHttp(Node node) {
@@ -66,6 +75,9 @@ public record Request(
         }
         if (number != null) {
             headers.add("Producer-Id", number.producerId()).add("Producer-Seq", Long.toString(number.sequence()));
+        }
+        if (follows) {
+            headers.add("Follows-Next-Node", "true");
         }
         return http;
     }

@@ -9,12 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One producer's or subscription's choice of node: its home while that is well, and otherwise a steady stand-in. */
 public final class Route {
-    private static final long MOVE_GAP_MS = 250;
-    private static final long LEAST_GAIN_MS = 10;
-
-    /** Only this share of a busy node's producers leave at a time, so that they do not flood another together. */
-    private static final double MOVE_CHANCE = 0.125;
-
     /** Routes go back to a node over this time, few at first, so that its code is compiled before it has much to do. */
     private static final long RETURN_OVER_MS = 20_000;
 
@@ -23,7 +17,7 @@ public final class Route {
     private final int standIn;
     private final long returnDelayMs;
     private Node home;
-    private long nextMoveAtMs = Dispatcher.nowMs();
+    private boolean knowsNamedNodes = true;
 
     Route(Dispatcher dispatcher, List<Node> nodes, int turn, int standInTurn) {
         this.dispatcher = dispatcher;
@@ -75,19 +69,23 @@ public final class Route {
         return tried.size() == nodes.size() && nodes.stream().noneMatch(Node::everAnswered);
     }
 
-    /** Now and then compares the home with one other node, and moves if that has under half its backlog. */
-    void spreadByBacklog() {
-        long nowMs = Dispatcher.nowMs();
-        if (nowMs < nextMoveAtMs) {
+    /** False while the cluster names nodes that this route has no URL for. Its requests are then passed on for it. */
+    boolean canFollow() {
+        return knowsNamedNodes;
+    }
+
+    /** Makes the node that a reply named the home. Only a node that the user gave is ever sent anything. */
+    void follow(String address) {
+        if (address.equals(home.address())) {
             return;
         }
-        nextMoveAtMs = nowMs + MOVE_GAP_MS;
-        ThreadLocalRandom random = ThreadLocalRandom.current();
-        Node other = nodes.get(random.nextInt(nodes.size()));
-        if (healthOf(other) == Node.Health.WELL
-                && home.backlogMs() > 2 * other.backlogMs() + LEAST_GAIN_MS
-                && random.nextDouble() < MOVE_CHANCE) {
-            home = other;
+        Node named = nodes.stream()
+                .filter(node -> node.address().equals(address))
+                .findFirst()
+                .orElse(null);
+        knowsNamedNodes = named != null;
+        if (named != null && named.health() == Node.Health.WELL) {
+            home = named;
         }
     }
 

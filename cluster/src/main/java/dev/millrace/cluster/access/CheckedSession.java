@@ -25,6 +25,7 @@ import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -134,6 +135,11 @@ final class CheckedSession implements Session {
     @Override
     public long backlogMs() {
         return node.backlogMs();
+    }
+
+    @Override
+    public @Nullable String nextNode(ProducerNumber number, boolean follows) {
+        return node.nextNode(Objects.requireNonNull(own(number)), follows);
     }
 
     /** Declaring a node lost may be the only way to have a leader again. */

@@ -1,146 +1,285 @@
 package dev.millrace.cluster.admission;
 
 import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.runtime.FadingSum;
+import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
-import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Tick;
+import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Priority;
-import dev.millrace.records.ProducerNumber;
-import java.util.function.BooleanSupplier;
-import java.util.function.DoubleSupplier;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
-/** One node's decisions to take or refuse requests. A refusal says how long it will be until its cause has passed. */
+/** Lets a request start when there is credit for it, and refuses one that has waited too long. */
 public final class Admission implements Ticks.Listener {
-    /** Over this much excess wait, refusal spreads from the heaviest producer to the lightest. */
-    private static final double SPREAD_MS = 100;
+    /** Roughly what a request costs besides its body. */
+    public static final int REQUEST_OVERHEAD_BYTES = 512;
 
-    /** Refusing a producer far below this rate saves little, and its retries cost as much as its requests. */
-    private static final double HEAVY_RATE = 100_000;
+    /** How long a request may wait while others finish. A burst is better queued than refused. */
+    private static final long PATIENCE_MS = 100;
 
-    /** A producer of high priority that sends no more rows a second than this is refused only for want of memory. */
-    private static final double PROTECTED_RATE = 10_000;
+    /** In an overload, waiting would only add to the delay of the requests that do get in. */
+    private static final long OVERLOAD_PATIENCE_MS = 15;
 
-    /** Any other producer of high priority may wait this much longer than the rest. */
-    private static final double HIGH_LEEWAY_MS = 200;
+    private static final long OVERLOAD_LASTS_MS = 250;
 
-    /** After a refusal of higher priority, nothing of low priority is taken for this long. */
-    private static final long LOW_YIELDS_MS = 500;
+    /** A longer gap between finishes is a stall, such as a failover, and the rest of it does not try anyone's patience. */
+    private static final long USUAL_GAP_MS = 50;
 
-    private static final long LEAST_RETRY_MS = 10;
-    private static final long MOST_RETRY_MS = 2000;
+    private static final long LONGEST_WAIT_MS = 1000;
+    private static final long CHECK_GAP_MS = 50;
+
+    /** Small requests of high priority have this much credit even while the shards are far behind. */
+    private static final long PROTECTED_BYTES = 16 << 10;
 
     /** The leader's next word on the shards. */
-    private static final long OVERLOADED_RETRY_MS = 250;
+    private static final long BEHIND_RETRY_MS = 250;
+
+    private static final long MOST_RETRY_MS = 2000;
+
+    /** The rest of the requests' memory is for those that wait, and for parsing. */
+    private static final int CREDIT_SHARE = 4;
+
+    private static final double RATE_MEMORY_MS = 500;
+    private static final double PEAK_MEMORY_MS = 30_000;
 
     private final Clock clock;
+    private final Loop loop;
     private final ClusterView view;
-    private final DoubleSupplier waitMs;
-    private final BooleanSupplier isFull;
-    private final WaitLimit limit;
-    private final WaitLimit lowLimit;
-    private final WeightedRates rates = new WeightedRates();
-    private long lowYieldsUntilMs = Long.MIN_VALUE;
+    private final RequestMemory memory;
+    private final Credit credit;
+    private final FadingSum clusterRows = new FadingSum(RATE_MEMORY_MS);
+    private final FadingSum peakClusterRows = new FadingSum(PEAK_MEMORY_MS);
+
+    /** The highest priority first. */
+    private final List<Rank> ranks = Stream.of(Priority.HIGH, Priority.NORMAL, Priority.LOW)
+            .map(Rank::new)
+            .toList();
+
+    /** A clock that runs only while requests are finishing. */
+    private long progressMs;
+
+    private long finishedAtMs;
+    private boolean serving;
+    private boolean checking;
     private long requestsRefused;
 
-    /** {@code waitMs} is how long new work would wait on this node, and {@code isFull} whether it has used its memory. */
-    public Admission(Clock clock, ClusterView view, DoubleSupplier waitMs, BooleanSupplier isFull) {
-        this.isFull = isFull;
+    public Admission(Clock clock, Loop loop, ClusterView view, RequestMemory memory) {
         this.clock = clock;
+        this.loop = loop;
         this.view = view;
-        this.waitMs = waitMs;
-        limit = new WaitLimit(WaitLimit.Terms.USUAL, clock.steadyMs());
-        lowLimit = new WaitLimit(WaitLimit.Terms.STRICT, clock.steadyMs());
+        this.memory = memory;
+        credit = new Credit(memory.limitBytes() / CREDIT_SHARE);
+        finishedAtMs = clock.steadyMs();
     }
 
     @Override
     public void onTick(Tick tick) {
-        double measuredMs = waitMs.getAsDouble();
-        limit.onTick(measuredMs, clock.steadyMs());
-        lowLimit.onTick(measuredMs, clock.steadyMs());
+        if (!tick.batches().isEmpty()) {
+            long nowMs = clock.steadyMs();
+            clusterRows.add(
+                    (double) tick.batches().stream()
+                            .mapToLong(TickBatch::rowCount)
+                            .sum(),
+                    nowMs);
+            peakClusterRows.raiseTo(clusterRows.at(nowMs), nowMs);
+        }
     }
 
     @Override
     public void onViewReplaced() {}
 
-    public Sender senderOf(String stream, @Nullable ProducerNumber number) {
-        return new Sender(number, StreamInfo.priorityOf(view.catalog().findStream(stream)));
+    /** Calls exactly one of the two, now or within about a second. Requests with no producer id share the empty one. */
+    public void admit(
+            String producer,
+            Priority priority,
+            int bodyBytes,
+            Consumer<Pass> start,
+            Consumer<MillraceException> refuse) {
+        long bytes = (long) bodyBytes + REQUEST_OVERHEAD_BYTES;
+        Rank rank = rankOf(priority);
+        if (view.isOverloaded() && !(priority == Priority.HIGH && credit.aheadOf(bytes) + bytes <= PROTECTED_BYTES)) {
+            refuse.accept(refusal(rank, "queries are far behind the log", BEHIND_RETRY_MS));
+        } else if (!memory.tryTake(bytes, priority)) {
+            refuse.accept(refusal(rank, "this node has no memory for more records", retryAfterMs()));
+        } else if (isNext(rank, producer) && isCovered(rank, bytes)) {
+            start.accept(new Pass(bytes));
+        } else {
+            rank.line.add(new Waiter(producer, bytes, start, refuse));
+            checkLater();
+        }
     }
 
-    /** Why the cluster cannot take a request from this producer, whichever node runs it. */
-    public @Nullable MillraceException clusterRefusal(Sender sender) {
-        long nowMs = clock.steadyMs();
-        if (isProtected(sender, nowMs)) {
-            return null;
+    /** How long the oldest request has waited for credit. */
+    public long waitMs() {
+        long waitMs = 0;
+        for (Rank rank : ranks) {
+            Waiter oldest = rank.line.oldest();
+            waitMs = Math.max(waitMs, oldest == null ? 0 : clock.steadyMs() - oldest.arrivedAtMs);
         }
-        if (sender.priority() == Priority.LOW && nowMs < lowYieldsUntilMs) {
-            return refuse(sender, "records of higher priority are being refused", lowYieldsUntilMs - nowMs);
-        }
-        if (view.isOverloaded()) {
-            return refuse(sender, "queries are far behind the log", OVERLOADED_RETRY_MS);
-        }
-        double rate = view.producerLimit() == 0 ? 0 : rates.weighted(sender, nowMs);
-        return rate <= view.producerLimit()
-                ? null
-                : refuse(
-                        sender,
-                        "queries are behind the log, and this producer is over its share",
-                        ProducerRates.fadeMs(rate, (double) view.producerLimit()));
-    }
-
-    /** Why this node cannot run a request from this producer itself. */
-    public @Nullable MillraceException nodeRefusal(Sender sender) {
-        long nowMs = clock.steadyMs();
-        if (isFull.getAsBoolean()) {
-            return refuse(sender, "this node has no memory for more records", (long) waitMs.getAsDouble());
-        }
-        double overMs = overLimitMs(sender, nowMs);
-        return overMs <= 0 ? null : refuse(sender, "too many records are waiting on this node", (long) overMs);
-    }
-
-    /** Counts work, in rows, against its producer's share. */
-    public void charge(Sender sender, long work) {
-        rates.add(sender, work, clock.steadyMs());
-    }
-
-    /** In rows of work a second, weighted by priority. */
-    public long heaviestProducerRate() {
-        return Math.round(rates.heaviestAt(clock.steadyMs()));
+        return waitMs;
     }
 
     public long requestsRefused() {
         return requestsRefused;
     }
 
-    /** By how much the wait is over this sender's own limit. */
-    private double overLimitMs(Sender sender, long nowMs) {
-        if (sender.priority() == Priority.LOW) {
-            return lowLimit.excessMs(waitMs.getAsDouble(), nowMs);
-        }
-        double excessMs = limit.excessMs(waitMs.getAsDouble(), nowMs);
-        if (excessMs <= 0 || isProtected(sender, nowMs)) {
-            return 0;
-        }
-        double share = rates.weighted(sender, nowMs) / Math.max(HEAVY_RATE, rates.heaviestAt(nowMs));
-        return excessMs - SPREAD_MS * (1 - share) - (sender.priority() == Priority.HIGH ? HIGH_LEEWAY_MS : 0);
+    private Rank rankOf(Priority priority) {
+        return ranks.get(
+                switch (priority) {
+                    case HIGH -> 0;
+                    case NORMAL -> 1;
+                    case LOW -> 2;
+                });
     }
 
-    private boolean isProtected(Sender sender, long nowMs) {
-        return sender.priority() == Priority.HIGH && rates.of(sender, nowMs) <= PROTECTED_RATE;
+    /** It may pass others of its priority, who wait only because they are larger. */
+    private boolean isNext(Rank rank, String producer) {
+        for (int above = 0; ranks.get(above) != rank; above++) {
+            if (!ranks.get(above).line.isEmpty()) {
+                return false;
+            }
+        }
+        return !rank.line.has(producer);
     }
 
-    private MillraceException refuse(Sender sender, String why, long retryAfterMs) {
-        boolean low = sender.priority() == Priority.LOW;
-        if (!low) {
-            lowYieldsUntilMs = clock.steadyMs() + LOW_YIELDS_MS;
+    private boolean isCovered(Rank rank, long bytes) {
+        return credit.covers(bytes, view.shardsLateMs())
+                || (rank.priority == Priority.HIGH && credit.aheadOf(bytes) < PROTECTED_BYTES);
+    }
+
+    /** A whole tick's requests finish together, so all their credit is back before anybody is refused. */
+    private void serveSoon() {
+        if (!serving && checking) {
+            serving = true;
+            loop.execute(() -> {
+                serving = false;
+                serve();
+                refuseOverdue();
+            });
         }
+    }
+
+    private void serve() {
+        for (Rank rank : ranks) {
+            for (Waiter next = rank.line.next(); next != null; next = rank.line.next()) {
+                if (!isCovered(rank, next.bytes)) {
+                    return;
+                }
+                rank.line.serve(next);
+                next.start.accept(new Pass(next.bytes));
+            }
+        }
+    }
+
+    private void refuseOverdue() {
+        long nowMs = clock.steadyMs();
+        for (Rank rank : ranks) {
+            long patienceMs = paceMs() + (nowMs < rank.overloadedUntilMs ? OVERLOAD_PATIENCE_MS : PATIENCE_MS);
+            for (Waiter oldest = rank.line.oldest(); oldest != null; oldest = rank.line.oldest()) {
+                if (progressMs - oldest.arrivedAtProgressMs <= patienceMs
+                        && nowMs - oldest.arrivedAtMs < LONGEST_WAIT_MS) {
+                    break;
+                }
+                rank.line.drop(oldest);
+                memory.giveBack(oldest.bytes);
+                rank.overloadedUntilMs = nowMs + OVERLOAD_LASTS_MS;
+                String why = view.shardsLateMs() > 0
+                        ? "queries are behind the log"
+                        : "too many records are waiting on this node";
+                oldest.refuse.accept(refusal(rank, why, retryAfterMs()));
+            }
+        }
+    }
+
+    private void checkLater() {
+        if (!checking && ranks.stream().anyMatch(rank -> !rank.line.isEmpty())) {
+            checking = true;
+            loop.schedule(CHECK_GAP_MS, () -> {
+                serve();
+                refuseOverdue();
+                checking = false;
+                checkLater();
+            });
+        }
+    }
+
+    private long progressNowMs() {
+        return progressMs + Math.min(USUAL_GAP_MS, clock.steadyMs() - finishedAtMs);
+    }
+
+    /** On average a request waits half a period for its batch, and half a period for its tick. */
+    private long paceMs() {
+        return view.roles().tickPeriodMs();
+    }
+
+    /** By then, what is under way now will have finished. */
+    private long retryAfterMs() {
+        return Math.min(MOST_RETRY_MS, Math.round(credit.targetMs((double) paceMs())));
+    }
+
+    private MillraceException refusal(Rank rank, String why, long retryAfterMs) {
         requestsRefused++;
         return new MillraceException(
                 ErrorCode.OVERLOADED,
-                low ? why + ", and this stream has low priority" : why,
-                Math.max(LEAST_RETRY_MS, Math.min(MOST_RETRY_MS, retryAfterMs)));
+                rank.priority == Priority.LOW ? why + ", and this stream has low priority" : why,
+                retryAfterMs);
+    }
+
+    /** A started request's credit and memory. Call one of its methods, once. */
+    public final class Pass {
+        private final Credit.Loan loan;
+        private final long startedNanos = clock.steadyNanos();
+
+        private Pass(long bytes) {
+            loan = credit.lend(bytes);
+        }
+
+        /** The request has been acknowledged and folded. */
+        public void finish() {
+            long nowMs = clock.steadyMs();
+            boolean clusterIsSlack = clusterRows.at(nowMs) < peakClusterRows.at(nowMs) / 2;
+            credit.learn(loan, (clock.steadyNanos() - startedNanos) / 1e6, (double) paceMs(), clusterIsSlack);
+            progressMs = progressNowMs();
+            finishedAtMs = nowMs;
+            abandon();
+        }
+
+        /** The request has failed, so its time says nothing of the queues. */
+        public void abandon() {
+            credit.takeBack(loan);
+            memory.giveBack(loan.bytes());
+            serveSoon();
+        }
+    }
+
+    private static final class Rank {
+        final Priority priority;
+        final Line<Waiter> line = new Line<>(waiter -> waiter.producer);
+        long overloadedUntilMs = Long.MIN_VALUE;
+
+        Rank(Priority priority) {
+            this.priority = priority;
+        }
+    }
+
+    private final class Waiter {
+        final String producer;
+        final long bytes;
+        final Consumer<Pass> start;
+        final Consumer<MillraceException> refuse;
+        final long arrivedAtMs = clock.steadyMs();
+        final long arrivedAtProgressMs = progressNowMs();
+
+        Waiter(String producer, long bytes, Consumer<Pass> start, Consumer<MillraceException> refuse) {
+            this.producer = producer;
+            this.bytes = bytes;
+            this.start = start;
+            this.refuse = refuse;
+        }
     }
 }

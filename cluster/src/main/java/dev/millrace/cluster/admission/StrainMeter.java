@@ -44,9 +44,9 @@ public final class StrainMeter implements Ticks.Listener {
     @Override
     public void onViewReplaced() {}
 
-    public NodeReport.Strain strain(long heaviestProducerRate, long stallMs) {
+    public NodeReport.Strain strain(long stallMs) {
         long[] peaksMs = new long[ClusterView.PARTITIONS];
         Arrays.setAll(peaksMs, partition -> Math.max(overdueMs[partition], overdueBeforeMs[partition]));
-        return new NodeReport.Strain(heaviestProducerRate, stallMs, peaksMs);
+        return new NodeReport.Strain(stallMs, peaksMs);
     }
 }

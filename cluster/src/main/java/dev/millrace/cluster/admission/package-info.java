@@ -1,5 +1,6 @@
 /**
- * Decides which requests to refuse when there are too many. A node watches how long work waits on it, and the leader
- * how late the shards are. Either way streams of low priority are refused first, and then the producers that send the most.
+ * Decides when a request may start. A request holds {@linkplain dev.millrace.cluster.admission.Credit credit} until it
+ * has been acknowledged and folded, so whatever is slow on its way, be it CPU, link or disk, makes credit scarce. Without
+ * credit it waits in line, and it is refused if the line moves too slowly.
  */
 package dev.millrace.cluster.admission;

@@ -4,6 +4,7 @@ import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.runtime.StageDelay;
 import dev.millrace.cluster.view.BatchId;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
@@ -22,25 +23,30 @@ final class Copier {
     private static final long GIVE_UP_MS = 4_000;
 
     private static final int MAX_TRIED = ClusterView.COPIES + 3;
+    private static final long BUSY_RETRY_MS = 100;
+
+    /** Until then, only a prompt holder is added. Where all are slow, more copies would make them slower. */
+    private static final long TRY_ANYBODY_AFTER_MS = 500;
+
     private static final long REMEMBER_FULL_MS = 1_000;
 
     /** A large batch gets this much longer before its holders count as slow. */
     private static final int BYTES_PER_EXTRA_MS = 50_000;
 
-    private final ClusterView view;
     private final Loop loop;
     private final Clock clock;
     private final Messenger messenger;
-    private final Neighbours neighbours;
+    private final HolderChoice choice;
     private final Map<BatchId, Attempt> attempts = new HashMap<>();
+    private final StageDelay delay;
     private long fullUntilMs = Long.MIN_VALUE;
 
     Copier(Environment environment, Messenger messenger, ClusterView view) {
-        this.view = view;
         this.loop = environment.loop();
         this.clock = environment.clock();
         this.messenger = messenger;
-        this.neighbours = new Neighbours(view, clock);
+        this.delay = new StageDelay(clock);
+        this.choice = new HolderChoice(view, clock, messenger.health());
         messenger.on(Copy.CopyWanted.class, (from, wanted) -> {
             Attempt attempt = attempts.get(wanted.id());
             if (attempt != null) {
@@ -48,11 +54,8 @@ final class Copier {
             }
         });
         messenger.on(Copy.CopyReceipt.class, (from, receipt) -> {
-            Member holder = view.member(from);
             Attempt attempt = attempts.get(receipt.id());
-            if (holder != null) {
-                neighbours.onVerdict(holder, receipt.verdict());
-            }
+            choice.onVerdict(from, receipt.id(), receipt.verdict());
             if (attempt != null) {
                 attempt.onVerdict(from, receipt.verdict());
             }
@@ -64,6 +67,10 @@ final class Copier {
                 ErrorCode.DISK_FULL,
                 "disks are nearly full; free some space or wait for records to expire",
                 REMEMBER_FULL_MS);
+    }
+
+    double delayMs() {
+        return delay.expectedMs();
     }
 
     /** Whether a batch has just failed for lack of room on the other holders. */
@@ -84,6 +91,7 @@ final class Copier {
         private final Consumer<int[]> onDurable;
         private final Consumer<MillraceException> onFailure;
         private final long startMs = clock.steadyMs();
+        private final StageDelay.Visit visit = delay.begin();
         private final List<Member> tried = new ArrayList<>();
         private final List<Member> synced = new ArrayList<>();
         private final Map<Member, Copy.Verdict> refusals = new HashMap<>();
@@ -102,7 +110,7 @@ final class Copier {
             // A node that is leaving keeps a copy for the queries to run on, but that copy does not count.
             int wanted = ClusterView.COPIES + (self.isActive() ? 0 : 1);
             while (tried.size() < wanted) {
-                Member next = neighbours.pick(
+                Member next = choice.pick(
                         self, tried.stream().filter(Member::isActive).toList(), tried);
                 if (next == null) {
                     break;
@@ -110,7 +118,7 @@ final class Copier {
                 tried.add(next);
             }
             send(tried);
-            waitFor(Pace.holderPatienceMs(view) + copy.rows().length() / BYTES_PER_EXTRA_MS);
+            waitFor(messenger.health().patienceMs() + extraMs());
         }
 
         /** A copy is sent again only when it is known to be lost, since a slow link would only get slower. */
@@ -136,7 +144,7 @@ final class Copier {
         private void onSynced(Member holder) {
             refusals.remove(holder);
             synced.add(holder);
-            if (synced.size() >= neighbours.syncsNeeded(self)) {
+            if (synced.size() >= choice.syncsNeeded(self)) {
                 finish();
                 onDurable.accept(holders());
             }
@@ -145,7 +153,7 @@ final class Copier {
         private void onRefused(Member holder, Copy.Verdict verdict) {
             refusals.put(holder, verdict);
             long willing = tried.stream().filter(Member::isActive).count() - refusals.size();
-            if (recruit() || willing >= neighbours.syncsNeeded(self)) {
+            if (recruit(true) || willing >= choice.syncsNeeded(self)) {
                 return;
             }
             finish();
@@ -153,8 +161,8 @@ final class Copier {
                 fullUntilMs = clock.steadyMs() + REMEMBER_FULL_MS;
                 onFailure.accept(diskFull());
             } else {
-                onFailure.accept(new MillraceException(
-                        ErrorCode.OVERLOADED, "the disks of the log are behind", Neighbours.SLOW_MS));
+                onFailure.accept(
+                        new MillraceException(ErrorCode.OVERLOADED, "the disks of the log are behind", BUSY_RETRY_MS));
             }
         }
 
@@ -172,14 +180,18 @@ final class Copier {
                         .filter(holder -> !synced.contains(holder) && holder.id() != self.id())
                         .forEach(holder -> inquired.add(holder.address()));
                 messenger.sendAll(inquired, new Copy.CopyInquiry(copy.id()));
-                recruit();
+                recruit(waitedMs >= TRY_ANYBODY_AFTER_MS);
                 waitFor(Math.min(2 * delayMs, GIVE_UP_MS - waitedMs));
             });
         }
 
-        private boolean recruit() {
-            Member next = tried.size() < MAX_TRIED ? neighbours.pick(self, synced, tried) : null;
-            if (next == null) {
+        private long extraMs() {
+            return copy.rows().length() / BYTES_PER_EXTRA_MS;
+        }
+
+        private boolean recruit(boolean evenIfSlow) {
+            Member next = tried.size() < MAX_TRIED ? choice.pick(self, synced, tried) : null;
+            if (next == null || !(evenIfSlow || choice.isPrompt(next))) {
                 return false;
             }
             tried.add(next);
@@ -188,7 +200,11 @@ final class Copier {
         }
 
         private void send(List<Member> holders) {
-            holders.forEach(neighbours::onSent);
+            for (Member holder : holders) {
+                if (holder.id() != self.id()) {
+                    choice.onSent(holder, copy.id(), extraMs());
+                }
+            }
             messenger.sendAll(holders.stream().map(Member::address).toList(), copy);
         }
 
@@ -205,6 +221,7 @@ final class Copier {
         }
 
         private void finish() {
+            visit.end();
             timer.cancel();
             attempts.remove(copy.id());
         }

@@ -1,6 +1,8 @@
 package dev.millrace.cluster.log;
 
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.StreamInfo;
@@ -11,7 +13,6 @@ import dev.millrace.records.Ack;
 import dev.millrace.records.EncodedRows;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
-import dev.millrace.records.Priority;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
@@ -20,49 +21,34 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The door of the log. It refuses a request before spending anything on it, or else parses it and passes it on. */
+/** The door of the log. It parses a request and passes it on, unless the log can take nothing. */
 final class Intake {
     /** Bodies up to these sizes take less time to check than to hand to another thread and back. */
     private static final int BINARY_BYTES_ON_LOOP = 16 << 10;
 
     private static final int TEXT_BYTES_ON_LOOP = 1 << 10;
 
-    private static final int REQUEST_OVERHEAD_BYTES = 512;
-    private static final long MIN_RETRY_MS = 10;
-    private static final long MAX_RETRY_MS = 2_000;
-
-    private final Environment environment;
     private final Ticks ticks;
     private final BatchStore store;
     private final Copier copier;
-    private final ParseQueue parsing;
+    private final Parsers parsing;
     private final Packer packer;
     private final HoldUps holdUps;
-    private final long unansweredLimitBytes;
-    private long unansweredBytes;
-
-    /** A moving average, and so about how long the requests that are now in hand will take to leave. */
-    private double answerMs;
-
+    private final MemoryAccount.Share memory;
     private long recordsEntered;
     private long recordsLate;
     private long requestsRefused;
 
-    Intake(
-            Environment environment,
-            Messenger messenger,
-            Ticks ticks,
-            long memoryBytes,
-            BatchStore store,
-            HoldUps holdUps) {
+    Intake(Environment environment, Messenger messenger, Ticks ticks, BatchStore store, HoldUps holdUps) {
+
         this.holdUps = holdUps;
-        this.environment = environment;
+
         this.ticks = ticks;
         this.store = store;
         this.copier = new Copier(environment, messenger, ticks.view());
-        this.parsing = new ParseQueue(environment);
+        this.parsing = new Parsers(environment);
         this.packer = new Packer(environment, ticks, copier);
-        this.unansweredLimitBytes = Math.min(memoryBytes / 8, 128 << 20);
+        this.memory = environment.memory().share(MemoryUse.INGEST);
     }
 
     static MillraceException notJoined() {
@@ -82,8 +68,12 @@ final class Intake {
         return requestsRefused;
     }
 
-    double parseWaitMs() {
-        return parsing.waitMs();
+    double parseDelayMs() {
+        return parsing.delayMs();
+    }
+
+    double copyDelayMs() {
+        return copier.delayMs();
     }
 
     void ingest(
@@ -91,37 +81,24 @@ final class Intake {
             RecordFormat format,
             Bytes body,
             @Nullable ProducerNumber number,
+            Consumer<Bytes> onParsed,
             CompletableFuture<Ack> reply) {
-        MillraceException refusal =
-                refusal(StreamInfo.priorityOf(ticks.view().catalog().findStream(name)));
+        MillraceException refusal = refusal();
         if (refusal != null) {
             refuse(reply, refusal);
             return;
         }
-        Ticket ticket = new Ticket(reply, body.length());
+        Ticket ticket = new Ticket(onParsed, reply);
         ticks.findStream(name, stream -> parse(stream, format, body, number, ticket), ticket::fail);
     }
 
-    private @Nullable MillraceException refusal(Priority priority) {
+    private @Nullable MillraceException refusal() {
         if (ticks.self() != null && ticks.silenceMs() > Ticks.CUT_OFF_MS) {
             return new MillraceException(
                     ErrorCode.UNAVAILABLE,
                     "this node has not heard from the sequencer for " + ticks.silenceMs() + " ms; nothing was applied");
         }
-        if (store.isFull() || copier.areHoldersFull()) {
-            return Copier.diskFull();
-        }
-        // A flood of one priority leaves room for those above it.
-        double room = switch (priority) {
-            case LOW -> 0.5;
-            case NORMAL -> 1;
-            case HIGH -> 1.5;
-        };
-        if (unansweredBytes > room * unansweredLimitBytes || parsing.shareFilled() > room) {
-            long retryMs = Math.max(MIN_RETRY_MS, Math.min(MAX_RETRY_MS, Math.round(answerMs)));
-            return new MillraceException(ErrorCode.OVERLOADED, "too many records are waiting on this node", retryMs);
-        }
-        return null;
+        return store.isFull() || copier.areHoldersFull() ? Copier.diskFull() : null;
     }
 
     private void refuse(CompletableFuture<Ack> reply, MillraceException error) {
@@ -138,6 +115,8 @@ final class Intake {
             parseNow(stream, format, body, number, ticket, now).run();
             return;
         }
+        // Encoded rows are seldom larger than their text.
+        ticket.memory.resize(format == RecordFormat.BINARY ? 0 : body.length());
         parsing.submit(body.length(), () -> parseNow(stream, format, body, number, ticket, now));
     }
 
@@ -160,7 +139,9 @@ final class Intake {
             return () -> {
                 ticket.streamId = stream.id();
                 ticket.stamps = stamps;
-                ticket.charge(parcel.bytes() + (stamps == null ? 0 : stamps.bytes()));
+                ticket.memory.resize(
+                        Math.max(0, parcel.bytes() - body.length()) + (stamps == null ? 0 : stamps.bytes()));
+                ticket.onParsed.accept(rows.bytes());
                 packer.add(stream, parcel);
             };
         } catch (MillraceException badBody) {
@@ -183,29 +164,23 @@ final class Intake {
                 noTick -> refuse.run());
     }
 
-    /** A request that was let in. Its bytes count against the limit until it is answered. */
+    /** A request that was let in. Its body has been paid for, and it pays here for whatever more its rows take. */
     private final class Ticket implements Parcel.Answer {
+        private final Consumer<Bytes> onParsed;
         private final CompletableFuture<Ack> reply;
-        private final long arrivedMs = environment.clock().steadyMs();
-        private long chargedBytes;
+        private final MemoryAccount.Share.Holding memory = Intake.this.memory.newHolding();
         private int streamId;
         private @Nullable Stamps stamps;
 
-        Ticket(CompletableFuture<Ack> reply, int bodyBytes) {
+        Ticket(Consumer<Bytes> onParsed, CompletableFuture<Ack> reply) {
+            this.onParsed = onParsed;
             this.reply = reply;
-            charge(bodyBytes);
-        }
-
-        void charge(long bytes) {
-            unansweredBytes -= chargedBytes;
-            chargedBytes = bytes + REQUEST_OVERHEAD_BYTES;
-            unansweredBytes += chargedBytes;
         }
 
         @Override
         public void acknowledge(Ack ack, long watermark, BitSet repeats) {
-            unansweredBytes -= chargedBytes;
-            answerMs += (environment.clock().steadyMs() - arrivedMs - answerMs) / 16;
+            memory.resize(0);
+
             recordsEntered += ack.duplicate() ? 0 : ack.accepted();
             if (stamps == null) {
                 reply.complete(ack);
@@ -221,7 +196,7 @@ final class Intake {
 
         @Override
         public void fail(MillraceException error) {
-            unansweredBytes -= chargedBytes;
+            memory.resize(0);
             refuse(reply, error);
         }
     }

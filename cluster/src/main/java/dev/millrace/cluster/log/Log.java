@@ -17,6 +17,7 @@ import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A node's part in the replicated log. Every method is called on the loop. */
@@ -42,7 +43,7 @@ public final class Log {
         batches = new Batches(loop, messenger, view, store, cache);
         history = new History(environment, messenger, ticks);
         holdUps = new HoldUps(environment, ticks);
-        intake = new Intake(environment, messenger, ticks, environment.memory().plannedBytes(), store, holdUps);
+        intake = new Intake(environment, messenger, ticks, store, holdUps);
         auditor = new Auditor(environment, ticks, history, store, batches);
         pages = new PageReader(ticks, history, batches, environment.memory().share(MemoryUse.LOG_READS));
         ticks.addListener(new Ticks.Listener() {
@@ -63,14 +64,15 @@ public final class Log {
         loop.schedule(environment.random().nextLong(Pace.choreGapMs(view)), this::doChoresAgainAndAgain);
     }
 
-    /** The reply comes once the records are durable and in a tick. It fails only with a {@link MillraceException}. */
+    /** The reply comes once the records are durable and in a tick. It fails only with a {@link MillraceException}. {@code onParsed} gets the encoded rows. */
     public void ingest(
             String stream,
             RecordFormat format,
             Bytes body,
             @Nullable ProducerNumber number,
+            Consumer<Bytes> onParsed,
             CompletableFuture<Ack> reply) {
-        intake.ingest(stream, format, body, number, reply);
+        intake.ingest(stream, format, body, number, onParsed, reply);
     }
 
     /** The page is empty only at the end of the stream. The reply fails only with a {@link MillraceException}. */
@@ -86,9 +88,13 @@ public final class Log {
                 : new MillraceException(ErrorCode.OUTCOME_UNKNOWN, what + "; a Producer-Id would make a retry safe");
     }
 
-    /** How long a request would wait to be parsed. */
-    public double parseWaitMs() {
-        return intake.parseWaitMs();
+    public double parseDelayMs() {
+        return intake.parseDelayMs();
+    }
+
+    /** How long a batch takes to become durable. */
+    public double copyDelayMs() {
+        return intake.copyDelayMs();
     }
 
     public TickHistory history() {
@@ -119,7 +125,6 @@ public final class Log {
         return intake.recordsEntered();
     }
 
-    /** For overload or a full disk, since this start. */
     public long recordsLate() {
         return intake.recordsLate();
     }
@@ -128,6 +133,7 @@ public final class Log {
         return holdUps;
     }
 
+    /** For slow or full disks, since this start. */
     public long requestsRefused() {
         return intake.requestsRefused();
     }

@@ -111,7 +111,7 @@ final class Packer {
     }
 
     private void sendRound() {
-        nextRoundMs = clock.steadyMs() + Pace.batchGapMs(ticks.view());
+        nextRoundMs = clock.steadyMs() + ticks.view().roles().tickPeriodMs();
         List<OpenBatch> batches = List.copyOf(openByStream.values());
         openByStream.clear();
         batches.forEach(this::send);

@@ -1,122 +1,254 @@
 package dev.millrace.cluster.routing;
 
 import dev.millrace.cluster.admission.Admission;
-import dev.millrace.cluster.admission.Sender;
-import dev.millrace.cluster.log.Log;
-import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.admission.RequestMemory;
+import dev.millrace.cluster.log.HoldUps;
+import dev.millrace.cluster.routing.Forwarding.Advice;
+import dev.millrace.cluster.routing.Forwarding.Leg;
+import dev.millrace.cluster.routing.Forwarding.Reason;
+import dev.millrace.cluster.routing.Producers.Producer;
+import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.status.ClusterStatus;
-import dev.millrace.cluster.tables.TableHost;
+import dev.millrace.cluster.ticks.TickLink;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.records.Ack;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
+import dev.millrace.records.Priority;
+import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.wire.Bytes;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** The first hop: a request is refused, taken into the log here, or passed on unread to a neighbour. */
+/** The way in. A request is taken here or passed on unread, and its producer is told where to send the next. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failure goes to whoever holds the reply.
 public final class Entrance {
-    /** Passing on a smaller body costs about as much as taking it in. */
-    private static final int SMALLEST_ROUTED_BYTES = 16 << 10;
+    private static final int MOST_HOPS = 4;
+    private static final int LARGEST_PASSED_BYTES = 4 << 20;
+    private static final long RESERVE_RETRY_MS = 100;
 
-    private final Clock clock;
-    private final Ticks ticks;
-    private final Log log;
-    private final TableHost tables;
-    private final Admission admission;
+    /** What a request that got no answer says of the delay at the node that it was passed to. */
+    private static final double SILENT_DELAY_MS = 1000;
+
+    private static final Leg FROM_CLIENT = new Leg(Reason.HOME, Homes.NO_TAG, 0);
+
+    private final String address;
+    private final TickLink ticks;
+    private final HoldUps holdUps;
+    private final LocalEntry local;
+    private final RequestMemory memory;
+    private final Homes homes;
+    private final PeerDelays peers;
+    private final Producers producers;
     private final Router router;
-    private final Neighbourhood neighbourhood;
-    private final OwnLoad load;
     private final Forwarding forwarding;
     private long rowsRunHere;
     private long rowsRoutedOn;
     private long rowsRunForOthers;
 
-    public Entrance(Router.Context node, Log log, Admission admission, Dispatcher dispatcher, OwnLoad load) {
-        this.log = log;
-        tables = node.tables();
-        this.admission = admission;
-        this.load = load;
-        clock = node.environment().clock();
-        ticks = node.ticks();
-        router = dispatcher.router();
-        neighbourhood = dispatcher.neighbourhood();
-        forwarding = new Forwarding(
-                node,
-                router,
-                (request, reply) -> runHere(request, counting(reply, rows -> rowsRunForOthers += rows)),
-                this::ingest);
+    public Entrance(
+            Environment environment,
+            Messenger messenger,
+            TickLink ticks,
+            HoldUps holdUps,
+            LocalEntry local,
+            RequestMemory memory,
+            Function<Router.Context, Router> rule) {
+        this.ticks = ticks;
+        this.holdUps = holdUps;
+        this.local = local;
+        this.memory = memory;
+        address = environment.address();
+        homes = new Homes(ticks.view(), address);
+        peers = new PeerDelays(environment.clock(), messenger.health());
+        producers = new Producers(environment);
+        router = rule.apply(new Router.Context(environment, messenger, ticks, homes, peers, local::delayMs));
+        forwarding = new Forwarding(messenger, ticks, this::route);
     }
 
     /** The reply fails only with a {@link MillraceException}. */
     public void ingest(Ingest request, CompletableFuture<Ack> reply) {
-        log.holdUps().watch(request.stream(), reply);
-        if (ticks.silenceMs() >= Ticks.CUT_OFF_MS) {
-            // Before admission, whose 429 would come from an old view, and tell the client to try here again.
-            reply.completeExceptionally(new MillraceException(
-                    ErrorCode.UNAVAILABLE,
-                    "this node has had no tick for 2 s; nothing was applied, so send it to another node"));
-            return;
-        }
-        Sender sender = admission.senderOf(request.stream(), request.number());
-        MillraceException refusal = admission.clusterRefusal(sender);
-        if (refusal != null) {
-            reply.completeExceptionally(refusal);
-            return;
-        }
-        load.onOffered(request.work());
-        var unused = counting(reply, load::onEntered);
-        if (choose(request) instanceof Router.Choice.SendTo send) {
-            admission.charge(sender, request.work());
-            forwarding.send(request, send.neighbour(), counting(reply, rows -> rowsRoutedOn += rows));
-        } else {
-            runHere(request, counting(reply, rows -> rowsRunHere += rows));
-        }
+        route(request, FROM_CLIENT, reply);
     }
 
     /** Passes a reserve's request to a working node, which takes it as its own client's. */
     public void handOver(Ingest request, Member self, Member to, CompletableFuture<Ack> reply, Runnable onSilence) {
-        forwarding.handOver(request, self, to, counting(reply, rows -> rowsRoutedOn += rows), onSilence);
+        long bytes = memoryFor(request);
+        if (!memory.tryTake(bytes, Priority.HIGH)) {
+            reply.completeExceptionally(new MillraceException(
+                    ErrorCode.OVERLOADED, "this node has no memory for more records", RESERVE_RETRY_MS));
+            return;
+        }
+        reply.thenAccept(ack -> rowsRoutedOn += newRowsIn(ack));
+        forwarding.send(request, new Leg(Reason.RESERVE, Homes.NO_TAG, 0), self, to, reply, answer -> {
+            memory.giveBack(bytes);
+            if (answer == null) {
+                onSilence.run();
+            }
+        });
+    }
+
+    /** See {@link dev.millrace.cluster.NodeApi#nextNode}. Safe from any thread. */
+    public @Nullable String nextNode(ProducerNumber number, boolean follows) {
+        return producers.nextNode(number, follows);
     }
 
     public ClusterStatus.StepCounts counts() {
         return new ClusterStatus.StepCounts("ingest", rowsRunHere, rowsRoutedOn, rowsRunForOthers);
     }
 
-    /** A binary body is cheap to take in, so short of being hot, a node does that and routes only the fold. */
-    private Router.Choice choose(Ingest request) {
-        int bytes = request.body().length();
-        if (bytes < SMALLEST_ROUTED_BYTES || !forwarding.hasRoomFor(bytes) || !(request.isText() || load.isHot())) {
-            return Router.Choice.HERE;
+    private Supplier<Advice> route(Ingest request, Leg leg, CompletableFuture<Ack> reply) {
+        if (leg.hops() == 0) {
+            holdUps.watch(request.stream(), reply);
         }
-        neighbourhood.probeIfDue();
-        Router.Job job = new Router.Job(
-                Router.Step.INGEST,
-                request.work(),
-                ticks.view().time(),
-                0,
-                load.soon(),
-                load.isHot(),
-                clock.steadyMs());
-        return router.choose(job, neighbourhood.usable());
+        Arrival arrival = new Arrival(leg, producers.of(request.number()), reply);
+        if (ticks.silenceMs() >= Ticks.CUT_OFF_MS) {
+            // Before admission, whose 429 would come from an old view, and tell the client to try here again.
+            reply.completeExceptionally(new MillraceException(
+                    ErrorCode.UNAVAILABLE,
+                    "this node has had no tick for 2 s; nothing was applied, so send it to another node"));
+        } else {
+            arrival.route(request);
+        }
+        return arrival;
     }
 
-    private void runHere(Ingest request, CompletableFuture<Ack> reply) {
-        Sender sender = admission.senderOf(request.stream(), request.number());
-        MillraceException tooManyChanges = tables.refusal(request.stream());
-        MillraceException refusal = tooManyChanges != null ? tooManyChanges : admission.nodeRefusal(sender);
-        if (refusal != null) {
-            reply.completeExceptionally(refusal);
-            return;
-        }
-        admission.charge(sender, request.work());
-        load.onLetIn(request.work());
-        log.ingest(request.stream(), request.format(), request.body(), request.number(), reply);
+    private static long memoryFor(Ingest request) {
+        return (long) request.body().length() + Admission.REQUEST_OVERHEAD_BYTES;
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // A failure goes to whoever holds the reply.
-    private static CompletableFuture<Ack> counting(CompletableFuture<Ack> reply, LongConsumer count) {
-        reply.thenAccept(ack -> count.accept(ack.duplicate() ? 0 : ack.accepted()));
-        return reply;
+    private static int newRowsIn(Ack ack) {
+        return ack.duplicate() ? 0 : ack.accepted();
+    }
+
+    /** One request's stay at this node. It does not keep the body, which can then be collected young. */
+    private final class Arrival implements Supplier<Advice> {
+        private final Leg leg;
+        private final @Nullable Producer producer;
+        private final CompletableFuture<Ack> reply;
+        private final Router.Job job;
+        private @Nullable Advice heard;
+
+        Arrival(Leg leg, @Nullable Producer producer, CompletableFuture<Ack> reply) {
+            this.leg = leg;
+            this.producer = producer;
+            this.reply = reply;
+            if (producer != null) {
+                producer.hearTag(leg.tag());
+            }
+            job = new Router.Job(producer == null ? leg.tag() : producer.tag(), leg.hops(), local.delayMs());
+        }
+
+        @Override
+        public Advice get() {
+            if (heard != null) {
+                return heard;
+            }
+            String next = producer == null ? null : producer.elsewhere();
+            return new Advice(
+                    Objects.requireNonNullElse(next, address),
+                    producer == null ? job.tag() : producer.tag(),
+                    router.advertised(job.ownDelayMs()));
+        }
+
+        void route(Ingest request) {
+            Member self = ticks.self();
+            if (self != null && leg.hops() < MOST_HOPS && request.body().length() <= LARGEST_PASSED_BYTES) {
+                Member taker = usualTaker();
+                Member to = taker != null ? taker : router.choose(job);
+                // At the lowest priority, so that what is passed on leaves room for what must be taken here.
+                if (to != null && memory.tryTake(memoryFor(request), Priority.LOW)) {
+                    pass(request, self, to, taker != null ? Reason.HOME : Reason.SPILL);
+                    return;
+                }
+            }
+            take(request);
+        }
+
+        /** Where this node sends a producer that does not go there by itself. */
+        private @Nullable Member usualTaker() {
+            String elsewhere = producer == null ? null : producer.elsewhere();
+            if (producer == null || elsewhere == null || !costsAHop(producer)) {
+                return null;
+            }
+            Member taker = ticks.view().member(elsewhere);
+            boolean comesBack = taker == null
+                    || !homes.isSound(taker)
+                    || peers.isLate(elsewhere)
+                    || (producer.takeReview() && router.isHomeEnough(job.tag()));
+            if (comesBack) {
+                producer.moveTo(null);
+                return null;
+            }
+            return taker;
+        }
+
+        private boolean costsAHop(Producer sender) {
+            return leg.hops() == 0 && !sender.follows();
+        }
+
+        private void pass(Ingest request, Member self, Member to, Reason reason) {
+            long bytes = memoryFor(request);
+            PeerDelays.Outcome outcome = peers.onSent(to.address());
+            forwarding.send(request, new Leg(reason, job.tag(), leg.hops() + 1), self, to, reply, answer -> {
+                memory.giveBack(bytes);
+                Ack ack = answer == null ? null : answer.ack();
+                outcome.settle(
+                        ack != null,
+                        answer == null ? SILENT_DELAY_MS : answer.advice().delayMs());
+                if (answer != null && ack != null) {
+                    rowsRoutedOn += leg.hops() == 0 ? newRowsIn(ack) : 0;
+                    if (reason == Reason.HOME
+                            || router.keepsTaker(job, answer.advice().delayMs())) {
+                        heed(answer.advice());
+                    }
+                }
+            });
+        }
+
+        private void heed(Advice advice) {
+            heard = advice;
+            if (producer != null) {
+                producer.hearTag(advice.tag());
+                producer.moveTo(advice.next().equals(address) ? null : advice.next());
+            }
+        }
+
+        private void take(Ingest request) {
+            reply.thenAccept(ack -> {
+                if (leg.hops() == 0) {
+                    rowsRunHere += newRowsIn(ack);
+                } else {
+                    rowsRunForOthers += newRowsIn(ack);
+                }
+            });
+            Priority priority = StreamInfo.priorityOf(ticks.view().catalog().findStream(request.stream()));
+            local.take(request, priority, producer == null ? rows -> {} : settleIn(producer), reply);
+        }
+
+        /** Gives what to do with the request's rows. */
+        private Consumer<Bytes> settleIn(Producer taken) {
+            if (leg.reason() == Reason.SPILL || !taken.isOnItsWayOut()) {
+                taken.moveTo(null);
+            }
+            if (!taken.takeReview()) {
+                return taken.isUnread() ? taken::readTag : rows -> {};
+            }
+            return rows -> {
+                taken.readTag(rows);
+                Member better =
+                        costsAHop(taken) && router.isHomeEnough(taken.tag()) ? null : router.betterHome(taken.tag());
+                if (better != null) {
+                    taken.moveTo(better.address());
+                }
+            };
+        }
     }
 }

@@ -2,6 +2,8 @@ package dev.millrace.cluster.routing;
 
 import dev.millrace.cluster.log.Log;
 import dev.millrace.cluster.runtime.Bulk;
+import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.ticks.TickLink;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.records.Ack;
 import dev.millrace.records.ErrorCode;
@@ -10,160 +12,117 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Both ends of passing a request on. The neighbour becomes its entry node, and its answer is the client's. A request is
- * run at most once however the network repeats it, or a refusal could not promise that nothing was applied.
+ * Both ends of passing a request on. The node that takes it becomes its entry node, and its answer is the client's. A request
+ * is run at most once however the network repeats it, or a refusal could not promise that nothing was applied.
  */
 final class Forwarding {
-    private static final int LARGEST_BODY_BYTES = 4 << 20;
-
-    /** A numbered request is safe to send again, so its producer is soon told to. Others get every chance. */
-    private static final long NUMBERED_PATIENCE_MS = 1000;
+    /** A numbered request is safe to send again, so its producer is soon told to. It outlasts a wait for credit. */
+    private static final long NUMBERED_PATIENCE_MS = 1500;
 
     private static final long UNNUMBERED_PATIENCE_MS = 10_000;
+    private static final int BYTES_PER_EXTRA_MS = 4000;
 
-    /** An unanswered request is mostly waiting for its tick, and the load on the last ack already counts it once. */
-    private static final int WORK_DISCOUNT = 3;
+    enum Reason {
+        /** The sender is busy. */
+        SPILL,
+        /** The receiver has been taking this producer, or is to try it. */
+        HOME,
+        /** The sender takes nothing into the log, so the receiver treats the request as its own client's. */
+        RESERVE
+    }
+
+    /** How a request comes to a node. */
+    record Leg(Reason reason, int tag, int hops) {}
+
+    /**
+     * The word of the node that took a request.
+     *
+     * @param next where the producer's next request should go
+     * @param delayMs what that node expected as the request came
+     */
+    record Advice(String next, int tag, double delayMs) {}
 
     /** It is meant for one start of one node, and serials rise within one start of its sender. */
-    record ForwardedIngest(int toIncarnation, int fromIncarnation, long serial, boolean fromReserve, Ingest request)
+    record ForwardedIngest(int toIncarnation, int fromIncarnation, long serial, Leg leg, Ingest request)
             implements Bulk {}
 
     record Declined(ErrorCode code, String message, long retryAfterMs) {}
 
-    record ForwardReply(@Nullable Ack ack, @Nullable Declined declined, Load load) {}
+    record ForwardReply(@Nullable Ack ack, @Nullable Declined declined, Advice advice) {}
+
+    interface Receiver {
+        /** Gives what to advise once the reply is complete. */
+        Supplier<Advice> receive(Ingest request, Leg leg, CompletableFuture<Ack> reply);
+    }
 
     private record Newest(int incarnation, long serial) {}
 
-    private final Router.Context node;
-    private final Router router;
-    private final BiConsumer<Ingest, CompletableFuture<Ack>> runHere;
-    private final BiConsumer<Ingest, CompletableFuture<Ack>> enter;
+    private final Messenger messenger;
+    private final TickLink ticks;
+    private final Receiver receiver;
     private final Map<String, Newest> newestBySender = new HashMap<>();
     private long lastSerial;
-    private long unansweredBytes;
 
-    /** A moving average over all neighbours, against which each one's answers count as late. */
-    private double usualAnswerMs = 50;
-
-    /** What a neighbour has routed here is run here. What a reserve has handed over enters as if from a client. */
-    Forwarding(
-            Router.Context node,
-            Router router,
-            BiConsumer<Ingest, CompletableFuture<Ack>> runHere,
-            BiConsumer<Ingest, CompletableFuture<Ack>> enter) {
-        this.enter = enter;
-        this.node = node;
-        this.router = router;
-        this.runHere = runHere;
-        node.messenger().answer(ForwardedIngest.class, ForwardReply.class, this::take);
+    Forwarding(Messenger messenger, TickLink ticks, Receiver receiver) {
+        this.messenger = messenger;
+        this.ticks = ticks;
+        this.receiver = receiver;
+        messenger.answer(ForwardedIngest.class, ForwardReply.class, this::take);
     }
 
-    boolean hasRoomFor(int bytes) {
-        return node.ticks().self() != null
-                && bytes <= LARGEST_BODY_BYTES
-                && unansweredBytes + bytes <= node.memoryBytes() / 8;
-    }
-
-    void send(Ingest request, Neighbour to, CompletableFuture<Ack> reply) {
-        long work = request.work() / WORK_DISCOUNT;
-        long sentAtMs = nowMs();
-        to.onSent(work);
-        Member self = Objects.requireNonNull(node.ticks().self());
-        Member target = node.ticks().view().member(to.memberId());
-        ask(
-                target,
-                new ForwardedIngest(target.incarnation(), self.incarnation(), ++lastSerial, false, request),
-                reply,
-                load -> {
-                    to.onSettled(work, nowMs() - sentAtMs - usualAnswerMs, nowMs());
-                    if (load == null) {
-                        to.onSilence();
-                    } else {
-                        to.onLoad(load, nowMs());
-                        router.onAck(to, load);
-                    }
-                });
-    }
-
-    /** For a reserve, which takes nothing into the log itself. */
-    void handOver(Ingest request, Member self, Member target, CompletableFuture<Ack> reply, Runnable onSilence) {
-        if (unansweredBytes > node.memoryBytes() / 8) {
-            reply.completeExceptionally(new MillraceException(
-                    ErrorCode.OVERLOADED, "too many records are waiting on this node", Math.round(usualAnswerMs) + 1));
-            return;
-        }
-        ask(
-                target,
-                new ForwardedIngest(target.incarnation(), self.incarnation(), ++lastSerial, true, request),
-                reply,
-                load -> {
-                    if (load == null) {
-                        onSilence.run();
-                    }
-                });
-    }
-
-    /** Just before the reply, {@code onSettled} gets the target's load, or null if it never answered. */
-    private void ask(
+    /** Just before the reply is completed, {@code onSettled} gets the answer, or null if none came. */
+    void send(
+            Ingest request,
+            Leg leg,
+            Member self,
             Member target,
-            ForwardedIngest forwarded,
             CompletableFuture<Ack> reply,
-            Consumer<@Nullable Load> onSettled) {
-        int bytes = forwarded.request().body().length();
-        boolean numbered = forwarded.request().number() != null;
-        long sentAtMs = nowMs();
-        unansweredBytes += bytes;
-        node.messenger()
-                .ask(
-                        target.address(),
-                        forwarded,
-                        ForwardReply.class,
-                        numbered ? NUMBERED_PATIENCE_MS * (1 + bytes / LARGEST_BODY_BYTES) : UNNUMBERED_PATIENCE_MS,
-                        answer -> {
-                            unansweredBytes -= bytes;
-                            onSettled.accept(answer.load());
-                            pass(answer, nowMs() - sentAtMs, reply);
-                        },
-                        () -> {
-                            unansweredBytes -= bytes;
-                            onSettled.accept(null);
-                            reply.completeExceptionally(Log.inDoubt(target.address(), numbered));
-                        });
-    }
-
-    private void pass(ForwardReply answer, long tookMs, CompletableFuture<Ack> reply) {
-        Declined declined = answer.declined();
-        if (declined == null) {
-            usualAnswerMs += (tookMs - usualAnswerMs) / 32;
-            reply.complete(Objects.requireNonNull(answer.ack()));
-        } else {
-            reply.completeExceptionally(
-                    new MillraceException(declined.code(), declined.message(), declined.retryAfterMs()));
-        }
+            Consumer<@Nullable ForwardReply> onSettled) {
+        boolean numbered = request.number() != null;
+        messenger.ask(
+                target.address(),
+                new ForwardedIngest(target.incarnation(), self.incarnation(), ++lastSerial, leg, request),
+                ForwardReply.class,
+                (numbered ? NUMBERED_PATIENCE_MS : UNNUMBERED_PATIENCE_MS)
+                        + request.body().length() / BYTES_PER_EXTRA_MS,
+                answer -> {
+                    onSettled.accept(answer);
+                    Declined declined = answer.declined();
+                    if (declined == null) {
+                        reply.complete(Objects.requireNonNull(answer.ack()));
+                    } else {
+                        reply.completeExceptionally(
+                                new MillraceException(declined.code(), declined.message(), declined.retryAfterMs()));
+                    }
+                },
+                () -> {
+                    onSettled.accept(null);
+                    reply.completeExceptionally(Log.inDoubt(target.address(), numbered));
+                });
     }
 
     /** One that may be a repeat gets no answer, since the first copy may have been applied. */
     @SuppressWarnings("FutureReturnValueIgnored") // The outcome goes to the sender.
     private void take(String from, ForwardedIngest forwarded, Consumer<ForwardReply> reply) {
-        Member self = node.ticks().self();
+        Member self = ticks.self();
         if (self == null || self.incarnation() != forwarded.toIncarnation() || !isNew(from, forwarded)) {
             return;
         }
         newestBySender.put(from, new Newest(forwarded.fromIncarnation(), forwarded.serial()));
-        node.ticks().hurry();
+        ticks.hurry();
         CompletableFuture<Ack> outcome = new CompletableFuture<>();
+        Supplier<Advice> advice = receiver.receive(forwarded.request(), forwarded.leg(), outcome);
         outcome.whenComplete((ack, failure) -> reply.accept(new ForwardReply(
                 ack,
                 failure instanceof MillraceException error
                         ? new Declined(error.code(), error.getMessage(), error.retryAfterMs())
                         : null,
-                router.advertised(node.load().get()))));
-        (forwarded.fromReserve() ? enter : runHere).accept(forwarded.request(), outcome);
+                advice.get())));
     }
 
     private boolean isNew(String from, ForwardedIngest forwarded) {
@@ -171,9 +130,5 @@ final class Forwarding {
         return newest == null
                 || forwarded.fromIncarnation() > newest.incarnation()
                 || (forwarded.fromIncarnation() == newest.incarnation() && forwarded.serial() > newest.serial());
-    }
-
-    private long nowMs() {
-        return node.environment().clock().steadyMs();
     }
 }

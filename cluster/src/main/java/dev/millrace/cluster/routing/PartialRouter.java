@@ -32,13 +32,12 @@ public final class PartialRouter {
     private final Clock clock;
     private final Ticks ticks;
     private final ShardMail mail;
-    private final Crew crew;
+
     private final Map<String, Heard> heard = new HashMap<>();
     private long batchesSentDirect;
     private long batchesRoutedOn;
 
-    public PartialRouter(Messenger messenger, Clock clock, Ticks ticks, ShardMail mail, Crew crew) {
-        this.crew = crew;
+    public PartialRouter(Messenger messenger, Clock clock, Ticks ticks, ShardMail mail) {
         this.messenger = messenger;
         this.clock = clock;
         this.ticks = ticks;
@@ -47,9 +46,8 @@ public final class PartialRouter {
 
     public void send(LanePartial partial) {
         // Partials of longer epochs are few and large, so a combiner would be the slowest step.
-        String combiner = !partial.shards().get(0).isForked() && (partial.lane().closesEveryTick() || !crew.isFew())
-                ? bestCombiner(partial)
-                : null;
+        String combiner =
+                !partial.shards().get(0).isForked() && partial.lane().closesEveryTick() ? bestCombiner(partial) : null;
         if (combiner == null) {
             batchesSentDirect += partial.covered().length;
             mail.send(partial);
@@ -82,9 +80,7 @@ public final class PartialRouter {
      */
     private int combinersInUse(LanePartial partial, int all) {
         Tick tick = partial.lane() == Lane.ALERTS ? ticks.recent(partial.newestTickIndex()) : null;
-        return crew.isFew()
-                ? 1
-                : tick == null ? all : Math.min(all, 1 + tick.batches().size() / ALERT_BATCHES_PER_COMBINER);
+        return tick == null ? all : Math.min(all, 1 + tick.batches().size() / ALERT_BATCHES_PER_COMBINER);
     }
 
     private @Nullable String bestCombiner(LanePartial partial) {

@@ -1,13 +1,10 @@
 package dev.millrace.cluster.sequencer;
 
-import dev.millrace.cluster.admission.Throttle;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.ShardId;
-import dev.millrace.engine.Lane;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -21,12 +18,9 @@ final class Supervisor {
     /** Long enough for a reboot, since giving up on a node means copying all that it held. */
     private static final long GIVE_UP_AFTER_MS = 5 * 60_000;
 
-    private static final long OVERLOADED_LAG_MS = 2000;
-    private static final long RECOVERED_LAG_MS = 600;
-
     private final ClusterView view;
     private final Reports reports;
-    private final Throttle throttle = new Throttle();
+    private final ShardLateness lateness = new ShardLateness();
     private long archivedThrough;
 
     Supervisor(ClusterView view, Reports reports) {
@@ -49,27 +43,10 @@ final class Supervisor {
         if (savedThrough > view.cut().time()) {
             decide.accept(new Decision.ShardsSaved(savedThrough));
         }
-        boolean overloaded = typicalLagMs() > (view.isOverloaded() ? RECOVERED_LAG_MS : OVERLOADED_LAG_MS);
-        if (overloaded != view.isOverloaded()) {
-            decide.accept(new Decision.Make(new Change.OverloadChanged(overloaded)));
+        long lateMs = lateness.review(view, reports);
+        if (lateMs != view.shardsLateMs()) {
+            decide.accept(new Decision.Make(new Change.ShardsLate(lateMs)));
         }
-        long limit = throttle.review(view.producerLimit(), readStrain());
-        if (limit != view.producerLimit()) {
-            decide.accept(new Decision.Make(new Change.ProducerLimitChanged(limit)));
-        }
-    }
-
-    /** It goes by the median partition's best replica, so that neither one query nor one node can slow the input. */
-    private Throttle.Reading readStrain() {
-        LongStream overdueMs = Arrays.stream(reports.overdueMs(view));
-        List<Member> all = view.roles().active();
-        return new Throttle.Reading(
-                reachedBy(ClusterView.PARTITIONS / 2 + 1, overdueMs),
-                healthOf(all)
-                        .mapToLong(health -> health.strain().heaviestProducerRate())
-                        .max()
-                        .orElse(0),
-                healthOf(all).mapToLong(NodeReport.Health::requestsRefused).sum());
     }
 
     private Stream<NodeReport.Health> healthOf(List<Member> members) {
@@ -123,18 +100,8 @@ final class Supervisor {
         return reachedBy(disks, healthOf(active).mapToLong(NodeReport.Health::tablesSavedThrough));
     }
 
-    /** The worst lane's median shard, so that one heavy query is no reason to refuse everybody's records. */
-    private long typicalLagMs() {
-        long worstMs = 0;
-        for (Lane lane : Lane.ORDINARY) {
-            LongStream lags = ShardId.allOf(lane).flatMapToLong(shard -> reports.lagMs(shard, view).stream());
-            worstMs = Math.max(worstMs, reachedBy(ClusterView.PARTITIONS / 2 + 1, lags));
-        }
-        return worstMs;
-    }
-
     /** The highest value that at least {@code count} of these reach, or 0 if there are too few. */
-    private static long reachedBy(int count, LongStream values) {
+    static long reachedBy(int count, LongStream values) {
         long[] sorted = values.sorted().toArray();
         return count == 0 || sorted.length < count ? 0 : sorted[sorted.length - count];
     }

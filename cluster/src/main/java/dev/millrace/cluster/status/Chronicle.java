@@ -24,7 +24,7 @@ public final class Chronicle implements Ticks.Listener {
     private final Ticks ticks;
     private Set<String> problemKinds = Set.of();
     private boolean ready;
-    private boolean limitsProducers;
+    private boolean wasOverloaded;
 
     public Chronicle(Ticks ticks) {
         this.ticks = ticks;
@@ -72,12 +72,8 @@ public final class Chronicle implements Ticks.Listener {
             LOG.warn(
                     "There were no ticks for {} ms",
                     skipped.gap().to() - skipped.gap().from());
-        } else if (change instanceof Change.OverloadChanged changed && changed.overloaded()) {
-            LOG.warn("The windows are behind, so all nodes refuse records");
-        } else if (change instanceof Change.OverloadChanged) {
-            LOG.info("The windows have caught up, and records are taken again");
-        } else if (change instanceof Change.ProducerLimitChanged changed) {
-            tellProducerLimit(changed.rate());
+        } else if (change instanceof Change.ShardsLate) {
+            tellOverload(ticks.view().isOverloaded());
         } else if (change instanceof Change.QueryStopped stopped
                 && ticks.view().catalog().stop(stopped.queryId()) != null) {
             warn(StoppedQueries.sentence(stopped, ticks.view().catalog()));
@@ -101,12 +97,12 @@ public final class Chronicle implements Ticks.Listener {
         }
     }
 
-    private void tellProducerLimit(long rate) {
-        if (rate > 0 && !limitsProducers) {
-            LOG.warn("The cluster is strained, so producers are held back, at first to {} records a second", rate);
-        } else if (rate == 0 && limitsProducers) {
-            LOG.info("Producers are no longer held back");
+    private void tellOverload(boolean overloaded) {
+        if (overloaded && !wasOverloaded) {
+            LOG.warn("The windows are behind, so all nodes refuse records");
+        } else if (!overloaded && wasOverloaded) {
+            LOG.info("The windows are catching up, and records are taken again");
         }
-        limitsProducers = rate > 0;
+        wasOverloaded = overloaded;
     }
 }

@@ -170,9 +170,8 @@ public final class StatusService {
         problems.addAll(Redundancy.problems(view));
         addIf(view.isOverloaded(), "The windows are behind, so records are being refused.", problems);
         addIf(
-                view.producerLimit() > 0,
-                "The windows are late, so each producer is held to about " + view.producerLimit()
-                        + " binary records a second.",
+                view.shardsLateMs() > 0 && !view.isOverloaded(),
+                "The windows are late, so records are taken more slowly.",
                 problems);
         for (Member member : view.members()) {
             healthOf(member).problems().forEach(problem -> problems.add(member.address() + ": " + problem));

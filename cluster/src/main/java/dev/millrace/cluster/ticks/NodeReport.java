@@ -75,7 +75,7 @@ public record NodeReport(
                 0,
                 0,
                 0,
-                new Strain(0, 0, new long[ClusterView.PARTITIONS]),
+                new Strain(0, new long[ClusterView.PARTITIONS]),
                 List.of(),
                 new long[0],
                 List.of(),
@@ -109,11 +109,10 @@ public record NodeReport(
     /**
      * What the leader needs to limit the input.
      *
-     * @param heaviestProducerRate in rows of work a second
      * @param slownessMs see {@link SlownessMeter}
      * @param overdueMs by partition, the longest that this node's replicas have lately been past an epoch's end
      */
-    public record Strain(long heaviestProducerRate, long slownessMs, long[] overdueMs) {}
+    public record Strain(long slownessMs, long[] overdueMs) {}
 
     /**
      * What one replica's windows cost.

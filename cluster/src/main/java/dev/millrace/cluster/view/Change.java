@@ -42,7 +42,8 @@ public sealed interface Change
                 Change.ForkStaged,
                 Change.FloorRaised,
                 Change.PaceChanged,
-                Change.AbsencesChanged {
+                Change.AbsencesChanged,
+                Change.ShardsLate {
     record StreamCreated(StreamInfo stream) implements Change {}
 
     record QueryCreated(QueryInfo query) implements Change {}
@@ -62,10 +63,10 @@ public sealed interface Change
      */
     record Cut(long time, long firstKeptTick) implements Change {}
 
-    /** Whether the windows are so far behind that all nodes should refuse ingest. */
+    /** Only in the logs of release 0.1.0, and ignored. */
     record OverloadChanged(boolean overloaded) implements Change {}
 
-    /** The most rows of work a second that any one producer may send, or 0 for no limit. */
+    /** Only in the logs of release 0.1.0, and ignored. */
     record ProducerLimitChanged(long rate) implements Change {}
 
     /** The understudy gives the windows that end after {@code time}. The query is dropped in the same tick. */
@@ -150,4 +151,7 @@ public sealed interface Change
     record PaceChanged(long periodMs) implements Change {}
 
     record AbsencesChanged(List<Absence> absences) implements Change {}
+
+    /** By how much the typical shard has stayed later than it may be. Credit shrinks by it. */
+    record ShardsLate(long ms) implements Change {}
 }

@@ -23,6 +23,8 @@ public final class ClusterView {
     /** How many nodes hold each batch and each shard, where there are that many. */
     public static final int COPIES = 3;
 
+    private static final long OVERLOADED_MS = 1200;
+
     private static final long FIRST_TICK_PERIOD_MS = 25;
 
     /** The whole view, for a node that cannot get there tick by tick. */
@@ -46,8 +48,7 @@ public final class ClusterView {
     private List<Absence> absences = List.of();
     private long tickPeriodMs = FIRST_TICK_PERIOD_MS;
     private Change.Cut cut = new Change.Cut(0, 1);
-    private boolean overloaded;
-    private long producerLimit;
+    private long shardsLateMs;
     private long lossAcceptedThrough;
     private long rulesChangedAt = RuleChange.NOT_YET;
     private long layoutVersion;
@@ -187,13 +188,14 @@ public final class ClusterView {
         return cut;
     }
 
+    /** Whether the shards are so far behind that there is no credit. */
     public boolean isOverloaded() {
-        return overloaded;
+        return shardsLateMs >= OVERLOADED_MS;
     }
 
-    /** See {@link Change.ProducerLimitChanged}. */
-    public long producerLimit() {
-        return producerLimit;
+    /** See {@link Change.ShardsLate}. */
+    public long shardsLateMs() {
+        return shardsLateMs;
     }
 
     /** See {@link Change.LossAccepted}. */
@@ -267,10 +269,8 @@ public final class ClusterView {
             catalog.leaveUncounted(uncounted.skip());
         } else if (change instanceof Change.TokenChanged changed) {
             tokens.put(changed.token());
-        } else if (change instanceof Change.OverloadChanged changed) {
-            overloaded = changed.overloaded();
-        } else if (change instanceof Change.ProducerLimitChanged changed) {
-            producerLimit = changed.rate();
+        } else if (change instanceof Change.ShardsLate late) {
+            shardsLateMs = late.ms();
         } else if (change instanceof Change.PaceChanged changed) {
             tickPeriodMs = changed.periodMs();
         } else if (change instanceof Change.AbsencesChanged changed) {
@@ -311,7 +311,7 @@ public final class ClusterView {
             returning = changed.memberIds();
         } else if (change instanceof Change.SlowChanged changed) {
             slow = changed.memberIds();
-        } else {
+        } else if (!(change instanceof Change.OverloadChanged || change instanceof Change.ProducerLimitChanged)) {
             voters = ((Change.VotersChanged) change).addresses();
         }
     }
@@ -320,8 +320,7 @@ public final class ClusterView {
         List<Change> changes = new ArrayList<>();
         running().skips().forEach(skip -> changes.add(new Change.TimeUncounted(skip)));
         changes.add(cut);
-        changes.add(new Change.OverloadChanged(overloaded));
-        changes.add(new Change.ProducerLimitChanged(producerLimit));
+        changes.add(new Change.ShardsLate(shardsLateMs));
         changes.add(new Change.LossAccepted(lossAcceptedThrough));
         changes.add(new Change.RulesChanged(rulesChangedAt));
         changes.add(new Change.VotersChanged(voters));

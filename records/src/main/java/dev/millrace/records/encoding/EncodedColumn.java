@@ -38,10 +38,12 @@ final class EncodedColumn {
         values.read(in, valueCount);
     }
 
-    /** Moves the reader past a column of whatever type. */
-    void skip(ByteReader in, int rows) {
+    /** Moves the reader past a column of whatever type, and gives that type. */
+    ColumnType skip(ByteReader in, int rows) {
         int tag = in.getByte();
-        read(in, tag, ChunkFormat.typeOf(tag), rows);
+        ColumnType type = ChunkFormat.typeOf(tag);
+        read(in, tag, type, rows);
+        return type;
     }
 
     private int countNulls(int rows) {

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 /** Writing, reading and describing streams and tables. */
 final class StreamEndpoints {
     private static final AsciiString BACKLOG_MS = AsciiString.cached("Backlog-Ms");
+    private static final AsciiString NEXT_NODE = AsciiString.cached("Next-Node");
+    private static final AsciiString FOLLOWS_NEXT_NODE = AsciiString.cached("Follows-Next-Node");
 
     record ColumnReply(String name, String type, @Nullable Boolean quoted) {}
 
@@ -43,10 +45,13 @@ final class StreamEndpoints {
         Session node = request.node();
         RecordFormat format = Requests.recordFormat(request.headers());
         ProducerNumber number = SourceEndpoints.withMove(Requests.producerNumber(request.headers()), request.url());
+        boolean follows = request.headers().containsValue(FOLLOWS_NEXT_NODE, "true", true);
         return new Call(
                 Limits.INGEST_BODY_BYTES,
                 body -> node.ingest(request.name(), format, body, number)
-                        .handleAsync((ack, failure) -> acknowledgment(node, ack, failure), request.thread()),
+                        .handleAsync(
+                                (ack, failure) -> withAdvice(acknowledgment(ack, failure), node, number, follows),
+                                request.thread()),
                 refusal -> node.noteRefusal(request.name(), refusal));
     }
 
@@ -83,12 +88,15 @@ final class StreamEndpoints {
                 () -> request.reply(node.stream(request.name()).thenCompose(node::holds), HoldsReply::new));
     }
 
-    /** Refusals carry the backlog too, since they are when a client most needs to choose another node. */
-    private static Reply acknowledgment(Session node, Ack ack, @Nullable Throwable failure) {
-        Reply.Whole reply = failure == null
+    private static Reply.Whole acknowledgment(Ack ack, @Nullable Throwable failure) {
+        return failure == null
                 ? Reply.ok(ack)
                 : Reply.error(Reply.refusalIn(failure).orElseThrow(() -> new CompletionException(failure)));
-        return reply.with(BACKLOG_MS, node.backlogMs());
+    }
+
+    private static Reply withAdvice(Reply.Whole reply, Session node, @Nullable ProducerNumber number, boolean follows) {
+        String next = number == null ? null : node.nextNode(number, follows);
+        return (next == null ? reply : reply.with(NEXT_NODE, next)).with(BACKLOG_MS, node.backlogMs());
     }
 
     static StreamReply description(StreamInfo stream) {

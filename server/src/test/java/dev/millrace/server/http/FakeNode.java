@@ -44,6 +44,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import org.jspecify.annotations.Nullable;
 
 /** A node with one stream, which records what it is asked and lets the test choose when and how it answers. */
 final class FakeNode implements Session, Gate {
@@ -187,6 +188,11 @@ final class FakeNode implements Session, Gate {
     public CompletableFuture<Void> acceptLoss() {
         calls.add("accept loss");
         return completedFuture(null);
+    }
+
+    @Override
+    public @Nullable String nextNode(ProducerNumber number, boolean follows) {
+        return follows ? "n7:7400" : null;
     }
 
     @Override

@@ -14,6 +14,7 @@ import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Priority;
+import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.encoding.RowsWriter;
 import dev.millrace.records.text.RecordFormat;
@@ -47,6 +48,7 @@ public final class CountingCluster {
     private record WindowName(String stream, long end) {}
 
     private final World world;
+    private final List<CostlySteps> pools = new ArrayList<>();
     private final List<NodeApi> nodes = new ArrayList<>();
     private final Map<WindowName, Long> acknowledged = new HashMap<>();
     private final Map<WindowName, Long> counted = new HashMap<>();
@@ -71,7 +73,8 @@ public final class CountingCluster {
             Machine machine = world.machine(addressOf(number));
             machine.setCpuCount(1);
             machine.setMemory(256 << 20, 256 << 20);
-            Environment environment = CostlyFolds.in(machine.start(), tasksPerFold);
+            pools.add(new CostlySteps(machine.start(), tasksPerFold));
+            Environment environment = pools.get(number).environment();
             machine.execute(() -> nodes.add(
                     new Node(environment, new NodeOptions(founders, null, router, NodeOptions.DEFAULT_SHARD_BUDGET))));
             world.runFor(1);
@@ -89,13 +92,16 @@ public final class CountingCluster {
 
     /** Rows of the streams' one column. */
     public static Bytes body(RecordFormat format, int rows) {
-        Bytes text = Bytes.of("{\"k\":1}\n".repeat(rows).getBytes(StandardCharsets.UTF_8));
-        if (format == RecordFormat.NDJSON) {
-            return text;
-        }
+        return format == RecordFormat.BINARY
+                ? rowsOf(1, rows)
+                : Bytes.of("{\"k\":1}\n".repeat(rows).getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Encoded rows that all have this value. */
+    public static Bytes rowsOf(long value, int rows) {
         RowsWriter writer = new RowsWriter(List.of(ColumnType.BIGINT));
         for (int row = 0; row < rows; row++) {
-            writer.putLong(0, 1);
+            writer.putLong(0, value);
             writer.endRow();
         }
         return writer.finish().bytes();
@@ -111,6 +117,17 @@ public final class CountingCluster {
 
     public Machine machine(int number) {
         return world.machine(addressOf(number));
+    }
+
+    /** Where a producer that follows advice goes after a reply from this node. */
+    public int nextNode(int node, ProducerNumber number) {
+        String next = nodes.get(node).nextNode(number, true);
+        return next == null ? node : Integer.parseInt(next.substring(1, next.indexOf(':')));
+    }
+
+    /** Parsing a body that is not small then costs this node as much as so many other tasks. */
+    public void setTasksPerParse(int node, int tasks) {
+        pools.get(node).setTasksPerParse(tasks);
     }
 
     public ClusterStatus status() {

@@ -84,19 +84,19 @@ class IngestTest {
     }
 
     @Test
-    void refusesPastItsMemoryAndAppliesNothingThatItRefused() {
-        List<CompletableFuture<Ack>> replies = IntStream.range(0, 40)
-                .mapToObj(i -> cluster.send(0, "other", cluster.newValues(50_000), null))
-                .toList();
-        cluster.createStream("other", LogCluster.DAY_MS);
-        assertThat(cluster.awaitError(replies.get(39)).code()).isEqualTo(ErrorCode.OVERLOADED);
-        cluster.world.runFor(1_000);
-        long accepted = replies.stream()
-                .filter(reply -> !reply.isCompletedExceptionally())
-                .count();
-        assertThat(accepted).isPositive();
-        assertThat(cluster.sequencer.view().nextOffset(1)).isEqualTo(accepted * 50_000);
-        cluster.load(1, 0);
+    void aCopyOnASlowLinkIsSentOnce() {
+        cluster.world.network().setBandwidth((from, to) -> true, 50_000);
+        long[] values = cluster.newValues(8_000);
+        long before = cluster.world.network().bytesSent();
+
+        cluster.await(cluster.send(0, "readings", values, null));
+
+        long copyBytes = cluster.log(0)
+                .batches()
+                .cached(cluster.sequencer.batches().get(0).id())
+                .length();
+        assertThat(copyBytes).isGreaterThan(50_000);
+        assertThat(cluster.world.network().bytesSent() - before).isBetween(2 * copyBytes, 3 * copyBytes);
     }
 
     @Test

@@ -29,7 +29,8 @@ class PriorityTest {
 
     PriorityTest() {
         cluster.world().machines().forEach(machine -> machine.setCpuTaskMicros(300));
-        cluster.machine(1).setCpuTaskMicros(4000);
+        cluster.machine(1).setCpuTaskMicros(100);
+        cluster.setTasksPerParse(1, 40);
     }
 
     @Test

@@ -29,7 +29,7 @@ class RoutedIngestTest {
     private final Map<String, Long> sequences = new TreeMap<>();
 
     @ParameterizedTest
-    @ValueSource(strings = {"default", "round-robin", "credits", "greedy:0", "first-fit", "stale"})
+    @ValueSource(strings = {"default", "round-robin", "greedy:0", "stale"})
     void aBusyNodePassesRequestsOnAndSaysSo(String router) {
         CountingCluster cluster = start(router);
         offer(cluster, 1500, 3, List.of("p"));
@@ -111,7 +111,8 @@ class RoutedIngestTest {
     private static CountingCluster start(String router) {
         CountingCluster cluster = new CountingCluster(1, 5, router, 1, 1);
         cluster.world().machines().forEach(machine -> machine.setCpuTaskMicros(300));
-        cluster.machine(1).setCpuTaskMicros(4000);
+        cluster.machine(1).setCpuTaskMicros(100);
+        cluster.setTasksPerParse(1, 40);
         return cluster;
     }
 

@@ -1,0 +1,102 @@
+package dev.millrace.cluster.admission;
+
+/**
+ * How many bytes of requests a node may have under way. It grows while they finish within a target time, and shrinks
+ * while they do not, so it settles where the slowest stage is kept busy by a short queue.
+ */
+final class Credit {
+    /** Small, so that a node whose code is cold takes little. Each round of prompt requests multiplies it. */
+    static final long FIRST_BYTES = 256 << 10;
+
+    static final long LEAST_BYTES = 8 << 10;
+
+    /** The queue that is allowed. It must cover the scatter of finishing times, or the stages would run dry. */
+    static final double QUEUE_MS = 40;
+
+    private static final double FIRST_FLOOR_MS = 500;
+
+    /** Above 1, so that credit still grows quickly where disks or links are far away. */
+    private static final double FLOOR_WEIGHT = 1.5;
+
+    /** A large request gets this much longer, since its own work is no sign of a queue. */
+    private static final double BYTES_PER_EXTRA_MS = 50_000;
+
+    /** The shards' lateness that halves the credit. */
+    private static final double HALVING_MS = 60;
+
+    /** @param loadBytes what it met on its way, itself included */
+    record Loan(long bytes, long loadBytes) {}
+
+    private final long mostBytes;
+    private double limitBytes;
+    private long lentBytes;
+    private int loans;
+
+    /** How long a request takes that meets no queue. Only such a one can raise it, so a lasting queue does not. */
+    private double floorMs = FIRST_FLOOR_MS;
+
+    Credit(long mostBytes) {
+        this.mostBytes = Math.max(LEAST_BYTES, mostBytes);
+        limitBytes = (double) Math.min(FIRST_BYTES, this.mostBytes);
+    }
+
+    /** Any credit at all covers a request of any size. It is halved again and again as the shards fall behind. */
+    boolean covers(long bytes, long shardsLateMs) {
+        double usableBytes =
+                shardsLateMs == 0 ? limitBytes : limitBytes * StrictMath.pow(0.5, shardsLateMs / HALVING_MS);
+        return loans == 0 || aheadOf(bytes) < usableBytes;
+    }
+
+    /** No loan counts as larger than the request that asks, so small requests pass large ones. */
+    long aheadOf(long bytes) {
+        return Math.min(lentBytes, loans * bytes);
+    }
+
+    Loan lend(long bytes) {
+        Loan loan = new Loan(bytes, aheadOf(bytes) + bytes);
+        lentBytes += bytes;
+        loans++;
+        return loan;
+    }
+
+    void takeBack(Loan loan) {
+        lentBytes -= loan.bytes();
+        loans--;
+    }
+
+    /**
+     * Moves the limit by this request's part of a round, towards the load at which it would have met the target.
+     *
+     * @param paceMs how long a request usually waits for its batch and its tick
+     * @param clusterIsSlack the cluster is taking far less than it lately has, so others' requests make no queue
+     */
+    void learn(Loan loan, double tookMs, double paceMs, boolean clusterIsSlack) {
+        double ownMs = loan.bytes() / BYTES_PER_EXTRA_MS;
+        double netMs = Math.max(0, tookMs - ownMs);
+        if (netMs < floorMs) {
+            floorMs = netMs;
+        } else if (clusterIsSlack && loan.loadBytes() <= Math.max(LEAST_BYTES, loan.bytes())) {
+            floorMs += (netMs - floorMs) / 2;
+        }
+        double spare = (targetMs(paceMs) + ownMs) / Math.max(1, tookMs);
+        double load = (double) loan.loadBytes();
+        if (spare >= 1) {
+            double grown = Math.max(limitBytes, load) + loan.bytes() * (spare - 1);
+            // One request more in each round, whatever the limit, evens out the shares of nodes that queue for the same
+            // disks.
+            double evening = load + loan.bytes() > limitBytes ? loan.bytes() * (loan.bytes() / load) : 0;
+            limitBytes = Math.max(limitBytes, Math.min(grown, load * spare)) + evening;
+        } else {
+            limitBytes *= StrictMath.pow(Math.max(0.25, spare), loan.bytes() / load);
+        }
+        limitBytes = Math.max(LEAST_BYTES, Math.min((double) mostBytes, limitBytes));
+    }
+
+    double targetMs(double paceMs) {
+        return FLOOR_WEIGHT * floorMs + paceMs + QUEUE_MS;
+    }
+
+    long limitBytes() {
+        return (long) limitBytes;
+    }
+}

@@ -1,0 +1,126 @@
+package dev.millrace.cluster.log;
+
+import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.runtime.PeerHealth;
+import dev.millrace.cluster.view.BatchId;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Member;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The few members that this node sends its batches to, so that its connections do not grow with the cluster. */
+final class HolderChoice {
+    /** A copy that has had no receipt for this long is taken for lost. */
+    private static final long FORGET_AFTER_MS = 2_000;
+
+    /** What a refusal counts as. */
+    private static final long REFUSAL_MS = 400;
+
+    private static final int COUNT = 8;
+    private static final int FIRST_CHOICES_IN_RACK = 2;
+
+    private final ClusterView view;
+    private final Clock clock;
+    private final PeerHealth health;
+
+    /** By holder, when the receipt for each batch fell due, the oldest first. */
+    private final Map<String, Long2LongLinkedOpenHashMap> owed = new HashMap<>();
+
+    private List<Member> nearest = List.of();
+    private int activeCount;
+    private long layoutVersion = -1;
+
+    HolderChoice(ClusterView view, Clock clock, PeerHealth health) {
+        this.health = health;
+        this.view = view;
+        this.clock = clock;
+    }
+
+    /** While a cluster is being founded, its first member is not alone: the other voters have yet to be admitted. */
+    int syncsNeeded(Member self) {
+        refresh(self);
+        return activeCount == 1 && view.members().size() >= view.voters().size() ? 1 : 2;
+    }
+
+    /** The best neighbour that has not been tried, to hold a copy beside the given holders. It may be down. */
+    @Nullable
+    Member pick(Member self, Collection<Member> holders, Collection<Member> tried) {
+        refresh(self);
+        Member best = null;
+        int bestRank = -1;
+        for (Member member : nearest) {
+            int rank = (isPrompt(member) ? 4 : 0)
+                    + (member.up() ? 2 : 0)
+                    + (Placement.isInNewRack(member, holders) ? 1 : 0);
+            if (rank > bestRank && tried.stream().noneMatch(other -> other.id() == member.id())) {
+                best = member;
+                bestRank = rank;
+            }
+        }
+        return best;
+    }
+
+    /** A large batch is given {@code extraMs} longer. */
+    void onSent(Member holder, BatchId id, long extraMs) {
+        owed.computeIfAbsent(holder.address(), unused -> new Long2LongLinkedOpenHashMap())
+                .put(id.number(), clock.steadyMs() + extraMs);
+        reviewDebts(holder);
+    }
+
+    void onVerdict(String holder, BatchId id, Copy.Verdict verdict) {
+        Long2LongLinkedOpenHashMap debts = owed.get(holder);
+        if (debts != null && debts.containsKey(id.number())) {
+            long tookMs = Math.max(0, clock.steadyMs() - debts.remove(id.number()));
+            health.onAnswered(holder, verdict == Copy.Verdict.SYNCED ? tookMs : Math.max(tookMs, REFUSAL_MS));
+        }
+    }
+
+    boolean isPrompt(Member member) {
+        reviewDebts(member);
+        return member.up() && !view.isDegraded(member) && health.isPrompt(member.address());
+    }
+
+    private void reviewDebts(Member holder) {
+        Long2LongLinkedOpenHashMap debts = owed.get(holder.address());
+        while (debts != null && !debts.isEmpty()) {
+            long owedMs = clock.steadyMs() - debts.get(debts.firstLongKey());
+            if (owedMs > health.patienceMs()) {
+                health.suspect(holder.address());
+            }
+            if (owedMs <= FORGET_AFTER_MS) {
+                return;
+            }
+            debts.removeFirstLong();
+        }
+    }
+
+    /** The next active members on the ring: those that are up before those that are not, and from many racks. */
+    private void refresh(Member self) {
+        if (layoutVersion == view.layoutVersion()) {
+            return;
+        }
+        layoutVersion = view.layoutVersion();
+        List<Member> ring = new ArrayList<>(view.members());
+        Collections.rotate(ring, -self.id());
+        ring.removeIf(member -> !member.isActive());
+        activeCount = ring.size();
+        ring.removeIf(member -> member.id() == self.id());
+        Map<String, Integer> countByRack = new HashMap<>();
+        Stream<Member> firstChoices = ring.stream()
+                .filter(member ->
+                        member.up() && countByRack.merge(member.rack(), 1, Integer::sum) <= FIRST_CHOICES_IN_RACK);
+        nearest = Stream.of(firstChoices, ring.stream().filter(Member::up), ring.stream())
+                .flatMap(Function.identity())
+                .distinct()
+                .limit(COUNT)
+                .toList();
+    }
+}

@@ -1,0 +1,92 @@
+package dev.millrace.cluster.routing;
+
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Member;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** For each tag, all sound nodes as a binary tree, ranked by rendezvous hashing. Every node finds the same trees unaided. */
+public final class Homes {
+    /** Of requests whose rows have nothing in common. */
+    public static final int NO_TAG = 0;
+
+    private static final int TAGS = 1024;
+
+    /**
+     * One node's place in one tree.
+     *
+     * @param rank 0 for the first home. A node that is unsound ranks after all that are in the tree
+     * @param parent null for the first home
+     * @param children where it spills. The tree wraps round, so a leaf has them too
+     */
+    public record Place(
+            int rank, @Nullable Member first, @Nullable Member parent, List<Member> children) {}
+
+    private final ClusterView view;
+    private final String address;
+    private final Int2ObjectMap<Place> places = new Int2ObjectOpenHashMap<>();
+    private List<Member> sound = List.of();
+    private long layoutVersion = -1;
+
+    public Homes(ClusterView view, String address) {
+        this.view = view;
+        this.address = address;
+    }
+
+    static int tagOf(int hash) {
+        return hash == 0 ? NO_TAG : 1 + Math.floorMod(hash, TAGS - 1);
+    }
+
+    /** This node's. */
+    public Place placeIn(int tag) {
+        sound();
+        Place place = places.get(tag);
+        if (place == null) {
+            place = placeIn(tag, sound, address);
+            places.put(tag, place);
+        }
+        return place;
+    }
+
+    /** The nodes that may be sent requests, in order of id. */
+    public List<Member> sound() {
+        if (layoutVersion != view.layoutVersion()) {
+            layoutVersion = view.layoutVersion();
+            sound = view.roles().active().stream().filter(this::isSound).toList();
+            places.clear();
+        }
+        return sound;
+    }
+
+    boolean isSound(Member member) {
+        return member.isAvailable() && !view.isDegraded(member);
+    }
+
+    static Place placeIn(int tag, List<Member> sound, String address) {
+        List<Member> ranked = new ArrayList<>(sound);
+        ranked.sort(Comparator.comparingLong(
+                member -> HashCommon.murmurHash3((long) tag << Integer.SIZE | (member.id() + 1))));
+        int count = ranked.size();
+        if (count == 0) {
+            return new Place(0, null, null, List.of());
+        }
+        int rank = IntStream.range(0, count)
+                .filter(at -> ranked.get(at).address().equals(address))
+                .findFirst()
+                .orElse(count);
+        List<Member> children = IntStream.rangeClosed(1, 3)
+                .map(step -> (2 * rank + step) % count)
+                .filter(at -> at != rank)
+                .distinct()
+                .limit(2)
+                .mapToObj(ranked::get)
+                .toList();
+        return new Place(rank, ranked.get(0), rank == 0 ? null : ranked.get((rank - 1) / 2), children);
+    }
+}

@@ -1,0 +1,66 @@
+package dev.millrace.cluster.routing;
+
+import dev.millrace.cluster.admission.Admission;
+import dev.millrace.cluster.log.Log;
+import dev.millrace.cluster.tables.TableHost;
+import dev.millrace.records.Ack;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.Priority;
+import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.wire.Bytes;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Takes a request on this node: it waits for credit, goes into the log, and is folded. */
+public final class LocalEntry {
+    private final Admission admission;
+    private final TableHost tables;
+    private final Log log;
+    private final OwnBatches folds;
+    private volatile long lastDelayMs;
+
+    public LocalEntry(Admission admission, TableHost tables, Log log, OwnBatches folds) {
+        this.admission = admission;
+        this.tables = tables;
+        this.log = log;
+        this.folds = folds;
+    }
+
+    /** How long a new request would take. The wait for its tick is left out, since that is the same on every node. */
+    public double delayMs() {
+        double delayMs = admission.waitMs() + log.parseDelayMs() + log.copyDelayMs() + folds.delayMs();
+        lastDelayMs = Math.round(delayMs);
+        return delayMs;
+    }
+
+    /** As of the last request or report. Safe from any thread. */
+    public long lastDelayMs() {
+        return lastDelayMs;
+    }
+
+    /** {@code onParsed} gets its encoded rows. */
+    @SuppressWarnings("FutureReturnValueIgnored") // A failure goes to whoever holds the reply.
+    void take(Ingest request, Priority priority, Consumer<Bytes> onParsed, CompletableFuture<Ack> reply) {
+        MillraceException tooManyChanges = tables.refusal(request.stream());
+        if (tooManyChanges != null) {
+            reply.completeExceptionally(tooManyChanges);
+            return;
+        }
+        ProducerNumber number = request.number();
+        admission.admit(
+                number == null ? "" : number.producerId(),
+                priority,
+                request.body().length(),
+                pass -> {
+                    reply.whenComplete((ack, failure) -> {
+                        if (failure == null) {
+                            folds.afterFolding(ack.acceptedAt(), pass::finish);
+                        } else {
+                            pass.abandon();
+                        }
+                    });
+                    log.ingest(request.stream(), request.format(), request.body(), number, onParsed, reply);
+                },
+                reply::completeExceptionally);
+    }
+}

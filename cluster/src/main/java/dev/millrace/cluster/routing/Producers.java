@@ -1,0 +1,152 @@
+package dev.millrace.cluster.routing;
+
+import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.runtime.MemoryUse;
+import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.encoding.ConstantColumns;
+import dev.millrace.records.wire.Bytes;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The tag of each producer that this node has lately seen, and where its next request should go. These are only hints. */
+final class Producers {
+    /** A producer tries for a better home after one to two of these. */
+    private static final long REVIEW_GAP_MS = 500;
+
+    /** Requests that were on their way when a producer was sent elsewhere do not call it back. */
+    private static final long MOVE_TAKES_MS = 250;
+
+    private static final long SWEEP_GAP_MS = 30_000;
+    private static final int ENTRY_BYTES = 256;
+
+    /** It has at most this part of the requests' memory. Further producers are taken where they enter. */
+    private static final int MEMORY_SHARE = 16;
+
+    private static final int UNSEEN = -1;
+
+    private final Environment environment;
+    private final MemoryAccount.Share.Holding memory;
+    private final long mostProducers;
+    private final Map<String, Producer> byId = new ConcurrentHashMap<>();
+    private long sweepAtMs = Long.MIN_VALUE;
+
+    Producers(Environment environment) {
+        this.environment = environment;
+        MemoryAccount.Share share = environment.memory().share(MemoryUse.INGEST);
+        memory = share.newHolding();
+        mostProducers = share.limitBytes() / MEMORY_SHARE / ENTRY_BYTES;
+    }
+
+    @Nullable
+    Producer of(@Nullable ProducerNumber number) {
+        if (number == null) {
+            return null;
+        }
+        long nowMs = nowMs();
+        if (nowMs >= sweepAtMs) {
+            sweepAtMs = nowMs + SWEEP_GAP_MS;
+            byId.values().removeIf(producer -> nowMs - producer.seenAtMs > SWEEP_GAP_MS);
+            memory.resize((long) byId.size() * ENTRY_BYTES);
+        }
+        Producer producer = byId.get(number.producerId());
+        if (producer == null && byId.size() < mostProducers) {
+            producer = new Producer();
+            byId.put(number.producerId(), producer);
+            memory.resize((long) byId.size() * ENTRY_BYTES);
+        }
+        if (producer != null) {
+            producer.seenAtMs = nowMs;
+        }
+        return producer;
+    }
+
+    /** Safe from any thread. */
+    @Nullable
+    String nextNode(ProducerNumber number, boolean follows) {
+        Producer producer = byId.get(number.producerId());
+        if (producer == null) {
+            return null;
+        }
+        producer.follows = follows;
+        return producer.elsewhere;
+    }
+
+    private long nowMs() {
+        return environment.clock().steadyMs();
+    }
+
+    final class Producer {
+        /** Its client goes where a reply tells it to, so its requests need not be passed on for that. */
+        private volatile boolean follows;
+
+        private volatile @Nullable String elsewhere;
+        private int tag = Homes.NO_TAG;
+        private int lastTagRead = UNSEEN;
+        private long seenAtMs;
+        private long movedAtMs;
+        private long reviewAtMs;
+
+        private Producer() {
+            postponeReview();
+        }
+
+        int tag() {
+            return tag;
+        }
+
+        boolean follows() {
+            return follows;
+        }
+
+        /** Null while this node takes it. */
+        @Nullable
+        String elsewhere() {
+            return elsewhere;
+        }
+
+        /** Takes the word of a node that has read its rows more lately. */
+        void hearTag(int told) {
+            if (told != Homes.NO_TAG) {
+                tag = told;
+            }
+        }
+
+        boolean isUnread() {
+            return lastTagRead == UNSEEN;
+        }
+
+        /** A tag that changes from request to request is none. */
+        void readTag(Bytes rows) {
+            int read = Homes.tagOf(ConstantColumns.hashOf(rows));
+            tag = isUnread() || read == lastTagRead ? read : Homes.NO_TAG;
+            lastTagRead = read;
+        }
+
+        void moveTo(@Nullable String address) {
+            if ((address == null) != (elsewhere == null)) {
+                postponeReview();
+            }
+            movedAtMs = nowMs();
+            elsewhere = address;
+        }
+
+        boolean isOnItsWayOut() {
+            return elsewhere != null && nowMs() - movedAtMs < MOVE_TAKES_MS;
+        }
+
+        /** True about once a second. */
+        boolean takeReview() {
+            boolean due = nowMs() >= reviewAtMs;
+            if (due) {
+                postponeReview();
+            }
+            return due;
+        }
+
+        private void postponeReview() {
+            reviewAtMs = nowMs() + REVIEW_GAP_MS + environment.random().nextLong(REVIEW_GAP_MS);
+        }
+    }
+}

@@ -1,0 +1,47 @@
+package dev.millrace.records.encoding;
+
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.Limits;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.Bytes;
+
+/** Finds what rows have in common, such as the region that they all come from. */
+public final class ConstantColumns {
+    private static final long MIXER = 0x9E3779B97F4A7C15L;
+
+    private ConstantColumns() {}
+
+    /** A hash of the integer and text columns that have one value throughout the first chunk, or 0 if none has. */
+    public static int hashOf(Bytes checkedRows) {
+        if (checkedRows.length() == 0) {
+            return 0;
+        }
+        ByteReader in = new ByteReader(checkedRows);
+        int width = ChunkFormat.readColumnCount(in, 0, Limits.COLUMNS);
+        int rows = ChunkFormat.readRowCount(in);
+        EncodedColumn column = new EncodedColumn();
+        long hash = 0;
+        for (int index = 0; index < width; index++) {
+            ColumnType type = column.skip(in, rows);
+            PackedLongs values = column.values();
+            boolean isKey = type == ColumnType.INT || type == ColumnType.BIGINT || type == ColumnType.VARCHAR;
+            if (isKey && values.count() == rows && isConstant(values)) {
+                long value = type == ColumnType.VARCHAR
+                        ? column.dictionaryEntries().getBytes().checksum()
+                        : values.get(0);
+                hash = ((hash + index + 1) * MIXER + value) * MIXER;
+            }
+        }
+        return (int) (hash >>> Integer.SIZE);
+    }
+
+    private static boolean isConstant(PackedLongs values) {
+        long first = values.get(0);
+        for (int row = 1; row < values.count(); row++) {
+            if (values.get(row) != first) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

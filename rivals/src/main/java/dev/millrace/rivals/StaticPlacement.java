@@ -1,0 +1,34 @@
+package dev.millrace.rivals;
+
+import dev.millrace.cluster.routing.Router;
+import dev.millrace.cluster.view.Member;
+import org.jspecify.annotations.Nullable;
+
+/** Each tag's records are matched and folded at its first home, however busy that is. */
+final class StaticPlacement implements Router {
+    private final Context node;
+
+    StaticPlacement(Context node) {
+        this.node = node;
+    }
+
+    @Override
+    public @Nullable Member choose(Job job) {
+        return job.hops() == 0 ? betterHome(job.tag()) : null;
+    }
+
+    @Override
+    public boolean keepsTaker(Job job, double takerDelayMs) {
+        return true;
+    }
+
+    @Override
+    public @Nullable Member betterHome(int tag) {
+        return isHomeEnough(tag) ? null : node.homes().placeIn(tag).first();
+    }
+
+    @Override
+    public boolean isHomeEnough(int tag) {
+        return node.homes().placeIn(tag).rank() == 0;
+    }
+}

@@ -1,0 +1,128 @@
+package dev.millrace.simulator.storm;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.cluster.routing.Ingest;
+import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.text.RecordFormat;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Producers of a few regions enter all over a cluster. */
+class HomesTest {
+    private static final int NODES = 12;
+    private static final int PRODUCERS = 48;
+    private static final int ROWS = 50;
+
+    private final CountingCluster cluster = new CountingCluster(1, NODES, "default", 1, 1);
+    private final int[] entries =
+            IntStream.range(0, PRODUCERS).map(producer -> producer % NODES).toArray();
+    private final List<MillraceException> errors = new ArrayList<>();
+    private long sequence;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRegionGathersAtItsHomes(boolean follow) {
+        offer(4500, follow, producer -> 7);
+        long[] before = folded();
+        long passedBefore = passedOn();
+        offer(500, follow, producer -> 7);
+
+        // Those that are passed on gather at the first home, and those that enter beside it stay there.
+        assertThat(busySince(before)).hasSize(follow ? 1 : 3);
+        assertThat(passedOn() == passedBefore).isEqualTo(follow);
+        cluster.settleAndCheck();
+        assertThat(errors).isEmpty();
+    }
+
+    @Test
+    void regionsHaveHomesOfTheirOwn() {
+        offer(4500, true, producer -> producer % 8);
+
+        assertThat(IntStream.range(0, PRODUCERS)).allMatch(producer -> entries[producer] == entries[producer % 8]);
+        assertThat(IntStream.of(entries).distinct().count()).isGreaterThan(3);
+    }
+
+    @Test
+    void othersStandInForAHomeThatIsBackedUpUntilItRecovers() {
+        offer(4500, true, producer -> 7);
+        int home = entries[0];
+        long[] before = folded();
+
+        cluster.machine(home).setCpuTaskMicros(40_000);
+        offer(2000, true, producer -> 7);
+        cluster.machine(home).setCpuTaskMicros(20);
+        long[] after = folded();
+        offer(3000, true, producer -> 7);
+
+        assertThat(after[home] - before[home]).isLessThan(2000 / 100 * PRODUCERS * ROWS / 4);
+        assertThat(entries).containsOnly(home);
+        cluster.settleAndCheck();
+        assertThat(errors).isEmpty();
+    }
+
+    /** Each producer sends every 100 ms. */
+    private void offer(long forMs, boolean follow, IntUnaryOperator regions) {
+        for (long ms = 0; ms < forMs; ms += 100, sequence++) {
+            for (int index = 0; index < PRODUCERS; index++) {
+                int producer = index;
+                int node = entries[producer];
+                ProducerNumber number = new ProducerNumber("p" + producer, sequence);
+                Ingest request = new Ingest(
+                        CountingCluster.streamName(0),
+                        RecordFormat.BINARY,
+                        CountingCluster.rowsOf(regions.applyAsInt(producer), ROWS),
+                        number);
+                cluster.world()
+                        .after(
+                                2L * producer,
+                                () -> cluster.send(
+                                        node, request, ROWS, cluster.world().wallMs(), error -> {
+                                            if (error != null) {
+                                                errors.add(error);
+                                            } else if (follow) {
+                                                entries[producer] = cluster.nextNode(node, number);
+                                            }
+                                        }));
+            }
+            cluster.world().runFor(100);
+        }
+    }
+
+    private List<Integer> busySince(long[] before) {
+        long[] now = folded();
+        return IntStream.range(0, NODES)
+                .filter(node -> now[node] > before[node])
+                .boxed()
+                .toList();
+    }
+
+    private long passedOn() {
+        return cluster.status().nodes().stream()
+                .flatMap(node -> node.steps().stream())
+                .filter(counts -> counts.step().equals("ingest"))
+                .mapToLong(ClusterStatus.StepCounts::routedOn)
+                .sum();
+    }
+
+    private long[] folded() {
+        cluster.world().runFor(600);
+        List<ClusterStatus.NodeStatus> nodes = cluster.status().nodes();
+        return IntStream.range(0, NODES)
+                .mapToLong(node -> nodes.stream()
+                        .filter(status ->
+                                status.address().equals(cluster.machine(node).address()))
+                        .flatMap(status -> status.steps().stream())
+                        .filter(counts -> counts.step().equals("fold"))
+                        .mapToLong(ClusterStatus.StepCounts::ranHere)
+                        .sum())
+                .toArray();
+    }
+}
