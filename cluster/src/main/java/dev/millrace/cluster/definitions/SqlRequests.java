@@ -3,6 +3,7 @@ package dev.millrace.cluster.definitions;
 import dev.millrace.cluster.access.Caller;
 import dev.millrace.cluster.access.Role;
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.sequencer.DefinitionTexts;
 import dev.millrace.cluster.ticks.Ticks;
@@ -57,6 +58,7 @@ public final class SqlRequests {
     private final Ticks ticks;
     private final Supplier<@Nullable MillraceException> tablesFull;
     private final Inquiries inquiries;
+    private final CatalogMeter meter;
     private final WorkQueue shortRequests;
     private final WorkQueue longRequests;
     private long waitingChars;
@@ -69,6 +71,8 @@ public final class SqlRequests {
         this.ticks = ticks;
         this.tablesFull = tablesFull;
         inquiries = new Inquiries(environment, ticks, texts);
+        meter = new CatalogMeter(ticks.view(), environment.memory().share(MemoryUse.CATALOG));
+        ticks.addListener(meter);
         shortRequests = environment.newCpuQueue();
         longRequests = environment.newCpuQueue();
     }
@@ -136,11 +140,11 @@ public final class SqlRequests {
                     .toList();
             return () -> inquiries.answer(asked, request.reply());
         }
-        Submission submission = submissionOf(request, statements);
+        Submission.Definitions submission = submissionOf(request, statements);
         Map<Integer, String> notices = noticesFor(statements);
         boolean addsRows = statements.stream()
                 .anyMatch(statement -> statement instanceof Statement.WriteRows write && write.addsRows());
-        return () -> submit(submission, addsRows, outcome -> {
+        return () -> submit(request, submission, addsRows, outcome -> {
             if (!viewIsFresh
                     && outcome instanceof Outcome.Refused refused
                     && refused.code().retryable()) {
@@ -161,13 +165,22 @@ public final class SqlRequests {
         }
     }
 
-    private void submit(Submission submission, boolean addsRows, Consumer<Outcome> then) {
+    private void submit(Request request, Submission.Definitions submission, boolean addsRows, Consumer<Outcome> then) {
         MillraceException refusal = addsRows ? tablesFull.get() : null;
-        if (refusal == null) {
-            ticks.submit(submission, then);
-        } else {
+        if (refusal != null) {
             then.accept(new Outcome.Refused(refusal.code(), refusal.getMessage()));
+            return;
         }
+        long bytes = meter.bytesOf(submission.statements());
+        MillraceException noRoom = meter.reserve(bytes);
+        if (noRoom != null) {
+            refuseForGood(request, noRoom, true);
+            return;
+        }
+        ticks.submit(submission, outcome -> {
+            meter.release(bytes);
+            then.accept(outcome);
+        });
     }
 
     /** A statement may be bad only because this node has yet to hear of a new stream or column. */
@@ -184,7 +197,7 @@ public final class SqlRequests {
                         .completeExceptionally(error.code() == ErrorCode.UNKNOWN_STREAM ? noTick : error));
     }
 
-    private static Submission submissionOf(Request request, List<Statement> statements) {
+    private static Submission.Definitions submissionOf(Request request, List<Statement> statements) {
         List<Definition> definitions = new ArrayList<>(statements.size());
         IdentityHashMap<Schema, Integer> checksums = new IdentityHashMap<>();
         for (Statement statement : statements) {
@@ -211,7 +224,7 @@ public final class SqlRequests {
         return asSubmission(request, definitions);
     }
 
-    private static Submission asSubmission(Request request, List<Definition> definitions) {
+    private static Submission.Definitions asSubmission(Request request, List<Definition> definitions) {
         Bytes text = Bytes.of(request.text().getBytes(StandardCharsets.UTF_8));
         long digest = ~((long) text.checksum() << Integer.SIZE | text.length());
         return new Submission.Definitions(request.caller(), definitions, request.number(), digest);

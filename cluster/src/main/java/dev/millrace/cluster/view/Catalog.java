@@ -47,6 +47,7 @@ public final class Catalog {
     private final Map<Long, Change.QueryStopped> stops = new TreeMap<>();
     private int liveQueryCount;
     private long queryVersion;
+    private long queryBytes;
 
     /** By id, from 0. Dropped ones are among them. */
     public List<StreamInfo> streams() {
@@ -108,6 +109,24 @@ public final class Catalog {
 
     public boolean hasExpired(QueryInfo query) {
         return !queries.containsKey(query.id());
+    }
+
+    /** About what a node spends on {@link #queries}, apart from their windows. */
+    public long queryBytes() {
+        return queryBytes;
+    }
+
+    /** A live query's plan is also held as text, decoded and indexed, and it has entries in the sequencer, a graph and a shard. */
+    public static long bytesOfLive(byte[] encodedPlan) {
+        return 1000 + 8L * encodedPlan.length;
+    }
+
+    private static long bytesOf(@Nullable QueryInfo query) {
+        if (query == null) {
+            return 0;
+        }
+        long liveBytes = bytesOfLive(query.registration().encodedPlan());
+        return query.isDropped() ? liveBytes / 3 : liveBytes;
     }
 
     /** Changes whenever a query is created, replaced, moved, stopped or dropped. It is not the same on every node. */
@@ -218,6 +237,7 @@ public final class Catalog {
         QueryInfo query = given.withColumnNames(shared(given.columnNames()));
         QueryInfo before = queries.put(query.id(), query);
         queryVersion++;
+        queryBytes += bytesOf(query) - bytesOf(before);
         liveQueryCount += countIfLive(query) - countIfLive(before);
         String key = query.name().key();
         understudiesByKey.remove(key, before);
@@ -263,7 +283,7 @@ public final class Catalog {
         tables.values().removeIf(table -> table.droppedAt() <= time);
         while (!droppedByExpiry.isEmpty() && droppedByExpiry.element().runningTime() <= running.at(time)) {
             QueryInfo query = droppedByExpiry.remove().query();
-            queries.remove(query.id());
+            queryBytes -= bytesOf(queries.remove(query.id()));
             stops.remove(query.id());
             if (query.isUnderstudy()) {
                 continue;
@@ -271,7 +291,7 @@ public final class Catalog {
             List<QueryInfo> lives = new ArrayList<>();
             for (QueryInfo life : lives(query.name())) {
                 if (life.startsAt() == query.startsAt() && life.id() <= query.id()) {
-                    queries.remove(life.id());
+                    queryBytes -= bytesOf(queries.remove(life.id()));
                     stops.remove(life.id());
                     expired.add(life);
                 } else {
