@@ -61,3 +61,8 @@ column and output buffers (about a sixth), so sizing those from the body's lengt
 
 **Still slow.** Files with a stated dialect, padded CSV, decimal commas and nested JSON in ignored fields go to the full parser, after a
 scan that may have reached the body's end.
+
+**On a cluster, the targets were missed.** Three nodes shared an 8-core VM, with the driver on another. At 10M CSV and 6M NDJSON records a second,
+results were 8 s late while the nodes used 4.5 cores. Offered 7M and 4M, intake levelled off near 3.3M and 1.5M, which is 100 to 150 MB/s
+in both formats. Binary at 10M fell behind there too. The link between the VMs is the suspect, but it was not measured, so these runs
+say little about parsing. The next run should have the driver on the same machine.
