@@ -157,7 +157,7 @@ final class Subscriptions implements Ticks.Listener {
     private void shedIfStraggler() {
         Member self = ticks.self();
         boolean wasStraggler = straggler;
-        straggler = self != null && view.isDegraded(self);
+        straggler = self != null && view.isStraggler(self);
         if (straggler && !wasStraggler) {
             List.copyOf(open)
                     .forEach(subscription -> subscription.fail(new MillraceException(

@@ -48,7 +48,7 @@ public record Duties(List<String> fronts, List<Member> folders, int freeFolders)
             fronts.add(front.map(Member::address).orElse(""));
         }
         List<Member> folders = active.stream()
-                .filter(member -> member.up() && !view.isDegraded(member) && !fronts.contains(member.address()))
+                .filter(member -> member.up() && !view.isStraggler(member) && !fronts.contains(member.address()))
                 .sorted(byWeight.thenComparing(view.roles()::isOwner))
                 .limit(MOST_FOLDERS)
                 .toList();
