@@ -1,0 +1,56 @@
+package dev.millrace.cli.local;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.client.MillraceClient;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+class ThrowawayClusterTest {
+    private final List<URI> urls = new ArrayList<>();
+
+    @Test
+    void itTakesTheWarmUpLoadAndLeavesNothingBehind() {
+        AtomicInteger rounds = new AtomicInteger();
+
+        Optional<Throwable> failure = ThrowawayCluster.use(null, cluster -> {
+            urls.addAll(cluster.urls());
+            try (MillraceClient client = MillraceClient.connect(urls)) {
+                new WarmUpLoad(client).runWhile(() -> rounds.incrementAndGet() <= 100);
+                assertThat(client.sql("SHOW QUERIES").get(0).toString()).contains("q2000");
+            }
+        });
+
+        assertThat(failure).isEmpty();
+        assertNothingIsLeft();
+    }
+
+    @Test
+    void aFailureIsReportedAndLeavesNothingBehind() {
+        RuntimeException thrown = new IllegalStateException();
+
+        Optional<Throwable> failure = ThrowawayCluster.use(null, cluster -> {
+            urls.addAll(cluster.urls());
+            throw thrown;
+        });
+
+        assertThat(failure).containsSame(thrown);
+        assertNothingIsLeft();
+    }
+
+    private void assertNothingIsLeft() {
+        assertThat(urls)
+                .hasSize(3)
+                .allMatch(url -> Machine.isFree(new InetSocketAddress(url.getHost(), url.getPort())));
+        String ownFolder = "millrace-warm-up-" + ProcessHandle.current().pid() + "-";
+        assertThat(FileUtils.getTempDirectory().list()).noneMatch(name -> name.startsWith(ownFolder));
+    }
+}
