@@ -20,6 +20,9 @@ final class PatientClock extends java.time.Clock {
     private static final int SLOWDOWN_AFTER_STALL = 2;
     private static final long CALM_MICROS = 2_000_000;
 
+    /** A host that has stalled once is likely to again, and seconds may pass between two stalls. */
+    private static final long WARY_MICROS = 60_000_000;
+
     /** Far from zero, which the library takes for "never". */
     private static final long ORIGIN_MICROS = 1_000_000_000;
 
@@ -29,12 +32,13 @@ final class PatientClock extends java.time.Clock {
     private int slowdown = SLOWDOWN_AFTER_STALL;
     private long troubledAtMicros;
     private long electedAtMicros;
+    private long waryUntilMicros;
     private long leaderHeardAtMs;
 
     PatientClock(Clock steady) {
         this.steady = steady;
         readAtMicros = steady.steadyNanos() / 1_000;
-        troubledAtMicros = readAtMicros;
+        troubledAtMicros = waryUntilMicros = readAtMicros;
         electedAtMicros = readAtMicros - CALM_MICROS;
     }
 
@@ -48,21 +52,29 @@ final class PatientClock extends java.time.Clock {
         long gapMicros = realMicros - readAtMicros;
         readAtMicros = realMicros;
         if (gapMicros > STALL_MICROS) {
-            slowDownTo(Math.max(slowdown, SLOWDOWN_AFTER_STALL));
+            onStall();
         }
         nowMicros += Math.min(gapMicros, STALL_MICROS) / slowdown;
-        if (slowdown > 1 && realMicros - troubledAtMicros > CALM_MICROS) {
+        int leastSlowdown = realMicros < waryUntilMicros ? SLOWDOWN_AFTER_STALL : 1;
+        if (slowdown > leastSlowdown && realMicros - troubledAtMicros > CALM_MICROS) {
             slowDownTo(slowdown / 2);
         }
     }
 
-    /** A leader that was very nearly given up on is on a host that stalls, and is likely to stall for longer next time. */
+    /** A leader that was very nearly given up on may well stall for longer next time. */
     void onLeaderHeard(long timeoutMs) {
         long gapMs = nowMs() - leaderHeardAtMs;
         leaderHeardAtMs += gapMs;
         if (gapMs > timeoutMs * 2 / 3 && readAtMicros - electedAtMicros > gapMs * 1_000 * slowdown) {
             slowDownTo(Math.min(MAX_SLOWDOWN, 2 * slowdown));
+            onStall();
         }
+    }
+
+    /** This voter has stalled, or a leader has, and was not dead. */
+    void onStall() {
+        waryUntilMicros = readAtMicros + WARY_MICROS;
+        slowDownTo(Math.max(slowdown, SLOWDOWN_AFTER_STALL));
     }
 
     /** One election is a failover. Another soon after it means that the timeouts are too short. */

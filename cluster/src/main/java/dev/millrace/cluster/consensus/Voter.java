@@ -185,6 +185,8 @@ final class Voter {
         if (body instanceof RaftEnvelope.Append append) {
             if (from.equals(raft().leader())) {
                 clock.onLeaderHeard(LEADER_TIMEOUT_MS);
+            } else if (term < raft().term()) {
+                clock.onStall();
             }
             node.handle(RaftModels.append(from, term, append));
         } else if (body instanceof RaftEnvelope.SnapshotOffer offer) {

@@ -192,7 +192,12 @@ public final class TickLink implements Ticks {
         } else if (known < run.ticks().size()) {
             hintedLeader = run.leader();
             List<Bytes> news = run.ticks().subList((int) known, run.ticks().size());
+            boolean hadStopped = silenceMs() > Roles.IDLE_TICK_MS + parent.graceMs() / 2;
             advance(news.stream().map(TICKS::decode).toList(), news);
+            if (hadStopped) {
+                // The way was broken somewhere above, and may have been when this node last tried it.
+                submissions.resendAll();
+            }
             parent.onNews(from);
         }
     }
