@@ -7,6 +7,7 @@ import dev.millrace.cluster.admission.StrainMeter;
 import dev.millrace.cluster.alarms.RaisedAlarms;
 import dev.millrace.cluster.consensus.Consensus;
 import dev.millrace.cluster.consensus.RaftConsensus;
+import dev.millrace.cluster.control.Controllers;
 import dev.millrace.cluster.definitions.SqlRequests;
 import dev.millrace.cluster.delivery.Delivery;
 import dev.millrace.cluster.fold.Combiner;
@@ -28,6 +29,7 @@ import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.runtime.Transfers;
 import dev.millrace.cluster.sequencer.DefinitionTexts;
 import dev.millrace.cluster.sequencer.Sequencer;
+import dev.millrace.cluster.sequencer.SequencerState;
 import dev.millrace.cluster.shards.ShardHost;
 import dev.millrace.cluster.status.Chronicle;
 import dev.millrace.cluster.status.DelayMeter;
@@ -41,6 +43,7 @@ import java.util.stream.Stream;
 /** Builds a node's parts and connects them. None of them knows of this class. */
 final class Parts {
     final Messenger messenger;
+    final Controllers control;
     final Sequencer sequencer;
     final TickLink ticks;
     final Consensus consensus;
@@ -76,7 +79,9 @@ final class Parts {
     Parts(Environment environment, NodeOptions options) {
         long memory = environment.memory().plannedBytes();
         messenger = new Messenger(environment);
-        sequencer = new Sequencer(environment, messenger, options.shardBudget());
+        SequencerState state = new SequencerState();
+        control = new Controllers(environment.clock(), messenger, state.view(), options.shardBudget());
+        sequencer = new Sequencer(environment, state, control);
         ticks = new TickLink(environment, messenger, sequencer, options.join());
         log = new Log(environment, messenger, ticks);
         Transfers transfers = new Transfers(environment, messenger);
@@ -111,9 +116,11 @@ final class Parts {
         // They hear each tick in this order.
         Stream.of(tables, chronicle, admission, strain, ownBatches, shards).forEach(ticks::addListener);
 
-        consensus = sequencer.start(ticks, state -> new RaftConsensus(environment, messenger, options.join(), state));
-        status = new StatusService(messenger, ticks, sequencer, consensus::problem);
-        overview = new OverviewService(messenger, environment.clock(), ticks, sequencer, status, shards::takeTallies);
+        consensus = sequencer.start(
+                ticks, replicated -> new RaftConsensus(environment, messenger, options.join(), replicated));
+        status = new StatusService(messenger, ticks, sequencer, control, consensus::problem);
+        overview = new OverviewService(
+                messenger, environment.clock(), ticks, sequencer, control.reports(), status, shards::takeTallies);
         standings = new StandingChanges(environment.loop(), messenger, ticks, consensus);
     }
 }

@@ -1,8 +1,8 @@
 package dev.millrace.cluster.overview;
 
+import dev.millrace.cluster.control.Reports;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Messenger;
-import dev.millrace.cluster.sequencer.Reports;
 import dev.millrace.cluster.sequencer.Sequencer;
 import dev.millrace.cluster.status.StatusService;
 import dev.millrace.cluster.ticks.Ticks;
@@ -27,13 +27,14 @@ public final class OverviewService {
             Clock clock,
             Ticks ticks,
             Sequencer sequencer,
+            Reports reports,
             StatusService status,
             Supplier<List<QueryTally.Summary>> takeTallies) {
         this.messenger = messenger;
         this.clock = clock;
         this.ticks = ticks;
         this.status = status;
-        reports = sequencer.reports();
+        this.reports = reports;
         messenger.answer(AskOverview.class, Overview.Relayed.class, (from, request, reply) -> {
             if (messenger.address().equals(sequencer.leader())) {
                 reply.accept(new Overview.Relayed(request.askedOf(), current()));

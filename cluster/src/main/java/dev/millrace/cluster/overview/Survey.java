@@ -1,8 +1,8 @@
 package dev.millrace.cluster.overview;
 
+import dev.millrace.cluster.control.Reports;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Messenger;
-import dev.millrace.cluster.sequencer.Reports;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Ticks;

@@ -1,12 +1,12 @@
 package dev.millrace.cluster.reserve;
 
 import dev.millrace.cluster.consensus.Consensus;
+import dev.millrace.cluster.control.CallUps;
 import dev.millrace.cluster.log.Log;
 import dev.millrace.cluster.routing.Entrance;
 import dev.millrace.cluster.routing.Ingest;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Messenger;
-import dev.millrace.cluster.sequencer.CallUps;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.TickLink;
 import dev.millrace.cluster.view.Member;

@@ -5,7 +5,7 @@ import dev.millrace.cluster.view.Submission;
 import dev.millrace.engine.QueryStop;
 
 /** What the leader concludes from reports, which the other voters never see. Stored by position. */
-sealed interface Decision
+public sealed interface Decision
         permits Decision.Admit,
                 Decision.Presence,
                 Decision.GiveUpOn,

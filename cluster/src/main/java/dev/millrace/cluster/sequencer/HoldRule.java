@@ -15,9 +15,9 @@ import java.util.function.Consumer;
  * Keeps the cluster's own delays from making rows late. Each sign that rows are held up stops their stream's clock until
  * retries have had time to land. A spell that outlasts the bound lets the clock go, and marks the windows instead.
  */
-final class HoldRule {
+public final class HoldRule {
     /** A spell that is this old is marked, and a hold that has run this long is not lengthened. */
-    static final long BOUND_MS = 20_000;
+    public static final long BOUND_MS = 20_000;
 
     /** How long after the last sign, and after any wait that a refusal asked for, a retry still counts. */
     static final long GRACE_MS = 2_500;

@@ -3,15 +3,12 @@ package dev.millrace.cluster.sequencer;
 import dev.millrace.cluster.access.AuditLog;
 import dev.millrace.cluster.consensus.Consensus;
 import dev.millrace.cluster.consensus.ReplicatedState;
-import dev.millrace.cluster.placement.PlacementController;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
-import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.Envelope;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Root;
 import dev.millrace.cluster.ticks.TickLink;
-import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Roles;
 import dev.millrace.cluster.view.Tick;
@@ -27,7 +24,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -36,25 +32,13 @@ import org.jspecify.annotations.Nullable;
 public final class Sequencer implements Root {
     private static final int MOST_UNAPPLIED_PROPOSALS = 20;
     private static final int MOST_WAITING_ENVELOPES = 20_000;
-    private static final long REVIEW_GAP_MS = 200;
     private static final long RETRY_GAP_MS = 2;
 
     private record EnvelopeName(int incarnation, long number) {}
 
-    /** So that a leader's successor knows as much of it as of any other node that has died. */
-    record LeadersReport(NodeReport report) {}
-
     private final Environment environment;
-    private final Messenger messenger;
-    private final SequencerState state = new SequencerState();
-    private final Reports reports;
-    private final TickPace pace;
-    private final NodeHealth health;
-    private final Staffing staffing;
-    private final Supervisor supervisor;
-    private final PlacementController placement;
-    private final CallUps callUps;
-    private final Stalls stalls;
+    private final SequencerState state;
+    private final Control control;
     private final AgreedClock agreedClock;
     private final Timekeeper timekeeper;
     private final Map<EnvelopeName, Envelope> waiting = new LinkedHashMap<>();
@@ -68,25 +52,13 @@ public final class Sequencer implements Root {
     private @Nullable String knownLeader;
     private Loop.Timer nextTurn = () -> {};
     private long nextTurnAtMs = Long.MAX_VALUE;
-    private long reviewAtMs;
 
-    private long lastReviewTime;
-
-    public Sequencer(Environment environment, Messenger messenger, long shardBudget) {
+    public Sequencer(Environment environment, SequencerState state, Control control) {
         this.environment = environment;
-        this.messenger = messenger;
-        reports = new Reports(environment.clock());
-        pace = new TickPace(state.view(), reports);
-        health = new NodeHealth(state.view(), reports);
-        staffing = new Staffing(state.view(), reports);
-        supervisor = new Supervisor(state.view(), reports);
-        placement = new PlacementController(state.view(), reports, health::isLastinglySlow, shardBudget);
-        stalls = new Stalls(state.view(), reports, messenger::isRefusedBy);
-        callUps = new CallUps(state.view(), reports, messenger);
+        this.control = control;
+        this.state = state;
         agreedClock = new AgreedClock(environment.clock(), environment.address());
         timekeeper = new Timekeeper(environment.clock());
-        reviewAtMs = environment.clock().steadyMs();
-        messenger.on(LeadersReport.class, (from, own) -> reports.add(own.report()));
     }
 
     /** Joins the Raft group. The link and Raft each need the sequencer before it can have them. */
@@ -99,11 +71,6 @@ public final class Sequencer implements Root {
 
     SequencerState state() {
         return state;
-    }
-
-    /** Of use on the leader only. */
-    public Reports reports() {
-        return reports;
     }
 
     /** This node's clock, as it is to be reported. */
@@ -121,13 +88,9 @@ public final class Sequencer implements Root {
         return state.audit();
     }
 
-    /** Whether no shard or vote is about to move. The view hears late of a change of voters, so Raft is asked too. */
-    public boolean isSettled() {
-        return placement.isSettled()
-                && staffing.isSettled()
-                && callUps.isSettled()
-                && consensus != null
-                && consensus.voters().equals(state.view().voters());
+    /** The view hears late of a change of voters, so this asks Raft. */
+    public boolean areVotersRecorded() {
+        return consensus != null && consensus.voters().equals(state.view().voters());
     }
 
     @Override
@@ -143,9 +106,9 @@ public final class Sequencer implements Root {
     @Override
     public void take(List<Envelope> envelopes, List<NodeReport> nodeReports) {
         noteLeader();
+        control.hear(envelopes, nodeReports);
         boolean wasIdle = waiting.isEmpty();
         for (Envelope envelope : envelopes) {
-            pace.onSubmission(envelope);
             if (waiting.size() < MOST_WAITING_ENVELOPES) {
                 waiting.put(new EnvelopeName(envelope.incarnation(), envelope.number()), envelope);
             }
@@ -154,12 +117,6 @@ public final class Sequencer implements Root {
             agreedClock.nowMs(consensus.voters()).ifPresent(agreedMs -> takeTurnWithin(untilNextTickMs(agreedMs)));
         }
         for (NodeReport report : nodeReports) {
-            reports.add(report);
-            if (report.address().equals(environment.address())) {
-                List<String> others = new ArrayList<>(state.view().voters());
-                others.remove(report.address());
-                messenger.sendAll(others, new LeadersReport(report));
-            }
             agreedClock.observe(report.address(), report.wallMs(), report.heldStepMs());
             if (report.joining() && !isOverdue(report)) {
                 boolean reservist = report.service() != NodeReport.Service.REGULAR;
@@ -213,9 +170,7 @@ public final class Sequencer implements Root {
         waiting.clear();
         admissions.clear();
         unapplied.clear();
-        lastReviewTime = 0;
-        reports.startListening();
-        health.forget();
+        control.onLeaderChanged();
         Objects.requireNonNull(link).check();
     }
 
@@ -239,35 +194,19 @@ public final class Sequencer implements Root {
         unapplied.values().forEach(names -> names.forEach(waiting::remove));
         waiting.values().removeIf(envelope -> !state.isNew(envelope));
         List<Decision> decisions = new ArrayList<>(admissions.values());
-        stalls.review(unapplied.isEmpty() ? state.view().time() : unapplied.lastKey(), time, decisions::add);
         if (state.view().rulesChangedAt() == RuleChange.NOT_YET) {
             decisions.add(new Decision.ChangeRules());
         }
         if (outOfStep != null) {
             decisions.add(outOfStep);
         }
-        long proposedAtMs = environment.clock().steadyMs();
-
-        // A review must see what the previous one decided.
-        if (proposedAtMs >= reviewAtMs && state.view().time() >= lastReviewTime) {
-            reviewAtMs = proposedAtMs + REVIEW_GAP_MS;
-            lastReviewTime = time;
-            supervisor.review(raft.voters(), decisions::add);
-            Consumer<Change> make = change -> decisions.add(new Decision.Make(change));
-            pace.review(make);
-            callUps.review(decisions::add);
-            health.review(make);
-            placement.review(
-                    new PlacementOrders(decisions),
-                    decisions.stream().noneMatch(Decision.ShardsSaved.class::isInstance));
-            raft.steerVoters(staffing.wantedVoters(raft.voters()));
-        }
+        control.decide(raft, unapplied.isEmpty() ? state.view().time() : unapplied.lastKey(), time, decisions);
         Proposal proposal = new Proposal(time, List.copyOf(waiting.values()), decisions);
         unapplied.put(time, new HashSet<>(waiting.keySet()));
         waiting.clear();
         admissions.clear();
         raft.propose(Proposal.CODEC.encode(proposal));
-        if (health.isLeaderSlow(environment.address())) {
+        if (control.wantsHandOver()) {
             raft.handOver();
         }
     }

@@ -32,7 +32,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The voters' replicated state. It turns each proposal into a tick, and is a pure function of the proposals. */
-final class SequencerState {
+public final class SequencerState {
     record Saved(
             ClusterView.Snapshot view,
             Origins.Saved origins,
@@ -70,7 +70,7 @@ final class SequencerState {
     /** The changes of the tick that is being made. */
     private List<Change> changes = new ArrayList<>();
 
-    ClusterView view() {
+    public ClusterView view() {
         return view;
     }
 

@@ -1,6 +1,6 @@
 package dev.millrace.cluster.status;
 
-import dev.millrace.cluster.sequencer.Reports;
+import dev.millrace.cluster.control.Reports;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.ShardId;
 import java.util.ArrayList;

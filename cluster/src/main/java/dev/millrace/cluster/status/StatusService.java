@@ -1,5 +1,6 @@
 package dev.millrace.cluster.status;
 
+import dev.millrace.cluster.control.Controllers;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.sequencer.Sequencer;
 import dev.millrace.cluster.ticks.NodeReport;
@@ -32,17 +33,23 @@ public final class StatusService {
     private final TickLink ticks;
     private final ClusterView view;
     private final Sequencer sequencer;
+    private final Controllers control;
     private final Culprits culprits;
     private final Supplier<@Nullable String> whyNoLeader;
 
     public StatusService(
-            Messenger messenger, TickLink ticks, Sequencer sequencer, Supplier<@Nullable String> whyNoLeader) {
+            Messenger messenger,
+            TickLink ticks,
+            Sequencer sequencer,
+            Controllers control,
+            Supplier<@Nullable String> whyNoLeader) {
         this.whyNoLeader = whyNoLeader;
         this.messenger = messenger;
         this.ticks = ticks;
         this.sequencer = sequencer;
+        this.control = control;
         view = ticks.view();
-        culprits = new Culprits(view, sequencer.reports());
+        culprits = new Culprits(view, control.reports());
         messenger.answer(StatusRequest.class, ClusterStatus.class, (from, request, reply) -> {
             if (messenger.address().equals(sequencer.leader())) {
                 reply.accept(describe(request.askedOf()));
@@ -77,7 +84,8 @@ public final class StatusService {
         boolean ready = !view.roles().active().isEmpty()
                 && view.roles().active().stream()
                         .allMatch(member -> stateOf(member).equals("up"))
-                && sequencer.isSettled();
+                && control.isSettled()
+                && sequencer.areVotersRecorded();
         return new ClusterStatus(
                 askedOf,
                 messenger.address(),
@@ -122,9 +130,7 @@ public final class StatusService {
                 .map(Member::address)
                 .toList();
         return new ClusterStatus.ShardStatus(
-                shard.toString(),
-                replicas,
-                sequencer.reports().lagMs(shard, view).orElse(-1));
+                shard.toString(), replicas, control.reports().lagMs(shard, view).orElse(-1));
     }
 
     private String stateOf(Member member) {
@@ -183,7 +189,7 @@ public final class StatusService {
     }
 
     private NodeReport.Health healthOf(Member member) {
-        NodeReport report = sequencer.reports().of(member);
+        NodeReport report = control.reports().of(member);
         return report == null ? NodeReport.Health.UNKNOWN : report.health();
     }
 

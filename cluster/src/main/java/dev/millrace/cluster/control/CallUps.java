@@ -1,6 +1,7 @@
-package dev.millrace.cluster.sequencer;
+package dev.millrace.cluster.control;
 
 import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.sequencer.Decision;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;

@@ -1,5 +1,6 @@
-package dev.millrace.cluster.sequencer;
+package dev.millrace.cluster.control;
 
+import dev.millrace.cluster.sequencer.Decision;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;

@@ -1,6 +1,7 @@
-package dev.millrace.cluster.sequencer;
+package dev.millrace.cluster.control;
 
 import dev.millrace.cluster.placement.Orders;
+import dev.millrace.cluster.sequencer.Decision;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.engine.QueryStop;

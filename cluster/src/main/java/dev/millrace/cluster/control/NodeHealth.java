@@ -1,4 +1,4 @@
-package dev.millrace.cluster.sequencer;
+package dev.millrace.cluster.control;
 
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.view.Change;

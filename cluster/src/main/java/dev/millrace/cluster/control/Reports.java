@@ -1,4 +1,4 @@
-package dev.millrace.cluster.sequencer;
+package dev.millrace.cluster.control;
 
 import dev.millrace.cluster.placement.Evidence;
 import dev.millrace.cluster.runtime.Clock;

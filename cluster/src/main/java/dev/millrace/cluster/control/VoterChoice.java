@@ -1,4 +1,4 @@
-package dev.millrace.cluster.sequencer;
+package dev.millrace.cluster.control;
 
 import dev.millrace.cluster.placement.Candidates;
 import dev.millrace.cluster.view.ClusterView;
@@ -10,14 +10,14 @@ import java.util.Objects;
 import java.util.Set;
 
 /** Decides which nodes are voters. */
-public final class Staffing {
+final class VoterChoice {
 
     private static final int MOST_VOTERS = 5;
 
     private final ClusterView view;
     private final Reports reports;
 
-    Staffing(ClusterView view, Reports reports) {
+    VoterChoice(ClusterView view, Reports reports) {
         this.view = view;
         this.reports = reports;
     }

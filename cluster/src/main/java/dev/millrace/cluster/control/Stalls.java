@@ -1,5 +1,7 @@
-package dev.millrace.cluster.sequencer;
+package dev.millrace.cluster.control;
 
+import dev.millrace.cluster.sequencer.Decision;
+import dev.millrace.cluster.sequencer.HoldRule;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Absence;

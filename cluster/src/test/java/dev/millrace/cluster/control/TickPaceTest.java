@@ -1,4 +1,4 @@
-package dev.millrace.cluster.sequencer;
+package dev.millrace.cluster.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,0 +1,108 @@
+package dev.millrace.cluster.control;
+
+import dev.millrace.cluster.consensus.Consensus;
+import dev.millrace.cluster.placement.PlacementController;
+import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.sequencer.Control;
+import dev.millrace.cluster.sequencer.Decision;
+import dev.millrace.cluster.ticks.Envelope;
+import dev.millrace.cluster.ticks.NodeReport;
+import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.ClusterView;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Keeps the nodes' reports, and has each of the leader's controllers review them a few times a second. */
+public final class Controllers implements Control {
+    private static final long REVIEW_GAP_MS = 200;
+
+    /** So that a leader's successor knows as much of it as of any other node that has died. */
+    record LeadersReport(NodeReport report) {}
+
+    private final Clock clock;
+    private final Messenger messenger;
+    private final ClusterView view;
+    private final Reports reports;
+    private final Stalls stalls;
+    private final Supervisor supervisor;
+    private final TickPace pace;
+    private final NodeHealth health;
+    private final CallUps callUps;
+    private final PlacementController placement;
+    private final VoterChoice voters;
+    private long reviewAtMs;
+    private long lastReviewTime;
+
+    /** The view is the sequencer's own. */
+    public Controllers(Clock clock, Messenger messenger, ClusterView view, long shardBudget) {
+        this.clock = clock;
+        this.messenger = messenger;
+        this.view = view;
+        reports = new Reports(clock);
+        stalls = new Stalls(view, reports, messenger::isRefusedBy);
+        supervisor = new Supervisor(view, reports);
+        pace = new TickPace(view, reports);
+        health = new NodeHealth(view, reports);
+        callUps = new CallUps(view, reports, messenger);
+        placement = new PlacementController(view, reports, health::isLastinglySlow, shardBudget);
+        voters = new VoterChoice(view, reports);
+        reviewAtMs = clock.steadyMs();
+        messenger.on(LeadersReport.class, (from, own) -> reports.add(own.report()));
+    }
+
+    /** Of use on the leader only. */
+    public Reports reports() {
+        return reports;
+    }
+
+    /** Whether no shard, vote or reserve is about to move. */
+    public boolean isSettled() {
+        return placement.isSettled() && voters.isSettled() && callUps.isSettled();
+    }
+
+    @Override
+    public void onLeaderChanged() {
+        lastReviewTime = 0;
+        reports.startListening();
+        health.forget();
+    }
+
+    @Override
+    public void hear(List<Envelope> envelopes, List<NodeReport> nodeReports) {
+        envelopes.forEach(pace::onSubmission);
+        for (NodeReport report : nodeReports) {
+            reports.add(report);
+            if (report.address().equals(messenger.address())) {
+                List<String> others = new ArrayList<>(view.voters());
+                others.remove(report.address());
+                messenger.sendAll(others, new LeadersReport(report));
+            }
+        }
+    }
+
+    @Override
+    public void decide(Consensus raft, long previousTime, long time, List<Decision> decisions) {
+        stalls.review(previousTime, time, decisions::add);
+        // A review must see what the previous one decided.
+        if (clock.steadyMs() < reviewAtMs || view.time() < lastReviewTime) {
+            return;
+        }
+        reviewAtMs = clock.steadyMs() + REVIEW_GAP_MS;
+        lastReviewTime = time;
+        Consumer<Change> make = change -> decisions.add(new Decision.Make(change));
+        supervisor.review(raft.voters(), decisions::add);
+        pace.review(make);
+        callUps.review(decisions::add);
+        health.review(make);
+        placement.review(
+                new PlacementOrders(decisions), decisions.stream().noneMatch(Decision.ShardsSaved.class::isInstance));
+        raft.steerVoters(voters.wantedVoters(raft.voters()));
+    }
+
+    @Override
+    public boolean wantsHandOver() {
+        return health.isLeaderSlow(messenger.address());
+    }
+}
