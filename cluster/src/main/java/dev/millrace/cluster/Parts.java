@@ -12,7 +12,6 @@ import dev.millrace.cluster.definitions.SqlRequests;
 import dev.millrace.cluster.delivery.Delivery;
 import dev.millrace.cluster.fold.Combiner;
 import dev.millrace.cluster.fold.FoldStage;
-import dev.millrace.cluster.fold.Remit;
 import dev.millrace.cluster.fold.ShardMail;
 import dev.millrace.cluster.log.Log;
 import dev.millrace.cluster.log.TimedProducers;
@@ -21,7 +20,6 @@ import dev.millrace.cluster.reruns.RerunService;
 import dev.millrace.cluster.routing.Entrance;
 import dev.millrace.cluster.routing.LocalEntry;
 import dev.millrace.cluster.routing.OwnBatches;
-import dev.millrace.cluster.routing.PartialRouter;
 import dev.millrace.cluster.routing.Routers;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.MemoryUse;
@@ -55,7 +53,6 @@ final class Parts {
     final LocalEntry local;
     final OwnBatches ownBatches;
     final TableHost tables;
-    final PartialRouter partials;
     final Combiner combiner;
     final RerunService reruns;
     final ShardHost shards;
@@ -89,17 +86,15 @@ final class Parts {
 
         ShardMail mail = new ShardMail(messenger, ticks.view());
 
-        partials = new PartialRouter(messenger, environment.clock(), ticks, mail);
-        FoldStage folds =
-                new FoldStage(environment, ticks, Remit.ordinary(environment, memory, tables), partials::send);
-        combiner = new Combiner(environment.loop(), messenger, ticks, folds, mail, () -> true);
+        combiner = new Combiner(environment, messenger, ticks, mail);
+        FoldStage folds = new FoldStage(environment, ticks, tables, combiner::send);
         ownBatches = new OwnBatches(environment.clock(), ticks, log.batches(), folds);
         RequestMemory requests = new RequestMemory(environment.memory().share(MemoryUse.INGEST));
         admission = new Admission(environment.clock(), environment.loop(), ticks.view(), requests);
         local = new LocalEntry(admission, tables, log, ownBatches);
         entrance = new Entrance(
                 environment, messenger, ticks, log.holdUps(), local, requests, Routers.named(options.router()));
-        reruns = new RerunService(environment, messenger, ticks, log.batches(), folds, mail, (batch, lane) -> false);
+        reruns = new RerunService(environment, messenger, ticks, log.batches(), folds, mail);
 
         delivery = new Delivery(environment, messenger, ticks, memory / 4);
         shards = new ShardHost(environment, messenger, ticks, log, tables, transfers, delivery, options.shardBudget());
@@ -114,7 +109,8 @@ final class Parts {
         delays = new DelayMeter(environment.clock());
         chronicle = new Chronicle(ticks);
         // They hear each tick in this order.
-        Stream.of(tables, chronicle, admission, strain, ownBatches, shards).forEach(ticks::addListener);
+        Stream.of(tables, chronicle, admission, strain, ownBatches, combiner, shards)
+                .forEach(ticks::addListener);
 
         consensus = sequencer.start(
                 ticks, replicated -> new RaftConsensus(environment, messenger, options.join(), replicated));

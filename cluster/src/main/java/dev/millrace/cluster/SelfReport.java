@@ -78,7 +78,7 @@ final class SelfReport {
                 parts.entrance.counts(),
                 parts.ownBatches.counts(),
                 new ClusterStatus.StepCounts("rerun", 0, 0, parts.reruns.rowsRun()),
-                parts.partials.counts(parts.combiner));
+                parts.combiner.counts());
         return new NodeReport.Health(
                 ready,
                 parts.log.auditedThrough(),

@@ -1,10 +1,13 @@
 package dev.millrace.engine;
 
+import dev.millrace.engine.fold.Combiner;
 import dev.millrace.engine.fold.MergedPlans;
 import dev.millrace.engine.measured.TwoClockShard;
 import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.engine.window.WindowLimits;
+import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.QueryPlan;
+import java.util.List;
 
 /** Makes the engine's parts. */
 public final class Engine {
@@ -13,6 +16,11 @@ public final class Engine {
     /** A graph whose folds give this many partials, one for each of a lane's shards. */
     public static MegaGraph newGraph(int partitions) {
         return new MergedPlans(partitions);
+    }
+
+    /** Merges partials of one shard and epoch into one that means the same. It needs to know none of their queries. */
+    public static Bytes combine(Lane lane, List<Bytes> partials) {
+        return Combiner.combine(lane, partials);
     }
 
     public static WindowShard newShard(Lane lane) {

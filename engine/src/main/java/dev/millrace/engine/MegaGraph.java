@@ -7,7 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All plans merged into one: the match, fold and combine steps. One thread uses it at a time, so a node has one for
+ * All plans merged into one: the match and fold steps. One thread uses it at a time, so a node has one for
  * each thread that folds.
  *
  * <p>A batch is evaluated with the queries of its own {@code accepted_at}, however late that happens. The caller has
@@ -62,9 +62,6 @@ public interface MegaGraph {
     default void fold(LoggedRows batch, List<Fold> into) {
         fold(batch, Tables.NONE, into);
     }
-
-    /** Merges partials of one shard and epoch into one that means the same. */
-    Bytes combine(Lane lane, List<Bytes> partials);
 
     interface Pass {
         /** Goes on for about so many nanoseconds of counted work. Returns whether the batch is done, or given up. */

@@ -149,7 +149,7 @@ final class RandomRun {
                         partials.stream().map(all -> all.get(owner.partition)).toList());
                 if (random.nextBoolean()) {
                     List<Bytes> some = own.subList(random.nextInt(own.size()), own.size());
-                    Bytes combined = Engine.newGraph(PARTITIONS).combine(lane, List.copyOf(some));
+                    Bytes combined = Engine.combine(lane, List.copyOf(some));
                     some.clear();
                     own.add(combined);
                 }

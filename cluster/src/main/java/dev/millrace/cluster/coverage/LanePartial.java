@@ -58,6 +58,10 @@ public record LanePartial(
                 .toList();
     }
 
+    public boolean isForForks() {
+        return new ShardId(lane, pieces.get(0).partition()).isForked();
+    }
+
     public Bytes pieceOf(int partition) {
         for (Piece piece : pieces) {
             if (piece.partition() == partition) {
@@ -76,10 +80,6 @@ public record LanePartial(
 
     public LanePartial asFirstRun() {
         return new LanePartial(lane, epochEnd, covered, lost, false, mapChangedAt, pieces);
-    }
-
-    public LanePartial asSpare() {
-        return new LanePartial(lane, epochEnd, covered, lost, true, mapChangedAt, pieces);
     }
 
     public long byteCount() {

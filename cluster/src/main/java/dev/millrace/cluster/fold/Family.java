@@ -108,7 +108,7 @@ final class Family {
         Folder worker = folder == null ? newFolder() : folder;
         if (task == null) {
             job = hasPartialsToSend() ? null : line.queue.takeNext(true);
-            task = line.taskFor(job, line.closedThrough());
+            task = line.taskFor(job);
             worker.expect(task);
         }
         folder = worker;
@@ -160,7 +160,7 @@ final class Family {
                 .map(query -> query.registration().inPartition(0))
                 .toList();
         long rulesChangedAt = view.rulesChangedAt();
-        Folder made = new Folder(queue, 1, () -> 0, () -> 0, node.environment().memory());
+        Folder made = new Folder(queue, 1, () -> 0, node.environment().memory());
         made.change(graph -> {
             graph.changeRulesAt(rulesChangedAt);
             queries.forEach(graph::add);

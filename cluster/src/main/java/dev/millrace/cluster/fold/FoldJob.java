@@ -18,6 +18,9 @@ record FoldJob(
         long queuedAtMs,
         Consumer<LanePartial> output,
         Runnable done) {
+    /** What a job costs besides its rows, counted in rows. */
+    private static final int ROWS_PER_JOB = 2000;
+
     BatchRef first() {
         return batches.get(0).ref();
     }
@@ -26,12 +29,17 @@ record FoldJob(
         return batches.get(batches.size() - 1).ref().tickIndex();
     }
 
+    /** In rows. */
     long work() {
-        long rows = 0;
+        return workOf(batches);
+    }
+
+    static long workOf(List<LoadedBatch> batches) {
+        long rows = ROWS_PER_JOB;
         for (LoadedBatch batch : batches) {
             rows += batch.ref().batch().rowCount();
         }
-        return FoldStage.workOf(rows, 1);
+        return rows;
     }
 
     long bytes() {

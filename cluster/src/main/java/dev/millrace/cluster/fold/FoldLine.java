@@ -29,7 +29,6 @@ final class FoldLine {
     private final Long2IntOpenHashMap unsentLanes = new Long2IntOpenHashMap();
 
     private long unfinishedWork;
-    private long queuedBytes;
 
     FoldLine(FoldContext node, Scope scope, Budget budget, Consumer<LanePartial> output) {
         this.node = node;
@@ -66,17 +65,13 @@ final class FoldLine {
         return unfinishedWork;
     }
 
-    long queuedBytes() {
-        return queuedBytes;
-    }
-
     /** Nothing more will be added to the live partials whose epochs end by then. */
     long closedThrough() {
         return Math.min(view.time(), queue.earliestAcceptedAt());
     }
 
     /** With no job, the task only finishes live partials. So does one whose job can no longer be done. */
-    FoldTask taskFor(@Nullable FoldJob job, long closedThrough) {
+    FoldTask taskFor(@Nullable FoldJob job) {
         List<FoldTask.Input> inputs = new ArrayList<>();
         if (job != null && queue.canFold(job)) {
             job.batches().forEach(batch -> inputs.add(inputOf(batch)));
@@ -86,7 +81,7 @@ final class FoldLine {
         Consumer<LanePartial> to = job == null ? this::send : job.output();
         return new FoldTask(
                 inputs,
-                budget.ordersFor(job, job == null ? scope : job.scope(), closedThrough),
+                budget.ordersFor(job, job == null ? scope : job.scope(), closedThrough()),
                 partial -> node.environment().loop().execute(() -> to.accept(partial)));
     }
 
@@ -116,14 +111,12 @@ final class FoldLine {
     private void add(FoldJob job) {
         queue.add(job);
         unfinishedWork += job.work();
-        queuedBytes += job.bytes();
         memory.take(job.bytes());
         node.ticks().hurry();
     }
 
     private void end(FoldJob job) {
         unfinishedWork -= job.work();
-        queuedBytes -= job.bytes();
         memory.giveBack(job.bytes());
         job.done().run();
     }

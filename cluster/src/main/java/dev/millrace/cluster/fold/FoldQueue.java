@@ -104,11 +104,7 @@ final class FoldQueue {
         return ageMs(live.peek());
     }
 
-    double tableWaitMs() {
-        return ageMs(awaitingTables.peek());
-    }
-
-    double ageMs(@Nullable FoldJob job) {
+    private double ageMs(@Nullable FoldJob job) {
         return job == null ? 0 : (double) (clock.steadyMs() - job.queuedAtMs());
     }
 

@@ -9,11 +9,9 @@ import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.engine.MegaGraph;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -24,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  * {@link Folder}s. Each busy folder makes its own partials, so no more of them work than the load needs.
  */
 public final class FoldStage {
-    /** What a job costs besides its rows, counted in rows. */
-    private static final int ROWS_PER_JOB = 2000;
 
     private static final int MOST_FOLDERS = 6;
 
@@ -34,53 +30,32 @@ public final class FoldStage {
 
     private final Environment environment;
     private final ClusterView view;
-    private final Remit remit;
     private final FoldLine line;
     private final ForkFolds forks;
-    private final FoldPace pace;
     private final FolderDemand demand;
     private final int folderCount;
     private final List<Folder> folders = new ArrayList<>();
-    private final Deque<FoldJob> liveInHand = new ArrayDeque<>();
-    private long moreExpectedFrom = Long.MAX_VALUE;
 
-    public FoldStage(Environment environment, TickLink ticks, Remit remit, Consumer<LanePartial> output) {
+    public FoldStage(Environment environment, TickLink ticks, TableSource tables, Consumer<LanePartial> output) {
         this.environment = environment;
-        this.remit = remit;
         view = ticks.view();
-        FoldContext node = new FoldContext(environment, ticks, remit.tables());
+        FoldContext node = new FoldContext(environment, ticks, tables);
         line = new FoldLine(node, Scope.FOUNDING, Budget.ofFoundingShards(ticks, environment.memory()), output);
         forks = new ForkFolds(node, output);
-        pace = new FoldPace(environment.clock());
         demand = new FolderDemand(environment.clock());
         folderCount = Math.min(MOST_FOLDERS, Math.max(1, environment.cpuCount()));
-        remit.tables().onProgress(() -> {
+        tables.onProgress(() -> {
             if (line.queue.awaitsTables()) {
                 run();
             }
         });
     }
 
-    /** The cost of one job of these batches, in rows. */
-    public static long workOf(List<BatchRef> batches) {
-        return workOf(BatchRef.rowsIn(batches), 1);
-    }
-
-    public static long workOf(long rows, int jobs) {
-        return rows + (long) jobs * ROWS_PER_JOB;
-    }
-
     /** Folds batches of one tick into the partials that go to the shards. {@code done} always runs, and waits for no fork. */
     public void fold(List<LoadedBatch> batches, Runnable done) {
-        demand.onOffered(workOf(batches.stream().map(LoadedBatch::ref).toList()));
+        demand.onOffered(FoldJob.workOf(batches));
         line.addLive(batches, done);
         forks.offer(batches);
-    }
-
-    /** Folds batches, in order of tick, into spare partials. There are none if the log has been cut past them. */
-    public void foldAlone(List<LoadedBatch> batches, int laneMask, Consumer<List<LanePartial>> then) {
-        List<LanePartial> partials = new ArrayList<>();
-        line.addSpare(batches, Scope.FOUNDING.in(laneMask), partials::add, () -> then.accept(partials));
     }
 
     /**
@@ -96,18 +71,6 @@ public final class FoldStage {
         }
     }
 
-    public void combine(List<LanePartial> partials, Consumer<List<LanePartial>> then) {
-        prepare();
-        if (partials.size() == 1) {
-            then.accept(partials);
-            return;
-        }
-        folders.get(folders.size() - 1).combine(partials, merged -> {
-            then.accept(List.of(merged));
-            run();
-        });
-    }
-
     /** Whether a partial for the shard that covers the batch is still to go out from here. */
     public boolean isWorkingOn(ShardId shard, BatchRef batch) {
         return shard.isForked() ? forks.isWorkingOn(shard, batch) : line.isWorkingOn(batch, shard.lane());
@@ -118,43 +81,15 @@ public final class FoldStage {
         return forks.hasRoom();
     }
 
-    /** Keeps the partials of this instant's epoch open. Many small ones would cost every replica more than the folds. */
-    public void expectMoreFrom(long acceptedAt) {
-        moreExpectedFrom = acceptedAt;
-    }
-
-    public boolean isFull() {
-        return line.queuedBytes() > remit.budgetBytes();
-    }
-
-    /** How long a new job would wait. A node that has just turned slow knows it first by the age of its jobs. */
-    public double backlogMs() {
-        return Math.max(queueMs(), line.queue.ageMs(liveInHand.peek()));
-    }
-
-    /** With all folders at work. */
-    public double msPerRow() {
-        return pace.msPerRow() / folderCount;
-    }
-
-    /** The backlog that routing has not relieved. One job that is stuck in a folder is no reason to refuse records. */
-    public double queueMs() {
-        return Math.max(line.unfinishedWork() * msPerRow() + line.queue.tableWaitMs(), line.queue.liveWaitMs());
-    }
-
-    /** Builds the graphs. In a large cluster most nodes never fold, so it waits for a sign that this one will. */
-    public void prepare() {
+    /** A graph takes a while to build, so they are all kept up before any batch comes. */
+    private void prepare() {
         if (folders.isEmpty()) {
-            Consumer<MegaGraph> standingQueries = FoundingQueries.in(view, remit::includes);
+            Consumer<MegaGraph> standingQueries = FoundingQueries.in(view);
             // A lone folder is not timed, which spares a small node the classes that do it.
             LongSupplier cpuNanos = folderCount > 1 ? environment.clock()::threadCpuNanos : () -> 0;
             while (folders.size() < folderCount) {
-                Folder folder = new Folder(
-                        environment.newCpuQueue(),
-                        ClusterView.PARTITIONS,
-                        cpuNanos,
-                        environment.clock()::steadyNanos,
-                        environment.memory());
+                Folder folder =
+                        new Folder(environment.newCpuQueue(), ClusterView.PARTITIONS, cpuNanos, environment.memory());
                 folder.change(standingQueries);
                 folders.add(folder);
             }
@@ -164,12 +99,10 @@ public final class FoldStage {
     /** Call before any of the tick's batches is given to this stage, and {@link #run} after the last. */
     public void learn(Tick tick) {
         if (!tick.changes().isEmpty() && !folders.isEmpty()) {
-            Consumer<MegaGraph> changes = FoundingQueries.after(tick, view, remit::includes);
+            Consumer<MegaGraph> changes = FoundingQueries.after(tick, view);
             folders.forEach(folder -> folder.change(changes));
         }
-        if (view.roles().combiners().isEmpty()) {
-            prepare();
-        }
+        prepare();
         forks.learn(tick);
         // By the next turn the tick's own batches have been offered, and can join the partials that it closes.
         forks.runSoon();
@@ -187,7 +120,7 @@ public final class FoldStage {
     public void run() {
         line.queue.review();
         startJobs();
-        long closedThrough = closedThrough();
+        long closedThrough = line.closedThrough();
         for (Folder folder : folders) {
             if (folder.hasPartialsEndingBy(closedThrough)) {
                 start(null, folder);
@@ -218,23 +151,14 @@ public final class FoldStage {
     }
 
     private void start(@Nullable FoldJob job, Folder folder) {
-        FoldTask task = line.taskFor(job, closedThrough());
-        if (job != null && !job.spare()) {
-            liveInHand.add(job);
-        }
+        FoldTask task = line.taskFor(job);
         folder.expect(task);
         folder.step(task, Long.MAX_VALUE, step -> {
             if (job != null) {
-                pace.measure(job.work(), step.elapsedNanos());
                 demand.onDone(job.work(), step.cpuNanos());
-                liveInHand.remove(job);
             }
             line.settle(job, task);
             run();
         });
-    }
-
-    private long closedThrough() {
-        return Math.min(line.closedThrough(), moreExpectedFrom);
     }
 }

@@ -92,10 +92,6 @@ final class FoldTask {
         return true;
     }
 
-    boolean hasInputs() {
-        return !inputs.isEmpty();
-    }
-
     void forEachEpochEnd(LongConsumer action) {
         for (Input input : inputs) {
             for (Lane lane : LANES) {

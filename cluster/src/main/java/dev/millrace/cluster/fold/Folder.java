@@ -1,13 +1,11 @@
 package dev.millrace.cluster.fold;
 
-import dev.millrace.cluster.coverage.LanePartial;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.engine.MegaGraph;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -17,13 +15,11 @@ final class Folder {
     private static final long WORKSPACE_BYTES = 256 << 10;
 
     /** {@code cpuNanos} is 0 unless the folder is timed. */
-    record Step(boolean done, long cpuNanos, long elapsedNanos, long heldBytes) {}
+    record Step(boolean done, long cpuNanos, long heldBytes) {}
 
     private final WorkQueue queue;
     private final Workbench bench;
     private final LongSupplier cpuNanos;
-    private final LongSupplier nowNanos;
-    private long lastEndedNanos = Long.MIN_VALUE;
     private final MemoryAccount.Share.Holding holding;
 
     /** Of the live epochs that it may have partials of. */
@@ -31,10 +27,9 @@ final class Folder {
 
     private boolean retired;
 
-    Folder(WorkQueue queue, int partitions, LongSupplier cpuNanos, LongSupplier nowNanos, MemoryAccount memory) {
+    Folder(WorkQueue queue, int partitions, LongSupplier cpuNanos, MemoryAccount memory) {
         this.queue = queue;
         this.cpuNanos = cpuNanos;
-        this.nowNanos = nowNanos;
         bench = new Workbench(partitions);
         holding = memory.share(MemoryUse.FOLDS).newHolding();
     }
@@ -61,29 +56,17 @@ final class Folder {
 
     /** A task that is not done after a step must have the folder to itself. */
     void step(FoldTask task, long work, Consumer<Step> then) {
-        long handedOverNanos = nowNanos.getAsLong();
         queue.submit(
                 () -> {
                     long beganNanos = cpuNanos.getAsLong();
                     boolean done = task.advance(bench, work);
                     long heldBytes = task.bytes() + Workbench.bytesIn(bench.live) + bench.graph.retainedBytes();
-                    return new Step(done, cpuNanos.getAsLong() - beganNanos, 0, heldBytes);
+                    return new Step(done, cpuNanos.getAsLong() - beganNanos, heldBytes);
                 },
                 step -> {
                     holding.resize(retired ? 0 : WORKSPACE_BYTES + step.heldBytes());
-                    long beganNanos = Math.max(handedOverNanos, lastEndedNanos);
-                    long endedNanos = nowNanos.getAsLong();
-                    lastEndedNanos = task.hasInputs() ? endedNanos : lastEndedNanos;
-                    then.accept(new Step(step.done(), step.cpuNanos(), endedNanos - beganNanos, step.heldBytes()));
+                    then.accept(step);
                 });
-    }
-
-    /** The partials are of the founding shards of one lane and epoch, and do not overlap. */
-    void combine(List<LanePartial> partials, Consumer<LanePartial> then) {
-        queue.submit(
-                () -> LanePartial.merge(
-                        partials, pieces -> bench.graph.combine(partials.get(0).lane(), pieces)),
-                then);
     }
 
     /** Its open partials are lost. */

@@ -12,11 +12,14 @@ final class FolderDemand {
     private static final long BACKLOG_PER_FOLDER_MS = 100;
     private static final double LOAD_MEMORY_MS = 300;
 
+    /** Until a job has been timed. */
+    private static final double FIRST_MS_PER_ROW = 100e-6;
+
     private final Clock clock;
     private final FadingSum offeredWork = new FadingSum(LOAD_MEMORY_MS);
     private final FadingSum doneWork = new FadingSum(LOAD_MEMORY_MS);
     private final FadingSum spentCpuMs = new FadingSum(LOAD_MEMORY_MS);
-    private double cpuMsPerRow = FoldPace.FIRST_NANOS_PER_ROW / 1e6;
+    private double cpuMsPerRow = FIRST_MS_PER_ROW;
 
     FolderDemand(Clock clock) {
         this.clock = clock;

@@ -12,18 +12,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /** What the founding shards' graphs must be told. It is worked out on the loop, and applied on each folder's queue. */
 final class FoundingQueries {
     private FoundingQueries() {}
 
     /** For a new graph. */
-    static Consumer<MegaGraph> in(ClusterView view, Predicate<QueryInfo> wanted) {
+    static Consumer<MegaGraph> in(ClusterView view) {
         List<RegisteredQuery> added = new ArrayList<>();
         Map<Long, Long> ends = new LinkedHashMap<>();
         for (QueryInfo query : view.catalog().queries()) {
-            if (wanted.test(query)) {
+            if (!query.shard().isForked()) {
                 added.add(query.registration());
                 noteEnd(query.id(), view, ends);
             }
@@ -37,11 +36,12 @@ final class FoundingQueries {
     }
 
     /** The view has taken the tick. To a graph, a split or a stop is a drop that is dated in the past. */
-    static Consumer<MegaGraph> after(Tick tick, ClusterView view, Predicate<QueryInfo> wanted) {
+    static Consumer<MegaGraph> after(Tick tick, ClusterView view) {
         List<Consumer<MegaGraph>> steps = new ArrayList<>();
         for (Change change : tick.changes()) {
             Map<Long, Long> ends = new LinkedHashMap<>(0);
-            if (change instanceof Change.QueryCreated created && wanted.test(created.query())) {
+            if (change instanceof Change.QueryCreated created
+                    && !created.query().shard().isForked()) {
                 steps.add(graph -> graph.add(created.query().registration()));
             } else if (change instanceof Change.QueryDropped dropped) {
                 ends.put(dropped.queryId(), dropped.endsAt());

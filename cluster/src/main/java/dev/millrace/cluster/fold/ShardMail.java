@@ -4,6 +4,7 @@ import dev.millrace.cluster.coverage.LanePartial;
 import dev.millrace.cluster.runtime.Bulk;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.LayoutCache;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.ShardId;
 import java.util.ArrayList;
@@ -26,29 +27,24 @@ public final class ShardMail {
 
     private final Messenger messenger;
     private final ClusterView view;
-    private final Map<List<ShardId>, List<Round>> roundsByShards = new HashMap<>();
-    private long layoutVersion = -1;
+    private final LayoutCache<Map<List<ShardId>, List<Round>>> roundsByShards;
 
     public ShardMail(Messenger messenger, ClusterView view) {
         this.messenger = messenger;
         this.view = view;
+        roundsByShards = new LayoutCache<>(view, HashMap::new);
         messenger.on(ForkPartial.class, (from, fork) -> messenger.send(messenger.address(), fork.partial()));
     }
 
     /** An empty partial goes too: a shard never takes silence to mean that nothing matched. */
     public void send(LanePartial partial) {
-        if (layoutVersion != view.layoutVersion()) {
-            layoutVersion = view.layoutVersion();
-            roundsByShards.clear();
-        }
-        for (Round round : roundsByShards.computeIfAbsent(partial.shards(), this::roundsFor)) {
+        for (Round round : roundsByShards.get().computeIfAbsent(partial.shards(), this::roundsFor)) {
             sendTo(round.addresses(), partial.only(round.partitions()::contains));
         }
     }
 
     public void sendTo(List<String> addresses, LanePartial partial) {
-        boolean forked = new ShardId(partial.lane(), partial.pieces().get(0).partition()).isForked();
-        messenger.sendAll(addresses, forked ? new ForkPartial(partial) : partial);
+        messenger.sendAll(addresses, partial.isForForks() ? new ForkPartial(partial) : partial);
     }
 
     /** A long epoch's pieces are large, so those that subscribers wait for go ahead of the rest. */

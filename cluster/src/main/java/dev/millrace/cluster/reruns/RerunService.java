@@ -12,7 +12,6 @@ import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.TickLink;
 import dev.millrace.cluster.view.ShardId;
-import dev.millrace.engine.Lane;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -28,7 +27,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +73,6 @@ public final class RerunService {
     private final BatchSource source;
     private final FoldStage stage;
     private final ShardMail mail;
-    private final BiPredicate<BatchRef, Lane> isBeingRouted;
     private final MemoryAccount.Share memory;
     private final Map<Item, Run> runs = new HashMap<>();
     private final Map<Item, Kept> kept = new HashMap<>();
@@ -98,14 +95,12 @@ public final class RerunService {
             TickLink ticks,
             BatchSource source,
             FoldStage stage,
-            ShardMail mail,
-            BiPredicate<BatchRef, Lane> isBeingRouted) {
+            ShardMail mail) {
         this.environment = environment;
         this.ticks = ticks;
         this.source = source;
         this.stage = stage;
         this.mail = mail;
-        this.isBeingRouted = isBeingRouted;
         memory = environment.memory().share(MemoryUse.FOLDS);
         messenger.answer(Rerun.RerunRequest.class, Rerun.RerunReply.class, (asker, request, reply) -> {
             reply.accept(new Rerun.RerunReply(
@@ -136,8 +131,7 @@ public final class RerunService {
             if (run != null) {
                 enrol(asker, partitions, run);
                 working = true;
-            } else if (stage.isWorkingOn(served, batch)
-                    || (!served.isForked() && isBeingRouted.test(batch, rerun.lane()))) {
+            } else if (stage.isWorkingOn(served, batch)) {
                 working = true;
             } else if (rerun.insists() && wanted.contains(batch.key()) && !sendKept(item, asker, partitions, wanted)) {
                 fresh.add(batch);

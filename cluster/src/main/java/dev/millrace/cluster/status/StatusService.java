@@ -107,7 +107,6 @@ public final class StatusService {
         addIf(member.address().equals(messenger.address()), "leader", roles);
         addIf(view.voters().contains(member.address()), "voter", roles);
         addIf(view.roles().isRelay(member), "relay", roles);
-        addIf(view.roles().combiners().contains(member), "combiner", roles);
         addIf(view.roles().isOwner(member), "owner", roles);
         addIf(member.isReserve(), "reserve", roles);
         return new ClusterStatus.NodeStatus(

@@ -8,7 +8,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * The jobs that follow from the view alone, so every node finds the same nodes for them. They go by standing, not by
@@ -27,9 +26,6 @@ public final class Roles {
     private static final long SHORTEST_REPORT_PERIOD_MS = 250;
     private static final long MOST_REPORTS_A_SECOND = 2000;
 
-    /** Up to this many nodes, a partial has so few places to go that combining would not pay. */
-    private static final int DIRECT_PARTIAL_NODES = 8;
-
     private static final int MOST_OWNERS_TAKING_TURNS = 12;
     private static final int LARGE_NODES = 64;
 
@@ -37,7 +33,6 @@ public final class Roles {
     private final Tree tree;
     private long version = -1;
     private List<Member> active = List.of();
-    private List<Member> combiners = List.of();
     private Set<Integer> owners = Set.of();
     private final Set<Integer> forkOwners = new HashSet<>();
     private List<List<String>> turns = List.of();
@@ -61,12 +56,6 @@ public final class Roles {
     /** Those that pass ticks down and reports up. */
     public List<Member> relays() {
         return tree.relays();
-    }
-
-    /** Those that merge partials on their way to the shards. None in a small cluster. */
-    public List<Member> combiners() {
-        refresh();
-        return combiners;
     }
 
     /** Whether so many nodes work that each sees only a few requests in a tick. */
@@ -120,11 +109,6 @@ public final class Roles {
         return view.tickPeriodMs();
     }
 
-    /** How much longer than at the quickest pace to wait before doing work again. At a slow one, repeats cost more than the wait. */
-    public long extraPatienceMs() {
-        return 3 * (tickPeriodMs() - TICK_PERIODS_MS.get(0));
-    }
-
     public long reportPeriodMs() {
         long affordableMs = active().size() * 1000L / MOST_REPORTS_A_SECOND;
         return Math.min(CHECK_IN_PERIOD_MS, Math.max(SHORTEST_REPORT_PERIOD_MS, affordableMs));
@@ -168,17 +152,6 @@ public final class Roles {
                 .forks()
                 .forEach(fork -> forkOwners.addAll(view.replicas(fork.shard().partition())));
         turns = shareOutTurns();
-        // Until there are nodes to spare, one without a shard has only just joined, and its code is not yet compiled.
-        boolean roomy = active.size() > ClusterView.PARTITIONS * ClusterView.COPIES;
-        List<Member> leastBusyFirst = active.stream()
-                .filter(member -> !view.voters().contains(member.address()))
-                .sorted(Comparator.comparing(view::isDegraded)
-                        .thenComparing(member -> roomy && owners.contains(member.id())))
-                .toList();
-        int width = (int) Math.min(Math.sqrt(active.size()), leastBusyFirst.size() / 2.0);
-        combiners = active.size() > DIRECT_PARTIAL_NODES ? leastBusyFirst.subList(0, width) : List.of();
-        List<Member> messengers =
-                Stream.concat(relays().stream(), combiners.stream().limit(1)).toList();
-        duties = hasFronts ? Duties.shareOut(view, active, messengers) : Duties.NONE;
+        duties = hasFronts ? Duties.shareOut(view, active, relays()) : Duties.NONE;
     }
 }

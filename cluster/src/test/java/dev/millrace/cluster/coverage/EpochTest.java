@@ -33,7 +33,7 @@ class EpochTest {
 
     @Test
     void aSpareGivesWayToTheFirstRun() {
-        epoch.offer(partial("1").asSpare(), 0);
+        epoch.offer(spare(partial("1")), 0);
         assertThat(epoch.settle()).extracting(BatchRef::tickIndex).containsExactly(2L, 3L);
         assertThat(drain(epoch, 4)).isEmpty();
 
@@ -47,8 +47,7 @@ class EpochTest {
     @Test
     void sparesFillWhatIsMissingAndCountNothingTwice() {
         epoch.offer(partial("1"), 0);
-        List.of("2", "23", "23", "12")
-                .forEach(ticks -> epoch.offer(partial(ticks).asSpare(), 0));
+        List.of("2", "23", "23", "12").forEach(ticks -> epoch.offer(spare(partial(ticks)), 0));
 
         assertThat(epoch.settle()).isEmpty();
         assertThat(drain(epoch, 4)).containsExactly("1", "23");
@@ -98,5 +97,9 @@ class EpochTest {
 
     private static BatchRef batch(int tick) {
         return new BatchRef(tick, 0, 0, new TickBatch(new BatchId(1, tick), 0, new int[] {0}, 0, 1, new int[0], 1));
+    }
+
+    private static LanePartial spare(LanePartial first) {
+        return new LanePartial(first.lane(), first.epochEnd(), first.covered(), first.lost(), true, 0, first.pieces());
     }
 }

@@ -15,13 +15,13 @@ import java.util.List;
 import java.util.Map;
 
 /** The combine step. It reads only the partials, so it works on a node that does not know their queries. */
-final class Combiner {
+public final class Combiner {
     private final Map<Bytes, CellLayout> layouts = new HashMap<>();
     private final BodyMerger merger = new BodyMerger();
 
     private Combiner() {}
 
-    static Bytes combine(Lane lane, List<Bytes> partials) {
+    public static Bytes combine(Lane lane, List<Bytes> partials) {
         ByteWriter out = new ByteWriter();
         if (!lane.hasWindows()) {
             partials.forEach(out::putRaw);

@@ -184,11 +184,6 @@ public final class MergedPlans implements MegaGraph {
         return work.spares.bytes();
     }
 
-    @Override
-    public Bytes combine(Lane lane, List<Bytes> partials) {
-        return Combiner.combine(lane, partials);
-    }
-
     /** By partition, the sizes of the lane's last partials, for the caller to update. */
     int[] lastSizesIn(Lane lane) {
         return partialSizes.computeIfAbsent(lane, absent -> new int[partitions]);

@@ -105,8 +105,7 @@ final class EngineRun {
             List<Bytes> partials =
                     List.of(finished.get(0).get(partition), finished.get(1).get(partition));
             collect(shard.advanceTo(lane.epochStart(epochEnd - 1)));
-            for (Bytes partial :
-                    random.nextBoolean() ? partials : List.of(graphs.get(0).combine(lane, partials))) {
+            for (Bytes partial : random.nextBoolean() ? partials : List.of(Engine.combine(lane, partials))) {
                 shard.merge(epochEnd, partial);
             }
             collect(shard.advanceTo(epochEnd));
