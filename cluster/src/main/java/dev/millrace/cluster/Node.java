@@ -176,7 +176,8 @@ public final class Node implements Backend {
                 reserve.service() == NodeReport.Service.DOZING,
                 parts.ticks,
                 parts.log.recordsLate(),
-                parts.delays)));
+                parts.delays,
+                environment.timings())));
     }
 
     @Override

@@ -96,7 +96,7 @@ final class Parts {
                 environment, messenger, ticks, log.holdUps(), local, requests, Routers.named(options.router()));
         reruns = new RerunService(environment, messenger, ticks, log.batches(), folds, mail);
 
-        delivery = new Delivery(environment, messenger, ticks, memory / 4);
+        delivery = new Delivery(environment, messenger, ticks);
         shards = new ShardHost(environment, messenger, ticks, log, tables, transfers, delivery, options.shardBudget());
         alarms = new RaisedAlarms(environment.loop(), messenger, ticks, delivery);
 

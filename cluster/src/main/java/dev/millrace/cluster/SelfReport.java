@@ -4,6 +4,7 @@ import dev.millrace.cluster.reserve.Reserve;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.sequencer.SteadiedClock;
 import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.cluster.ticks.Accounts;
 import dev.millrace.cluster.ticks.NodeReport;
 import java.util.List;
 import java.util.Objects;
@@ -100,6 +101,7 @@ final class SelfReport {
                                 parts.shards.problems(),
                                 parts.delivery.problems())
                         .flatMap(List::stream)
-                        .toList());
+                        .toList(),
+                Accounts.of(environment, parts.delivery.diskHogs()));
     }
 }

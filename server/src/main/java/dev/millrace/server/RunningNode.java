@@ -1,12 +1,12 @@
 package dev.millrace.server;
 
+import dev.millrace.cluster.DataFolder;
 import dev.millrace.cluster.Node;
 import dev.millrace.cluster.access.OpenGate;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.FairScheduler;
 import dev.millrace.cluster.runtime.MemoryAccount;
-import dev.millrace.cluster.storage.FolderFormat;
 import dev.millrace.cluster.storage.NewerFormatException;
 import dev.millrace.server.http.HttpLimits;
 import dev.millrace.server.http.HttpServer;
@@ -106,7 +106,7 @@ public final class RunningNode implements AutoCloseable {
 
     private static void checkFormat(FileDisk disk, NodeConfig config) {
         try {
-            FolderFormat.claim(disk);
+            DataFolder.prepare(disk);
         } catch (NewerFormatException | UncheckedIOException e) {
             throw new StartFailure("cannot use the data folder " + config.dataDir() + ": " + e.getMessage());
         }

@@ -103,6 +103,25 @@ class AccessTest {
     }
 
     @Test
+    void onlyItsOwnerOrAnAdministratorPurgesAQuery() {
+        Session ana = user("ana", Role.DEFINE);
+        Session bob = user("bob", Role.DEFINE);
+        scene.await(ana.sql("CREATE QUERY a AS SELECT id FROM s", null));
+        assertRefused(user("cy", Role.READ).sql("PURGE QUERY a", null), ErrorCode.FORBIDDEN);
+        assertRefused(bob.sql("PURGE QUERY a", null), ErrorCode.FORBIDDEN);
+        assertRefused(ana.sql("PURGE QUERY none", null), ErrorCode.UNKNOWN_QUERY);
+        scene.await(ana.sql("DROP QUERY a; PURGE QUERY a", null));
+        scene.await(bob.sql("CREATE QUERY a AS SELECT v FROM s", null));
+        assertRefused(bob.sql("PURGE QUERY a", null), ErrorCode.FORBIDDEN);
+        scene.await(admit(0, FIRST).sql("PURGE QUERY a", null));
+
+        assertThat(scene.await(admit(0, FIRST).audit(1)))
+                .filteredOn(entry -> entry.action().equals("purge_query"))
+                .map(entry -> entry.user() + " " + entry.subjects())
+                .containsExactly("ana [a]", "admin [a]");
+    }
+
+    @Test
     void theAuditRecordNamesWhatWasDoneToTablesAndByReplacing() {
         Session admin = admit(0, FIRST);
         for (String statement : List.of(

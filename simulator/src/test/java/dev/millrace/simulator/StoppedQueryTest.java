@@ -59,7 +59,7 @@ class StoppedQueryTest {
         scene.world.runFor(3000);
         assertThat(scene.lines)
                 .filteredOn(line -> !(line instanceof ResultLine.Progress))
-                .hasExactlyElementsOfTypes(ResultLine.Stopped.class, ResultLine.Ended.class);
+                .hasExactlyElementsOfTypes(ResultLine.Stopped.class);
         assertThat(status(scene).problems()).isEmpty();
     }
 

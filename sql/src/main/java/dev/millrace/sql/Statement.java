@@ -18,7 +18,8 @@ public sealed interface Statement
                 Statement.DropQuery,
                 Statement.DropStream,
                 Statement.AlterStream,
-                Statement.Ask {
+                Statement.Ask,
+                Statement.PurgeQuery {
 
     int line();
 
@@ -56,6 +57,8 @@ public sealed interface Statement
             implements Statement {}
 
     record DropQuery(Name name, int line) implements Statement {}
+
+    record PurgeQuery(Name name, int line) implements Statement {}
 
     record DropStream(Name name, int line, boolean cascade) implements Statement {}
 

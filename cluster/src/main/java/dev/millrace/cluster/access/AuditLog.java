@@ -135,6 +135,12 @@ public final class AuditLog {
             return new Deed(
                     query.isUnderstudy() ? "replace_query" : "drop_query",
                     query.name().written());
+        } else if (change instanceof Change.ResultsPurged purged) {
+            return new Deed(
+                    "purge_query",
+                    Objects.requireNonNull(view.catalog().query(purged.queryId()))
+                            .name()
+                            .written());
         } else if (change instanceof Change.TokenChanged changed) {
             return new Deed(
                     changed.token().isLive() ? "create_token" : "revoke_token",

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /** Which user each live query belongs to. One that was made without a token is the administrators' alone. */
@@ -35,6 +36,13 @@ public final class Owners {
                     requireOwner(caller, created.query().name());
                 }
                 createdKeys.put(created.query().id(), created.query().name().key());
+            } else if (change instanceof Change.ResultsPurged purged) {
+                // A name's earlier lives may have been somebody else's.
+                QueryInfo life = Objects.requireNonNull(catalog.query(purged.queryId()));
+                if (life.isDropped() && life.ending() == QueryInfo.Ending.DROPPED) {
+                    caller.require(Role.ADMIN);
+                }
+                requireOwner(caller, life.name());
             } else if (change instanceof Change.QueryDropped dropped) {
                 createdKeys.remove(dropped.queryId());
                 QueryInfo query = catalog.query(dropped.queryId());

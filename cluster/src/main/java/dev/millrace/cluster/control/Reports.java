@@ -65,6 +65,12 @@ public final class Reports implements Evidence {
     }
 
     @Override
+    public long[] diskHogsOf(Member member) {
+        NodeReport report = of(member);
+        return report == null ? new long[0] : report.health().accounts().diskHogs();
+    }
+
+    @Override
     public int coresOf(Member member) {
         NodeReport report = of(member);
         return report == null ? 0 : report.cores();

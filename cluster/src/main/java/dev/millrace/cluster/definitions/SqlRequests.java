@@ -217,6 +217,8 @@ public final class SqlRequests {
                     definitions.add(new Definition.OfJoin(query.line(), query.stream(), table.name(), checksum));
                 }
                 definitions.add(define(query, checksums.computeIfAbsent(query.schema(), Definition::checksumOf)));
+            } else if (statement instanceof Statement.PurgeQuery purge) {
+                definitions.add(new Definition.OfPurge(purge));
             } else {
                 definitions.add(new Definition.OfDrop((Statement.DropQuery) statement));
             }

@@ -1,35 +1,51 @@
 package dev.millrace.cluster.delivery;
 
+import dev.millrace.cluster.results.RecentWrites;
+import dev.millrace.cluster.results.ResultRoom;
 import dev.millrace.cluster.results.ResultStore;
+import dev.millrace.cluster.runtime.DiskUse;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.records.MillraceException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A node's part in getting results to subscribers. Every method is called on the loop. */
 public final class Delivery {
     /** A subscription ends when its node has been cut off from something that it needs for this long. */
     static final long CUT_OFF_MS = Ticks.CUT_OFF_MS;
 
+    private static final long SURVEY_MS = 5_000;
+
     private final Environment environment;
-    private final Messenger messenger;
+    private final ResultStore.Host host;
+    private final WorkQueue surveys;
     private final Ticks ticks;
     private final Publisher publisher;
     private final Subscriptions subscriptions;
 
     /** They outlast the stores, so that a shard which leaves and returns is deleted before it is loaded. */
-    private final Map<ShardId, WorkQueue> diskQueues = new HashMap<>();
+    private final Map<String, WorkQueue> diskQueues = new HashMap<>();
 
-    public Delivery(Environment environment, Messenger messenger, Ticks ticks, long unused) {
+    public Delivery(Environment environment, Messenger messenger, Ticks ticks) {
         this.environment = environment;
-        this.messenger = messenger;
+        host = new ResultStore.Host(
+                environment,
+                messenger,
+                ticks.view(),
+                new ResultRoom(environment),
+                new RecentWrites(environment, ticks.view()));
+        surveys = environment.newIoQueue();
+        environment.loop().every(SURVEY_MS, this::survey);
         this.ticks = ticks;
         Feeds feeds = new Feeds(environment, messenger, ticks.view());
         publisher = new Publisher(environment, messenger, span -> feeds.onSpan(messenger.address(), span));
@@ -39,20 +55,29 @@ public final class Delivery {
 
     /** Call it when this node is, or becomes, a replica of the shard. It keeps what the disk has. */
     public ShardResults open(ShardId shard) {
-        ResultStore store = new ResultStore(shard, environment, messenger, ticks.view(), diskQueue(shard));
-        HostedShard hosted = new HostedShard(
-                shard, store, publisher, !ticks.view().shardMap().keysOf(shard).isAll());
+        ResultStore store = new ResultStore(shard, host, diskQueue(shard.toString()));
+        HostedShard hosted = new HostedShard(shard, store, publisher, ticks.view(), environment.timings());
         publisher.add(shard, hosted);
         return hosted;
     }
 
-    /** Deletes the results of shards that moved away while this node was down. */
+    /** Deletes the results of shards that moved away or were retired while this node was down. */
     public void discardOthers(Set<ShardId> hosted) {
-        for (ShardId shard : ticks.view().shards()) {
-            if (!hosted.contains(shard) && !publisher.hosts(shard)) {
-                ResultStore.delete(shard, environment.disk(), diskQueue(shard));
-            }
-        }
+        Set<ShardId> kept = Set.copyOf(hosted);
+        surveys.submit(() -> ResultStore.namesOn(environment.disk()), names -> {
+            Set<String> wanted = Stream.concat(kept.stream(), publisher.hosted().stream())
+                    .map(ShardId::toString)
+                    .collect(Collectors.toSet());
+            names.stream()
+                    .filter(name -> !wanted.contains(name))
+                    .forEach(name -> ResultStore.delete(name, environment, diskQueue(name)));
+        });
+        survey();
+    }
+
+    /** See {@link RecentWrites#hogs}. */
+    public long[] diskHogs() {
+        return host.writes().hogs();
     }
 
     /** The reply fails only with a {@link MillraceException}. */
@@ -66,10 +91,24 @@ public final class Delivery {
 
     /** What an operator should know, in plain sentences. */
     public List<String> problems() {
-        return publisher.problems();
+        List<String> problems = new ArrayList<>(publisher.problems());
+        if (!environment.diskAccount().hasRoom(DiskUse.RESULTS, 0)
+                && !publisher.hosted().isEmpty()) {
+            problems.add(
+                    "Its results wait, since its disk is full. Free some space, or DROP and PURGE the largest queries.");
+        }
+        return problems;
     }
 
-    private WorkQueue diskQueue(ShardId shard) {
-        return diskQueues.computeIfAbsent(shard, id -> environment.newIoQueue());
+    /** A node with no view, such as a reserve that has never woken, leaves its disk and its threads alone. */
+    private void survey() {
+        host.writes().forgetQuiet();
+        if (ticks.view().tickIndex() > 0 && surveys.size() == 0) {
+            surveys.run(environment.diskAccount()::survey, () -> {});
+        }
+    }
+
+    private WorkQueue diskQueue(String shardName) {
+        return diskQueues.computeIfAbsent(shardName, name -> environment.newIoQueue());
     }
 }

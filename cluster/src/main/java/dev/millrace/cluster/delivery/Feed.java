@@ -6,6 +6,7 @@ import dev.millrace.cluster.results.StoredWindow;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.runtime.Timings;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.QueryStop;
@@ -33,6 +34,7 @@ final class Feed {
 
     private final ShardId shard;
     private final Loop loop;
+    private final Timings timings;
     private final Messenger messenger;
     private final LongSupplier newVersion;
     private final ClusterView view;
@@ -56,6 +58,7 @@ final class Feed {
     Feed(ShardId shard, Environment environment, Messenger messenger, ClusterView view, LongSupplier newVersion) {
         this.shard = shard;
         loop = environment.loop();
+        timings = environment.timings();
         this.messenger = messenger;
         this.newVersion = newVersion;
         this.view = view;
@@ -147,6 +150,9 @@ final class Feed {
         confirmedVersion = span.version();
         if (span.to() > position) {
             for (ResultBlock block : span.blocks()) {
+                if (block.windowCount() > 0 && block.windowEnds()[0] > position) {
+                    timings.reach(Timings.Stage.PUBLISHED, shard.lane(), block.windowEnds()[0]);
+                }
                 dispatch(block, Math.max(position, span.from()), span.to());
             }
             position = span.to();

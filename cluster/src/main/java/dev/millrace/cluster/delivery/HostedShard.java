@@ -6,6 +6,8 @@ import dev.millrace.cluster.results.ReadReply;
 import dev.millrace.cluster.results.ReadResults;
 import dev.millrace.cluster.results.ReadRows;
 import dev.millrace.cluster.results.ResultStore;
+import dev.millrace.cluster.runtime.Timings;
+import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.ResultBlock;
@@ -20,6 +22,8 @@ final class HostedShard implements ShardResults {
     private final ShardId shard;
     private final ResultStore store;
     private final Publisher publisher;
+    private final ClusterView view;
+    private final Timings timings;
 
     /** A slice's windows wait for the other slices, so even its silence is news. */
     private final boolean isSlice;
@@ -28,8 +32,10 @@ final class HostedShard implements ShardResults {
     private final QueryIndex<Watch> watchesByQuery = new QueryIndex<>();
     private @Nullable String dataLost;
 
-    HostedShard(ShardId shard, ResultStore store, Publisher publisher, boolean isSlice) {
-        this.isSlice = isSlice;
+    HostedShard(ShardId shard, ResultStore store, Publisher publisher, ClusterView view, Timings timings) {
+        this.view = view;
+        this.timings = timings;
+        isSlice = !view.shardMap().keysOf(shard).isAll();
         this.shard = shard;
         this.store = store;
         this.publisher = publisher;
@@ -45,6 +51,9 @@ final class HostedShard implements ShardResults {
         dataLost = null;
         ResultBlock results = store.append(from, to, computed);
         store.addStops(stops);
+        if (results.windowCount() > 0 && view.roles().primaryOf(shard).equals(publisher.address())) {
+            timings.reach(Timings.Stage.CLOSED, shard.lane(), results.windowEnds()[0]);
+        }
         for (Watch watch : watches.values()) {
             watch.cover(from, to);
             if (isSlice && !isLocal(watch)) {
@@ -73,8 +82,8 @@ final class HostedShard implements ShardResults {
         return store.hasRoom();
     }
 
-    void trim() {
-        store.trim();
+    void doChores() {
+        store.doChores();
     }
 
     @Override

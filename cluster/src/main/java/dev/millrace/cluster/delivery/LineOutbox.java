@@ -4,6 +4,7 @@ import dev.millrace.cluster.results.ReadRows;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
+import dev.millrace.cluster.runtime.Timings;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -54,6 +55,8 @@ final class LineOutbox {
     private final Subscriber subscriber;
     private final Loop loop;
     private final Clock clock;
+    private final Timings timings;
+    private final long openedAtWallMs;
     private final Allowance allowance;
     private final RowSource rows;
     private final Runnable onSent;
@@ -77,6 +80,8 @@ final class LineOutbox {
         this.subscriber = subscriber;
         loop = environment.loop();
         clock = environment.clock();
+        timings = environment.timings();
+        openedAtWallMs = clock.wallMs();
         this.allowance = allowance;
         this.rows = rows;
         this.onSent = onSent;
@@ -198,7 +203,16 @@ final class LineOutbox {
         ready = new ArrayList<>();
         unsent.add(new Handover(clock.steadyMs(), readyLineBytes, readyPieceBytes));
         readyLineBytes = readyPieceBytes = 0;
-        subscriber.deliver(batch, () -> loop.execute(this::sent));
+        ResultLine first = batch.get(0);
+        subscriber.deliver(batch, () -> {
+            if (first instanceof ResultLine.Window window
+                    && window.query().measured() == null
+                    && window.end() > openedAtWallMs) {
+                timings.reach(
+                        Timings.Stage.WRITTEN, window.query().registration().lane(), window.end());
+            }
+            loop.execute(this::sent);
+        });
     }
 
     /** Deliveries leave in order, so this is the oldest. */

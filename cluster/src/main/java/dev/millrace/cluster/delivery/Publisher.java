@@ -28,7 +28,7 @@ final class Publisher {
     private static final long LEASE_MS = 3 * FeedMessages.RENEWAL_MS;
 
     /** A shard that waits for room appends nothing, so something else must have its results saved. */
-    private static final long TRIM_MS = 250;
+    private static final long CHORES_MS = 250;
 
     private final Loop loop;
     private final Clock clock;
@@ -37,7 +37,7 @@ final class Publisher {
     private final Map<ShardId, HostedShard> shards = new LinkedHashMap<>();
     private final Set<String> dueFollowers = new LinkedHashSet<>();
     private final Pulse heartbeat;
-    private final Pulse trimming;
+    private final Pulse chores;
 
     Publisher(Environment environment, Messenger messenger, Consumer<ResultSpan> localFeeds) {
         loop = environment.loop();
@@ -45,8 +45,8 @@ final class Publisher {
         this.messenger = messenger;
         this.localFeeds = localFeeds;
         heartbeat = new Pulse(loop, FeedMessages.HEARTBEAT_MS, this::beat);
-        trimming = new Pulse(loop, TRIM_MS, () -> {
-            shards.values().forEach(HostedShard::trim);
+        chores = new Pulse(loop, CHORES_MS, () -> {
+            shards.values().forEach(HostedShard::doChores);
             return !shards.isEmpty();
         });
         messenger.on(FollowShard.class, this::onFollow);
@@ -74,8 +74,8 @@ final class Publisher {
         return messenger.address();
     }
 
-    boolean hosts(ShardId shard) {
-        return shards.containsKey(shard);
+    Set<ShardId> hosted() {
+        return shards.keySet();
     }
 
     List<String> problems() {
@@ -87,7 +87,7 @@ final class Publisher {
 
     void add(ShardId shard, HostedShard hosted) {
         Invariants.check(shards.put(shard, hosted) == null, "a shard's results are open only once");
-        trimming.start();
+        chores.start();
     }
 
     void remove(ShardId shard, HostedShard hosted) {

@@ -74,8 +74,8 @@ final class StoredReader {
     static MillraceException pastRetention(QueryInfo query, long after) {
         return new MillraceException(
                 ErrorCode.PAST_RETENTION,
-                "results of query " + query.name().written() + " after " + after + " are past its retention of "
-                        + query.retentionMs() + " ms, and were deleted");
+                "results of query " + query.name().written() + " after " + after
+                        + " were deleted, by a PURGE or as past its retention of " + query.retentionMs() + " ms");
     }
 
     private void ask(ShardId shard, Record request, Consumer<ReadReply> then, Consumer<MillraceException> onError) {

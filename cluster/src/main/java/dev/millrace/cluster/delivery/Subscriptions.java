@@ -4,6 +4,7 @@ import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.runtime.Timings;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
@@ -13,6 +14,7 @@ import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.Stay;
 import dev.millrace.cluster.view.Tick;
+import dev.millrace.engine.Lane;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
@@ -46,6 +48,7 @@ final class Subscriptions implements Ticks.Listener {
     private final Map<String, List<Track>> tracksByName = new HashMap<>();
     private final Pulse progress;
     private long trackCount;
+    private long lastTickTime = Long.MAX_VALUE;
     private boolean straggler;
 
     Subscriptions(Environment environment, Messenger messenger, Ticks ticks, Feeds feeds) {
@@ -75,10 +78,16 @@ final class Subscriptions implements Ticks.Listener {
 
     @Override
     public void onTick(Tick tick) {
+        for (Lane lane : Lane.ORDINARY) {
+            if (lane.epochStart(tick.time()) > lastTickTime) {
+                environment.timings().reach(Timings.Stage.TICK, lane, lane.epochStart(tick.time()));
+            }
+        }
+        lastTickTime = tick.time();
+        shedIfStraggler();
         if (open.isEmpty()) {
             return;
         }
-        shedIfStraggler();
         Set<OpenSubscription> touched = new LinkedHashSet<>();
         for (Change change : tick.changes()) {
             for (long queryId : queriesIn(change)) {
@@ -158,10 +167,12 @@ final class Subscriptions implements Ticks.Listener {
         Member self = ticks.self();
         boolean wasStraggler = straggler;
         straggler = self != null && view.isStraggler(self);
-        if (straggler && !wasStraggler) {
+        if (straggler
+                && !wasStraggler
+                && view.roles().active().stream().anyMatch(other -> other.up() && !view.isStraggler(other))) {
             List.copyOf(open)
-                    .forEach(subscription -> subscription.fail(new MillraceException(
-                            ErrorCode.UNAVAILABLE, "this node is short of CPU; resume on another node")));
+                    .forEach(subscription -> subscription.fail(
+                            new MillraceException(ErrorCode.UNAVAILABLE, "this node is slow; resume on another node")));
         }
     }
 
@@ -182,10 +193,9 @@ final class Subscriptions implements Ticks.Listener {
             for (QueryInfo life : start.lives()) {
                 Bookmark bookmark = Bookmark.of(life, start.after(), view);
                 long after = bookmark.place();
-                if (after
-                        >= Math.min(
-                                view.expiredThrough(life.retentionMs()),
-                                Math.min(view.cut().time(), life.endsAt()))) {
+                long expired = Math.min(
+                        view.expiredThrough(life.retentionMs()), view.cut().time());
+                if (after >= Math.min(Math.max(expired, view.purges().through(life.id())), life.endsAt())) {
                     continue;
                 }
                 Change.QueryStopped stopped = view.catalog().stop(life.id());

@@ -4,6 +4,7 @@ import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.coverage.LanePartial;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
+import dev.millrace.cluster.runtime.Timings;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.engine.Lane;
@@ -137,6 +138,7 @@ final class FoldLine {
 
     private void send(LanePartial partial) {
         markSent(partial.lane(), partial.covered());
+        node.environment().timings().reach(Timings.Stage.FOLDED, partial.lane(), partial.epochEnd());
         output.accept(partial);
     }
 

@@ -1,6 +1,7 @@
 package dev.millrace.cluster.log;
 
-import dev.millrace.cluster.runtime.Disk;
+import dev.millrace.cluster.runtime.DiskAccount;
+import dev.millrace.cluster.runtime.DiskUse;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
@@ -17,44 +18,34 @@ import org.jspecify.annotations.Nullable;
 /** The loop's side of the {@link Shelves}. Copies that arrive during one sync all share the next. */
 final class BatchStore {
     private static final int MAX_WAITING_READS = 256;
-    private static final long MAX_RESERVE_BYTES = 1 << 30;
-    private static final long SMALL_DISK_RESERVE_BYTES = 64 << 20;
 
     /** What a waiting copy costs besides its rows. */
     private static final int COPY_OVERHEAD_BYTES = 256;
 
     private record Write(Copy copy, Consumer<Copy.Verdict> then) {}
 
-    private final Disk disk;
+    private final DiskAccount account;
     private final Shelves shelves;
     private final WorkQueue writer;
     private final WorkQueue reader;
     private final Scrubber scrubber;
     private final MemoryAccount.Share unsynced;
 
-    /** Left free for ticks, checkpoints and results, so that the cluster can go on to delete what expires. */
-    private final long reserveBytes;
-
     private List<Write> waiting = new ArrayList<>();
     private boolean syncing;
 
-    private long freeBytes;
-
     BatchStore(Environment environment) {
-        disk = environment.disk();
-        shelves = new Shelves(disk);
+        account = environment.diskAccount();
+        shelves = new Shelves(environment.disk());
         writer = environment.newIoQueue();
         reader = environment.newIoQueue();
         unsynced = environment.memory().share(MemoryUse.COPIES);
-        freeBytes = disk.freeBytes();
-        reserveBytes = Math.min(
-                Math.min(environment.memory().plannedBytes() / 2, MAX_RESERVE_BYTES),
-                Math.max(SMALL_DISK_RESERVE_BYTES, freeBytes / 8));
+
         scrubber = new Scrubber(environment.clock(), reader, shelves::scrub);
     }
 
     boolean isFull() {
-        return freeBytes - unsynced.usedBytes() < reserveBytes;
+        return !account.hasRoom(DiskUse.RECORDS, unsynced.usedBytes());
     }
 
     /** A refusal comes at once. */
@@ -125,15 +116,12 @@ final class BatchStore {
     }
 
     private void changeDisk(Runnable change, Runnable then) {
-        writer.submit(
+        writer.run(
                 () -> {
                     change.run();
-                    return disk.freeBytes();
+                    account.measureFree();
                 },
-                nowFree -> {
-                    freeBytes = nowFree;
-                    then.run();
-                });
+                then);
     }
 
     private static long costOf(Copy copy) {

@@ -27,4 +27,9 @@ public interface Evidence {
                 .sorted(Comparator.comparingLong(NodeReport.ShardProgress::lagMs))
                 .toList();
     }
+
+    /** The queries that the member would stop to save its disk, the costliest first. */
+    default long[] diskHogsOf(Member member) {
+        return new long[0];
+    }
 }

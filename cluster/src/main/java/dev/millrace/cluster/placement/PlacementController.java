@@ -72,6 +72,7 @@ public final class PlacementController {
         map.forks().forEach(fork -> reviewStage(fork, orders));
         Rooms rooms = new Rooms(view, evidence);
         rooms.stops().forEach(orders::stop);
+        rooms.stopsForDisks().forEach(orders::stop);
         if (mayMove) {
             ReplicaMoves moves = new ReplicaMoves(view, evidence, shunned);
             moves.ofFoundingShards().forEach(orders::make);

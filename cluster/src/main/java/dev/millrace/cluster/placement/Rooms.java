@@ -10,8 +10,10 @@ import dev.millrace.engine.FoldCost;
 import dev.millrace.engine.QueryStop;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** How full each node's room for windows is, and which queries must stop where moving cannot help. */
@@ -69,6 +71,27 @@ final class Rooms {
             }
         }
         return List.of();
+    }
+
+    /** One full disk does no harm while two others go on. */
+    List<QueryStop> stopsForDisks() {
+        Map<Long, Integer> disks = new LinkedHashMap<>();
+        for (Member member : view.roles().active()) {
+            for (long queryId : member.up() ? evidence.diskHogsOf(member) : new long[0]) {
+                disks.merge(queryId, 1, Integer::sum);
+            }
+        }
+        long needed =
+                Math.min(2, view.roles().active().stream().filter(Member::up).count());
+        String message =
+                "its results are filling the disks; PURGE it to free them, and give it fewer rows, a longer slide or a shorter retention";
+        return disks.keySet().stream()
+                .filter(id ->
+                        disks.getOrDefault(id, 0) >= needed && view.catalog().stop(id) == null)
+                .map(view.catalog()::query)
+                .filter(Objects::nonNull)
+                .map(query -> new QueryStop(query.id(), stopsAt(query), message))
+                .toList();
     }
 
     private boolean isFull(Member member) {

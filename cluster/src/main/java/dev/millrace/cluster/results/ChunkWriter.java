@@ -13,6 +13,9 @@ final class ChunkWriter {
     /** A reader of one query reads about this much of each chunk. */
     private static final int PAGE_BYTES = 16 << 10;
 
+    /** Besides its rows, and with its part of the directories. */
+    static final long MOST_BYTES_PER_WINDOW = 64;
+
     private static final class Run {
         final ByteWriter windows = new ByteWriter();
         long lastEnd;

@@ -1,6 +1,5 @@
 package dev.millrace.cluster.results;
 
-import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.engine.BlockBuilder;
 import dev.millrace.engine.ResultBlock;
 import dev.millrace.records.wire.Bytes;
@@ -20,10 +19,10 @@ final class RecentResults {
 
     private long from;
     private long to;
-    private final MemoryAccount.Share.Holding memory;
+    private final ResultRoom room;
 
-    RecentResults(MemoryAccount.Share share) {
-        memory = share.newHolding();
+    RecentResults(ResultRoom room) {
+        this.room = room;
     }
 
     long from() {
@@ -35,8 +34,7 @@ final class RecentResults {
     }
 
     void restartAt(long time) {
-        entries.clear();
-        memory.resize(0);
+        evict(Long.MAX_VALUE);
         from = time;
         to = time;
     }
@@ -45,7 +43,7 @@ final class RecentResults {
     void extend(long newTo, ResultBlock block) {
         if (block.windowCount() > 0) {
             entries.add(new Entry(to, newTo, block));
-            memory.resize(memory.bytes() + BlockBuilder.bytesOf(block));
+            room.hold(BlockBuilder.bytesOf(block));
         }
         to = newTo;
     }
@@ -54,7 +52,7 @@ final class RecentResults {
     void evict(long through) {
         while (!entries.isEmpty() && entries.element().to() <= through) {
             Entry oldest = entries.remove();
-            memory.resize(memory.bytes() - BlockBuilder.bytesOf(oldest.block()));
+            room.hold(-BlockBuilder.bytesOf(oldest.block()));
             from = oldest.to();
         }
     }

@@ -3,16 +3,20 @@ package dev.millrace.cluster.results;
 import dev.millrace.cluster.results.Manifest.Segment;
 import dev.millrace.cluster.results.SegmentFile.DamagedException;
 import dev.millrace.cluster.runtime.Disk;
+import dev.millrace.cluster.runtime.DiskAccount;
+import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.storage.SealedFile;
 import dev.millrace.cluster.view.RunningTime;
-import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.ResultBlock;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
+import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongSortedMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -30,13 +34,17 @@ final class ResultArchive {
     /** Format 1 had no stubs, and nothing after the manifest. */
     private static final int FORMAT = 2;
 
+    static final String ROOT = "results";
     private static final String MANIFEST = "manifest";
     /** Bounds a segment's index, which each save writes again. */
     private static final int CHUNKS_PER_SEGMENT = 256;
     /** A segment spans at most this fraction of its retention, and so outlives its first result by no more. */
     private static final int SEGMENTS_PER_RETENTION = 8;
 
+    private static final long SMALL_SEGMENT_BYTES = 1 << 20;
+
     private final Disk disk;
+    private final DiskAccount account;
     private final String folder;
     private final SealedFile manifestFile;
     private final List<Segment> segments = new ArrayList<>();
@@ -46,12 +54,28 @@ final class ResultArchive {
     private LastWindows deleted = LastWindows.NONE;
     private List<QueryStop> stops = List.of();
     private long knownAt;
+    private long purgedAt;
     private boolean hasStrayFiles;
 
-    ResultArchive(Disk disk, ShardId shard) {
-        this.disk = disk;
-        folder = "results/" + shard;
+    ResultArchive(Environment environment, String name) {
+        disk = environment.disk();
+        account = environment.diskAccount();
+        folder = ROOT + "/" + name;
         manifestFile = new SealedFile(disk, folder + "/" + MANIFEST, FORMAT);
+    }
+
+    /** Frees what a save that failed has left in the folder, and writes nothing. */
+    static void dropUncommitted(Disk disk, String folder) {
+        Bytes stored = new SealedFile(disk, folder + "/" + MANIFEST, FORMAT).readIfIntact();
+        List<Segment> committed = stored == null
+                ? List.of()
+                : Codec.of(Manifest.class).read(new ByteReader(stored)).segments();
+        for (Segment segment : committed) {
+            try (SegmentFile file = new SegmentFile(disk, folder, segment.id())) {
+                file.truncateAfter(segment.chunks());
+            }
+        }
+        deleteStrayFiles(disk, folder, committed);
     }
 
     void load() {
@@ -60,6 +84,7 @@ final class ResultArchive {
         Manifest manifest =
                 stored == null ? Manifest.EMPTY : Codec.of(Manifest.class).read(in);
         knownAt = in.remaining() > 0 ? in.getUnsigned() : 0;
+        purgedAt = in.remaining() > 0 ? in.getUnsigned() : 0;
         held = manifest.held();
         segments.addAll(manifest.segments());
         nextSegmentId = manifest.nextSegmentId();
@@ -84,23 +109,69 @@ final class ResultArchive {
         return knownAt;
     }
 
-    /** Takes from the blocks, which have all results in the span, whatever it does not hold yet. */
-    void store(Spans.Span span, List<ResultBlock> blocks, Long2LongMap retentionsMs) {
+    /** Every PURGE through this time has been carried out. */
+    long purgedAt() {
+        return purgedAt;
+    }
+
+    /**
+     * Takes from the blocks, which have all results in the span, whatever it does not hold yet.
+     *
+     * @param purged see {@link Purges#through}
+     * @return how much the wordier queries have added
+     */
+    Long2LongMap store(Spans.Span span, List<ResultBlock> blocks, Long2LongMap retentionsMs, Long2LongMap purged) {
+        Long2LongOpenHashMap bytesByQuery = new Long2LongOpenHashMap();
+        Long2LongSortedMap lastPurged = new Long2LongAVLTreeMap();
         for (Spans.Span gap : held.gapsIn(span.from(), span.to())) {
             Map<Long, List<StoredWindow>> byClass = new TreeMap<>();
             for (ResultBlock block : blocks) {
-                for (int window = 0; window < block.windowCount(); window++) {
-                    long windowEnd = block.windowEnds()[window];
-                    if (windowEnd > gap.from() && windowEnd <= gap.to()) {
-                        long retentionMs = retentionsMs.get(block.queryIds()[window]);
-                        byClass.computeIfAbsent(Long.highestOneBit(retentionMs), classMs -> new ArrayList<>())
-                                .add(StoredWindow.of(block, window));
+                for (int index = 0; index < block.windowCount(); index++) {
+                    StoredWindow window = StoredWindow.of(block, index);
+                    if (window.place() <= gap.from() || window.place() > gap.to()) {
+                        continue;
+                    }
+                    if (window.place() <= purged.get(window.queryId())) {
+                        lastPurged.put(window.queryId(), window.end());
+                    } else {
+                        byClass.computeIfAbsent(
+                                        Long.highestOneBit(retentionsMs.get(window.queryId())),
+                                        classMs -> new ArrayList<>())
+                                .add(window);
+                        bytesByQuery.addTo(window.queryId(), window.body().length());
                     }
                 }
             }
             byClass.forEach((classMs, windows) -> append(classMs, gap, windows, retentionsMs));
             held = held.plus(gap.from(), gap.to());
         }
+        noteDeleted(new LastWindows(
+                lastPurged.keySet().toLongArray(), lastPurged.values().toLongArray()));
+        bytesByQuery.values().removeIf((long bytes) -> bytes < RecentWrites.LEAST_BYTES);
+        return bytesByQuery;
+    }
+
+    /** Deletes the queries' windows from one segment, and commits. False if there is no room yet to copy its other windows. */
+    boolean purge(long segmentId, Map<Long, Long> throughByQuery) {
+        Segment old = segments.stream()
+                .filter(segment -> segment.id() == segmentId)
+                .findAny()
+                .orElse(null);
+        boolean done = true;
+        try {
+            done = old == null || purge(old, throughByQuery);
+        } catch (DamagedException e) {
+            dropDamaged(e.segmentId());
+        }
+        if (hasStrayFiles) {
+            commit(stops, knownAt);
+        }
+        return done;
+    }
+
+    void onPurged(long at) {
+        purgedAt = at;
+        commit(stops, knownAt);
     }
 
     /** Notes results that another replica had already deleted, and so could not pass on. */
@@ -146,10 +217,11 @@ final class ResultArchive {
         knownAt = Math.max(knownAt, nowKnownAt);
         manifestFile.write(
                 Codec.of(Manifest.class).encode(manifest()),
-                new ByteWriter().putUnsigned(knownAt).view());
+                new ByteWriter().putUnsigned(knownAt).putUnsigned(purgedAt).view());
         if (hasStrayFiles) {
             deleteStrayFiles();
         }
+        account.measureFree();
     }
 
     ReadReply read(ReadResults request) {
@@ -182,6 +254,41 @@ final class ResultArchive {
         if (!disk.list(folder).isEmpty()) {
             manifestFile.delete();
             disk.list(folder).forEach(name -> disk.delete(folder + "/" + name));
+            disk.deleteFolder(folder);
+            account.measureFree();
+        }
+    }
+
+    private boolean purge(Segment old, Map<Long, Long> throughByQuery) throws DamagedException {
+        try (SegmentFile source = open(old.id())) {
+            SegmentPurge purge = new SegmentPurge(disk, throughByQuery, source, old);
+            if (!purge.isNeeded()) {
+                return true;
+            }
+            // Either the old file or the new one will be.
+            hasStrayFiles = true;
+            long id = nextSegmentId++;
+            try (SegmentFile target = open(id)) {
+                List<Chunk> kept = purge.copyTo(target);
+                if (kept == null) {
+                    return false;
+                }
+                if (!kept.isEmpty()) {
+                    SegmentFile.Extent index = target.append(Chunk.Index.class, new Chunk.Index(kept));
+                    target.sync();
+                    segments.add(new Segment(
+                            id,
+                            old.retentionClassMs(),
+                            kept.get(0).from(),
+                            old.to(),
+                            old.expiresAt(),
+                            kept.size(),
+                            index));
+                }
+            }
+            segments.remove(old);
+            noteDeleted(purge.deleted());
+            return true;
         }
     }
 
@@ -215,8 +322,10 @@ final class ResultArchive {
         }
     }
 
-    private static boolean hasRoomFor(Segment segment, Spans.Span span) {
+    /** A segment is small enough for a purge to copy it when the disk is full. */
+    private boolean hasRoomFor(Segment segment, Spans.Span span) {
         return segment.to() <= span.from()
+                && segment.chunks().position() < Math.max(SMALL_SEGMENT_BYTES, account.reserveBytes() / 8)
                 && segment.chunkCount() < CHUNKS_PER_SEGMENT
                 && span.to() - segment.from() <= segment.retentionClassMs() / SEGMENTS_PER_RETENTION;
     }
@@ -239,6 +348,11 @@ final class ResultArchive {
     }
 
     private void deleteStrayFiles() {
+        deleteStrayFiles(disk, folder, segments);
+        hasStrayFiles = false;
+    }
+
+    private static void deleteStrayFiles(Disk disk, String folder, List<Segment> segments) {
         Set<String> wanted = new HashSet<>(Set.of(MANIFEST));
         segments.forEach(segment -> wanted.add(SegmentFile.nameOf(segment.id())));
         for (String name : disk.list(folder)) {
@@ -246,7 +360,6 @@ final class ResultArchive {
                 disk.delete(folder + "/" + name);
             }
         }
-        hasStrayFiles = false;
     }
 
     private SegmentFile open(long segmentId) {

@@ -1,9 +1,8 @@
 package dev.millrace.cluster.results;
 
 import dev.millrace.cluster.runtime.Disk;
+import dev.millrace.cluster.runtime.DiskUse;
 import dev.millrace.cluster.runtime.Environment;
-import dev.millrace.cluster.runtime.MemoryAccount;
-import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.view.ClusterView;
@@ -14,9 +13,11 @@ import dev.millrace.engine.BlockBuilder;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.ResultBlock;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -36,12 +37,22 @@ public final class ResultStore {
     /** With so much unsaved, it saves unasked. That also bounds a chunk. */
     private static final long UNSAVED_BYTES = 4 << 20;
 
+    /** While the disk is full, a founding shard goes on until it has so much in memory. */
+    private static final long TRICKLE_BYTES = 64 << 10;
+
+    private static final long EXPIRY_GAP_MS = 10_000;
     private static final int QUEUED_READS = 256;
+
+    /** What all of a node's stores share. */
+    public record Host(
+            Environment environment, Messenger messenger, ClusterView view, ResultRoom room, RecentWrites writes) {}
 
     private final ClusterView view;
     private final WorkQueue io;
     private final ResultArchive archive;
-    private final MemoryAccount.Share memory;
+    private final ResultRoom room;
+    private final RecentWrites writes;
+    private final Purger purger;
     private final SpanCopy.Context copying;
     private final GapFiller filler;
     private final RecentResults recent;
@@ -53,8 +64,10 @@ public final class ResultStore {
     /** Spans that no replica has. They do not hold back {@link #savedThrough}, since waiting would not help. */
     private Spans lost = Spans.NONE;
 
+    private final List<Runnable> awaitingDisk = new ArrayList<>();
     private long unsavedFrom;
     private long unsavedBytes;
+    private long expiredAt;
     private int savesUnderWay;
     private long writtenThrough;
     private long knownOnDiskAt;
@@ -66,13 +79,16 @@ public final class ResultStore {
      *
      * @param io the one queue for this shard's folder, which earlier stores of the shard used too
      */
-    public ResultStore(ShardId shard, Environment environment, Messenger messenger, ClusterView view, WorkQueue io) {
-        this.view = view;
+    public ResultStore(ShardId shard, Host host, WorkQueue io) {
+        Environment environment = host.environment();
+        view = host.view();
+        room = host.room();
+        writes = host.writes();
         this.io = io;
-        memory = environment.memory().share(MemoryUse.RESULTS);
-        recent = new RecentResults(memory);
-        archive = new ResultArchive(environment.disk(), shard);
-        copying = new SpanCopy.Context(shard, this, environment, messenger, view);
+        recent = new RecentResults(room);
+        archive = new ResultArchive(environment, shard.toString());
+        purger = new Purger(shard, view, this, archive);
+        copying = new SpanCopy.Context(shard, this, environment, host.messenger(), view);
         filler = new GapFiller(copying);
         changeDisk(archive::load, () -> {
             loaded = true;
@@ -80,9 +96,19 @@ public final class ResultStore {
         });
     }
 
+    /** The names of the shards that have results on this disk. It blocks. */
+    public static List<String> namesOn(Disk disk) {
+        return disk.folders(ResultArchive.ROOT);
+    }
+
     /** Deletes the results of a shard that has no store. */
-    public static void delete(ShardId shard, Disk disk, WorkQueue io) {
-        io.post(new ResultArchive(disk, shard)::deleteAll);
+    public static void delete(String name, Environment environment, WorkQueue io) {
+        io.post(new ResultArchive(environment, name)::deleteAll);
+    }
+
+    /** Frees what saves that failed have left. It blocks, and no store may be open. */
+    public static void dropUncommitted(Disk disk) {
+        namesOn(disk).forEach(name -> ResultArchive.dropUncommitted(disk, ResultArchive.ROOT + "/" + name));
     }
 
     /**
@@ -95,7 +121,7 @@ public final class ResultStore {
             return ResultBlock.EMPTY;
         }
         if (from > recent.to()) {
-            save(() -> {});
+            saveNow(() -> {});
             recent.restartAt(from);
             unsavedFrom = from;
             // Once that save is done, whatever the disk lacks before this time is a gap.
@@ -112,19 +138,40 @@ public final class ResultStore {
         return fresh;
     }
 
+    /** Call it a few times a second. */
+    public void doChores() {
+        if (!awaitingDisk.isEmpty() && room.hasDiskFor(DiskUse.RESULTS)) {
+            List<Runnable> waited = List.copyOf(awaitingDisk);
+            awaitingDisk.clear();
+            saveNow(() -> waited.forEach(Runnable::run));
+        }
+        trim();
+        if (loaded) {
+            purger.review();
+        }
+        // A shard that waits for the disk saves no checkpoint, and nothing else would delete what expires.
+        if (!hasDisk() && savesUnderWay == 0 && view.time() - expiredAt >= EXPIRY_GAP_MS) {
+            expiredAt = view.time();
+            write(new Spans.Span(0, 0), List.of(), LastWindows.NONE, added -> {});
+        }
+    }
+
     /** Saves, and forgets what is saved, as far as memory and age call for. */
-    public void trim() {
-        boolean crowded = memory.usedBytes() > memory.limitBytes() / 2;
-        boolean wouldHelp = memory.isFull() ? unsavedBytes > 0 : crowded && unsavedBytes > memory.usedBytes() / 32;
-        if (unsavedBytes >= UNSAVED_BYTES || (wouldHelp && savesUnderWay == 0)) {
-            save(() -> {});
+    private void trim() {
+        boolean crowded = room.isCrowded();
+        boolean wouldHelp = room.isFull() ? unsavedBytes > 0 : crowded && unsavedBytes > room.heldBytes() / 32;
+        if ((unsavedBytes >= UNSAVED_BYTES || (wouldHelp && savesUnderWay == 0)) && room.hasDiskFor(DiskUse.RESULTS)) {
+            saveNow(() -> {});
         }
         recent.evict(crowded ? writtenThrough : Math.min(writtenThrough, view.time() - LINGER_MS));
     }
 
     /** When memory is full, each shard waits for its own results to be saved, and not for others'. */
     public boolean hasRoom() {
-        return !memory.isFull() || (savesUnderWay == 0 && !copying.shard().isForked());
+        if (copying.shard().isForked()) {
+            return hasDisk() && !room.isFull();
+        }
+        return (hasDisk() || unsavedBytes < TRICKLE_BYTES) && (!room.isFull() || savesUnderWay == 0);
     }
 
     /** See {@link ReadReply.Page}. */
@@ -144,13 +191,23 @@ public final class ResultStore {
                         .toList();
     }
 
-    /** Syncs what has been appended, and deletes what has expired. */
+    /** Syncs what has been appended, once the disk has room for it. */
     public void save(Runnable then) {
+        if (unsavedBytes == 0 || room.hasDiskFor(DiskUse.RESULTS)) {
+            saveNow(then);
+        } else {
+            awaitingDisk.add(then);
+        }
+    }
+
+    /** It also deletes what has expired. */
+    private void saveNow(Runnable then) {
         Spans.Span span = new Spans.Span(unsavedFrom, recent.to());
         unsavedFrom = span.to();
         unsavedBytes = 0;
         savesUnderWay++;
-        write(span, recent.blocksAfter(span.from()), LastWindows.NONE, () -> {
+        write(span, recent.blocksAfter(span.from()), LastWindows.NONE, added -> {
+            writes.add(added);
             savesUnderWay--;
             onWritten(span.to());
             trim();
@@ -230,6 +287,10 @@ public final class ResultStore {
         return discarded || gap.from() >= to ? null : new Spans.Span(gap.from(), to);
     }
 
+    boolean hasDisk() {
+        return room.hasDiskFor(copying.shard().isForked() ? DiskUse.FORKS_RESULTS : DiskUse.RESULTS);
+    }
+
     boolean isDiscarded() {
         return discarded;
     }
@@ -239,12 +300,18 @@ public final class ResultStore {
     }
 
     /** The blocks have every result in the span but those that {@code deleted} accounts for, and may have others. */
-    void write(Spans.Span span, List<ResultBlock> blocks, LastWindows deleted, Runnable then) {
+    void write(Spans.Span span, List<ResultBlock> blocks, LastWindows deleted, Consumer<Long2LongMap> then) {
         if (discarded) {
-            io.run(() -> {}, then);
+            io.run(() -> {}, () -> then.accept(Long2LongMaps.EMPTY_MAP));
             return;
         }
         Long2LongMap retentionsMs = retentionsOf(blocks);
+        Long2LongMap purged = new Long2LongOpenHashMap();
+        if (view.purges().latestAt() > span.from()) {
+            retentionsMs
+                    .keySet()
+                    .forEach(queryId -> purged.put(queryId, view.purges().through(queryId)));
+        }
         LongSet forgotten = forgottenQueries();
         stops.keySet().removeAll(forgotten);
         boolean knowsAllStops = loaded;
@@ -253,9 +320,9 @@ public final class ResultStore {
         long cutTime = view.cut().time();
         RunningTime running = view.running();
         long knownAt = knownAt();
-        changeDisk(
+        useDisk(
                 () -> {
-                    archive.store(span, blocks, retentionsMs);
+                    Long2LongMap added = archive.store(span, blocks, retentionsMs, purged);
                     archive.noteDeleted(deleted);
                     archive.expire(now, cutTime, running);
                     archive.scrubALittle();
@@ -264,11 +331,12 @@ public final class ResultStore {
                             knowsAllStops ? List.of() : archive.manifest().stops();
                     archive.commit(
                             Stream.concat(knownStops.stream(), unseen.stream()).toList(), knownAt);
+                    return added;
                 },
                 then);
     }
 
-    private void changeDisk(Runnable task, Runnable then) {
+    void changeDisk(Runnable task, Runnable then) {
         useDisk(
                 () -> {
                     task.run();
@@ -277,7 +345,7 @@ public final class ResultStore {
                 done -> then.run());
     }
 
-    private <T> void useDisk(Supplier<T> task, Consumer<T> then) {
+    <T> void useDisk(Supplier<T> task, Consumer<T> then) {
         record Outcome<T>(T result, Manifest manifest, long knownAt) {}
         io.submit(() -> new Outcome<>(task.get(), archive.manifest(), archive.knownAt()), outcome -> {
             onDisk = outcome.manifest();

@@ -90,6 +90,13 @@ final class SegmentFile implements AutoCloseable {
         return extent.position() + extent.length() <= file.size();
     }
 
+    /** Frees whatever a write that was never committed left after the extent. */
+    void truncateAfter(Extent last) {
+        if (file.size() > last.position() + last.length()) {
+            file.truncate(last.position() + last.length());
+        }
+    }
+
     long size() {
         return file.size();
     }

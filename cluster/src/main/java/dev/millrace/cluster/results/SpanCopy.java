@@ -93,6 +93,8 @@ final class SpanCopy {
             owner.onCopied();
         } else if (reached == to || (reached > from && gatheredBytes() >= mostBytes())) {
             write(reached, this::step);
+        } else if (!store.hasDisk()) {
+            delay();
         } else {
             readPage(reached);
         }
@@ -163,7 +165,7 @@ final class SpanCopy {
     }
 
     private void write(long through, Runnable then) {
-        store.write(new Spans.Span(from, through), gathered, deleted, then);
+        store.write(new Spans.Span(from, through), gathered, deleted, added -> then.run());
         BlockBuilder rest = new BlockBuilder();
         gathered.forEach(block -> rest.addAfter(block, through));
         gathered = new ArrayList<>(List.of(rest.build()));

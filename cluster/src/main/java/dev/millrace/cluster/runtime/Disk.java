@@ -18,6 +18,15 @@ public interface Disk {
     /** The names of the files in a folder, sorted. A missing folder has none. */
     List<String> list(String folder);
 
+    /** The names of the folders in a folder, sorted. One that has been emptied may be among them. */
+    List<String> folders(String folder);
+
+    /** The size of all the files under a folder. Others may change them meanwhile. */
+    long bytesIn(String folder);
+
+    /** Deletes a folder that has no files left. Nothing else may be using it. */
+    void deleteFolder(String folder);
+
     /** Atomically replaces any file at {@code to}. */
     void rename(String from, String to);
 

@@ -24,17 +24,47 @@ public record Environment(
         Executor cpu,
         int cpuCount,
         FairScheduler background,
-        Executor io) {
+        Executor io,
+        DiskAccount diskAccount,
+        Timings timings) {
+    /** With a new account of the disk, and new timings. */
+    public Environment(
+            String address,
+            Clock clock,
+            Loop loop,
+            RandomGenerator random,
+            Network network,
+            Disk disk,
+            MemoryAccount memory,
+            Executor cpu,
+            int cpuCount,
+            FairScheduler background,
+            Executor io) {
+        this(
+                address,
+                clock,
+                loop,
+                random,
+                network,
+                disk,
+                memory,
+                cpu,
+                cpuCount,
+                background,
+                io,
+                new DiskAccount(disk, memory),
+                new Timings(clock));
+    }
 
     public WorkQueue newCpuQueue() {
-        return new WorkQueue(cpu, loop);
+        return new WorkQueue(cpu, loop, timings, Timings.Queue.CPU);
     }
 
     public WorkQueue newBackgroundQueue() {
-        return new WorkQueue(background.newParty(), loop);
+        return new WorkQueue(background.newParty(), loop, timings, Timings.Queue.BACKGROUND);
     }
 
     public WorkQueue newIoQueue() {
-        return new WorkQueue(io, loop);
+        return new WorkQueue(io, loop, timings, Timings.Queue.DISK);
     }
 }

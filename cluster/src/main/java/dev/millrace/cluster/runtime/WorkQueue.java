@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 public final class WorkQueue {
     private final Executor executor;
     private final Loop loop;
+    private final Timings timings;
+    private final Timings.Queue kind;
 
     /** Guarded by itself. The first task is the one that is running. */
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
@@ -21,8 +23,11 @@ public final class WorkQueue {
     private final Runnable runner = this::runFirst;
 
     private int unfinished;
+    private volatile long runnableAtNanos;
 
-    WorkQueue(Executor executor, Loop loop) {
+    WorkQueue(Executor executor, Loop loop, Timings timings, Timings.Queue kind) {
+        this.timings = timings;
+        this.kind = kind;
         this.executor = executor;
         this.loop = loop;
     }
@@ -31,7 +36,9 @@ public final class WorkQueue {
         unfinished++;
         post(() -> {
             T result = task.get();
+            long doneAtNanos = timings.nowNanos();
             loop.execute(() -> {
+                timings.leave(Timings.Queue.LOOP, doneAtNanos);
                 unfinished--;
                 then.accept(result);
             });
@@ -55,7 +62,7 @@ public final class WorkQueue {
                 return;
             }
         }
-        executor.execute(runner);
+        awaitThread();
     }
 
     /** How many tasks have yet to give their result. */
@@ -65,6 +72,7 @@ public final class WorkQueue {
 
     /** Goes to the back of the executor's line after each task, so that busy queues take turns. */
     private void runFirst() {
+        timings.leave(kind, runnableAtNanos);
         Runnable task;
         synchronized (tasks) {
             task = tasks.element();
@@ -76,6 +84,11 @@ public final class WorkQueue {
                 return;
             }
         }
+        awaitThread();
+    }
+
+    private void awaitThread() {
+        runnableAtNanos = timings.nowNanos();
         executor.execute(runner);
     }
 }

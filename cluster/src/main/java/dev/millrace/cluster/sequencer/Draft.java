@@ -58,6 +58,8 @@ final class Draft {
             results.add(dropStream(drop.statement()));
         } else if (definition instanceof Definition.OfQuery query) {
             results.add(resultOf(queries.create(query)));
+        } else if (definition instanceof Definition.OfPurge purge) {
+            results.add(new StatementResult(queries.purge(purge.statement()).written(), null, null));
         } else if (definition instanceof Definition.OfRefusal refusal) {
             throw refusal.refused().toException();
         } else {

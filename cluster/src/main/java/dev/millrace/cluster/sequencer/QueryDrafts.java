@@ -15,6 +15,7 @@ import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.Name;
+import dev.millrace.sql.Statement;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -104,6 +105,20 @@ final class QueryDrafts {
         end(existing.life());
         end(existing.understudy());
         return dropped;
+    }
+
+    /** Covers every life of the name that has results, and gives the name as it was written. */
+    Name purge(Statement.PurgeQuery purge) {
+        Standing existing = find(purge.name());
+        if (existing == null) {
+            throw Draft.refusal(
+                    ErrorCode.UNKNOWN_QUERY,
+                    purge.line(),
+                    "no such query: " + purge.name().written());
+        }
+        catalog.lives(purge.name())
+                .forEach(life -> steps.accept(new Step(new Change.ResultsPurged(life.id(), time), "")));
+        return existing.life().definition().name();
     }
 
     /** The live queries that read the stream, or whose replacements do. */

@@ -1,6 +1,8 @@
 package dev.millrace.cluster.shards;
 
 import dev.millrace.cluster.delivery.ShardResults;
+import dev.millrace.cluster.runtime.DiskAccount;
+import dev.millrace.cluster.runtime.DiskUse;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
@@ -22,6 +24,7 @@ final class CheckpointSaver {
     private final ShardId shard;
     private final Ticks ticks;
     private final Loop loop;
+    private final DiskAccount disk;
     private final MemoryAccount.Share.Holding memory;
     private final Runnable onRefused;
     private final ShardResults results;
@@ -40,6 +43,7 @@ final class CheckpointSaver {
         this.onRefused = onRefused;
         ticks = context.ticks();
         loop = context.environment().loop();
+        disk = context.environment().diskAccount();
         memory = context.share(MemoryUse.RESULTS).newHolding();
         this.results = results;
         this.file = file;
@@ -113,7 +117,10 @@ final class CheckpointSaver {
         if (closed) {
             return;
         }
-        if (checkpoint.time() <= map.floorOf(shard)) {
+        if (!disk.hasRoom(DiskUse.CHECKPOINTS, checkpoint.state().length())) {
+            // A later one may be smaller, once a query has been dropped.
+            loop.schedule(RETRY_MS, unsaved == null ? () -> writeBelowFloor(checkpoint) : this::saveNext);
+        } else if (checkpoint.time() <= map.floorOf(shard)) {
             file.write(checkpoint, () -> onSaved(checkpoint));
         } else if (map.mayRaiseFloor(shard, checkpoint.time())) {
             ticks.submit(new Submission.RaiseFloor(shard, checkpoint.time()), outcome -> {

@@ -3,7 +3,6 @@ package dev.millrace.cluster.shards;
 import dev.millrace.cluster.coverage.LanePartial;
 import dev.millrace.cluster.delivery.ShardResults;
 import dev.millrace.cluster.reruns.RerunRequests;
-import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Transfers;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.view.ClusterView;
@@ -426,7 +425,7 @@ final class Replica {
 
         @Override
         public boolean hasRoomForResults() {
-            return !context.share(MemoryUse.RESULTS).isFull();
+            return results.hasRoom();
         }
 
         @Override

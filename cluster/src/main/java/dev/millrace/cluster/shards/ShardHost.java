@@ -10,6 +10,7 @@ import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.runtime.Timings;
 import dev.millrace.cluster.runtime.Transfers;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.tables.TableHost;
@@ -152,6 +153,7 @@ public final class ShardHost implements Ticks.Listener {
     }
 
     private void offer(LanePartial partial) {
+        environment.timings().reach(Timings.Stage.PARTIAL_ARRIVED, partial.lane(), partial.epochEnd());
         for (ShardId shard : partial.shards()) {
             Replica replica = replicas.get(shard);
             if (replica != null) {

@@ -221,7 +221,7 @@ final class ShardRun {
         do {
             readTicks();
             departures.takeDue(advancedTo, windows::shed);
-        } while (windows.hasRoom() && (fork == null || host.hasRoomForResults()) && closeNext());
+        } while (windows.hasRoom() && host.hasRoomForResults() && closeNext());
         windows.flush();
         meter.review(advancedTo);
         // No window ends inside an epoch, so subscribers can be told of progress through a long one.

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.status;
 
+import dev.millrace.cluster.ticks.Accounts;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +46,9 @@ public record ClusterStatus(
             long messagesSent,
             long cpuMs,
             int peers,
-            List<StepCounts> steps) {}
+            List<StepCounts> steps,
+            List<Accounts.Share> memory,
+            Accounts.DiskUsage disk) {}
 
     /** For one step, since the node started: the records that it ran as they arrived, sent on, and ran for others. */
     public record StepCounts(String step, long ranHere, long routedOn, long ranForOthers) {}

@@ -121,7 +121,9 @@ public final class StatusService {
                 health.messagesSent(),
                 health.cpuMs(),
                 health.peers(),
-                health.steps());
+                health.steps(),
+                health.accounts().memory(),
+                health.accounts().disk());
     }
 
     private ClusterStatus.ShardStatus describe(ShardId shard) {

@@ -1,5 +1,6 @@
 package dev.millrace.cluster.status;
 
+import dev.millrace.cluster.runtime.Timings;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
@@ -26,7 +27,8 @@ public record Vitals(
         int queries,
         long stoppedQueries,
         long recordsLate,
-        DelayMeter.Counts resultDelays) {
+        DelayMeter.Counts resultDelays,
+        Timings timings) {
 
     public static Vitals of(
             NodeReport.Health health,
@@ -34,7 +36,8 @@ public record Vitals(
             boolean isDozing,
             Ticks ticks,
             long recordsLate,
-            DelayMeter delays) {
+            DelayMeter delays,
+            Timings timings) {
         ClusterView view = ticks.view();
         List<Member> active = view.roles().active();
         return new Vitals(
@@ -49,6 +52,7 @@ public record Vitals(
                 view.catalog().liveQueryCount(),
                 view.catalog().standingStops().count(),
                 recordsLate,
-                delays.counts());
+                delays.counts(),
+                timings);
     }
 }

@@ -13,13 +13,21 @@ public final class FolderFormat {
     private FolderFormat() {}
 
     /**
-     * Marks the folder as this release's. Call it before anything else is read or written.
+     * Only reads.
      *
      * @throws NewerFormatException if a later release has marked it
      */
+    public static void check(Disk disk) {
+        markOn(disk).read();
+    }
+
+    /** Checks the folder, and marks it as this release's. */
     public static void claim(Disk disk) {
-        SealedFile mark = new SealedFile(disk, "format", VERSION);
-        mark.read();
-        mark.write();
+        check(disk);
+        markOn(disk).write();
+    }
+
+    private static SealedFile markOn(Disk disk) {
+        return new SealedFile(disk, "format", VERSION);
     }
 }

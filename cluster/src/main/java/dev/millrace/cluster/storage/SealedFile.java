@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record SealedFile(Disk disk, String path, int version) {
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
+    private static final String DRAFT = ".draft";
 
     public sealed interface Content permits Content.Intact, Content.Missing, Content.Corrupt {
         record Intact(Bytes bytes) implements Content {}
@@ -72,7 +73,14 @@ public record SealedFile(Disk disk, String path, int version) {
         disk.delete(path);
     }
 
+    /** Frees what writes that failed have left in a folder. None may be under way. */
+    public static void deleteDrafts(Disk disk, String folder) {
+        disk.list(folder).stream()
+                .filter(name -> name.endsWith(DRAFT))
+                .forEach(name -> disk.delete(folder + "/" + name));
+    }
+
     private String draftPath() {
-        return path + ".draft";
+        return path + DRAFT;
     }
 }

@@ -63,7 +63,8 @@ public record NodeReport(
             List<ClusterStatus.StepCounts> steps,
             long[] resultDelays,
             List<ShardProgress> shards,
-            List<String> problems) {
+            List<String> problems,
+            Accounts accounts) {
         public static final Health UNKNOWN = new Health(
                 false,
                 0,
@@ -79,7 +80,8 @@ public record NodeReport(
                 List.of(),
                 new long[0],
                 List.of(),
-                List.of());
+                List.of(),
+                Accounts.UNKNOWN);
     }
 
     /**

@@ -43,7 +43,8 @@ public sealed interface Change
                 Change.FloorRaised,
                 Change.PaceChanged,
                 Change.AbsencesChanged,
-                Change.ShardsLate {
+                Change.ShardsLate,
+                Change.ResultsPurged {
     record StreamCreated(StreamInfo stream) implements Change {}
 
     record QueryCreated(QueryInfo query) implements Change {}
@@ -154,4 +155,6 @@ public sealed interface Change
 
     /** By how much the typical shard has stayed later than it may be. Credit shrinks by it. */
     record ShardsLate(long ms) implements Change {}
+    /** The registration's stored windows that are placed at or before this time, which is the tick's, are to be deleted. */
+    record ResultsPurged(long queryId, long through) implements Change {}
 }

@@ -34,6 +34,7 @@ public final class ClusterView {
     private long time;
     private Catalog catalog = new Catalog();
     private Tokens tokens = new Tokens();
+    private Purges purges = new Purges();
     private long[] nextOffsets = new long[0];
     private final List<Member> members = new ArrayList<>();
     private final Map<String, Member> membersByAddress = new HashMap<>();
@@ -75,6 +76,10 @@ public final class ClusterView {
 
     public Catalog catalog() {
         return catalog;
+    }
+
+    public Purges purges() {
+        return purges;
     }
 
     public Tokens tokens() {
@@ -265,6 +270,9 @@ public final class ClusterView {
             cut = newCut;
             catalog.forgetExpiredBy(cut.time());
             shardMap.forgetRetired();
+            purges.forgetOthers(catalog);
+        } else if (change instanceof Change.ResultsPurged purged) {
+            purges.add(purged);
         } else if (change instanceof Change.TimeUncounted uncounted) {
             catalog.leaveUncounted(uncounted.skip());
         } else if (change instanceof Change.TokenChanged changed) {
@@ -342,6 +350,7 @@ public final class ClusterView {
         catalog.tables().forEach(table -> changes.add(new Change.TableChanged(table)));
         catalog.rememberedQueries().forEach(query -> changes.add(new Change.QueryCreated(query)));
         changes.addAll(catalog.stops());
+        changes.addAll(purges.toChanges());
         changes.add(catalog.forgotten().snapshot());
         trails.forEach((streamId, trail) -> changes.addAll(trail.toChanges(streamId)));
         spells.forEach((streamId, past) -> changes.addAll(past.toChanges(streamId)));
@@ -351,6 +360,7 @@ public final class ClusterView {
     public void restore(Snapshot snapshot) {
         catalog = new Catalog();
         tokens = new Tokens();
+        purges = new Purges();
         rulesChangedAt = RuleChange.NOT_YET;
         heavyLanes.clear();
         shardMap.clear();

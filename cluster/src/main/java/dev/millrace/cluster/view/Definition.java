@@ -17,7 +17,8 @@ public sealed interface Definition
                 Definition.OfDrop,
                 Definition.OfAlteration,
                 Definition.OfStreamDrop,
-                Definition.OfRefusal {
+                Definition.OfRefusal,
+                Definition.OfPurge {
     static int checksumOf(Schema schema) {
         return Codec.of(Schema.class).encode(schema).checksum();
     }
@@ -42,6 +43,8 @@ public sealed interface Definition
             implements Definition {}
 
     record OfDrop(Statement.DropQuery statement) implements Definition {}
+
+    record OfPurge(Statement.PurgeQuery statement) implements Definition {}
 
     record OfAlteration(Statement.AlterStream statement) implements Definition {}
 

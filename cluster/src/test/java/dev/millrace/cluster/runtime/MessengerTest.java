@@ -106,7 +106,19 @@ class MessengerTest {
     private Messenger start(String address) {
         Loop loop = new ManualLoop();
         Messenger messenger = new Messenger(new Environment(
-                address, new StoppedClock(), loop, random, new Wire(address), null, null, loop, 1, null, loop));
+                address,
+                new StoppedClock(),
+                loop,
+                random,
+                new Wire(address),
+                null,
+                null,
+                loop,
+                1,
+                null,
+                loop,
+                null,
+                null));
         messenger.on(Note.class, (from, note) -> heard.add(from + " to " + address + ": " + note.text()));
         messenger.answer(Question.class, Note.class, (from, question, reply) -> replies.add(reply));
         return messenger;

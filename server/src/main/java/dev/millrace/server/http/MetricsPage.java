@@ -1,8 +1,11 @@
 package dev.millrace.server.http;
 
+import dev.millrace.cluster.runtime.Histogram;
+import dev.millrace.cluster.runtime.Timings;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.cluster.status.DelayMeter;
 import dev.millrace.cluster.status.Vitals;
+import dev.millrace.cluster.ticks.Accounts;
 import dev.millrace.cluster.ticks.NodeReport;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
@@ -17,6 +20,7 @@ import java.io.UncheckedIOException;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Instant;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
@@ -42,6 +46,8 @@ final class MetricsPage {
                 "Records that entered here too late for windows on measured time.",
                 vitals.recordsLate());
         metrics.addNode(vitals);
+        metrics.addAccounts(vitals.health().accounts());
+        metrics.addTimings(vitals.timings());
         if (!vitals.isDozing()) {
             metrics.addCluster(vitals);
         }
@@ -57,25 +63,52 @@ final class MetricsPage {
     }
 
     private void addResults(Vitals vitals) {
-        double[] bounds = DoubleStream.concat(
-                        DelayMeter.BOUNDS_MS.stream().mapToDouble(ms -> ms / MS_PER_SECOND),
-                        DoubleStream.of(Double.POSITIVE_INFINITY))
-                .toArray();
-        page.metricSnapshot(HistogramSnapshot.builder()
-                .name("millrace_result_delay_seconds")
-                .help("From a window's end until it is handed to a subscriber of this node that is keeping up.")
-                .dataPoint(HistogramSnapshot.HistogramDataPointSnapshot.builder()
-                        .classicHistogramBuckets(ClassicHistogramBuckets.of(
-                                bounds, vitals.resultDelays().byBucket()))
-                        .sum(vitals.resultDelays().sumMs() / MS_PER_SECOND)
-                        .build())
-                .build());
+        histograms(
+                "millrace_result_delay_seconds",
+                "From a window's end until it is handed to a subscriber of this node that is keeping up.",
+                DelayMeter.BOUNDS_MS,
+                Map.of(
+                        Labels.EMPTY,
+                        new Histogram.Counts(
+                                vitals.resultDelays().byBucket(),
+                                vitals.resultDelays().sumMs() * 1000)));
         Map<Labels, Double> lags = new TreeMap<>();
         for (NodeReport.ShardProgress shard : vitals.health().shards()) {
-            String lane = shard.shard().lane().name().toLowerCase(Locale.ROOT);
+            String lane = labelOf(shard.shard().lane());
             lags.merge(Labels.of("lane", lane), shard.lagMs() / MS_PER_SECOND, Math::max);
         }
         gauges("millrace_shard_lag_seconds", "How far this node's slowest shard of a lane is behind its ticks.", lags);
+    }
+
+    private void addTimings(Timings timings) {
+        Map<Labels, Histogram.Counts> stages = new TreeMap<>();
+        timings.stages()
+                .forEach(each -> stages.put(
+                        Labels.of("stage", labelOf(each.stage()), "lane", labelOf(each.lane())), each.counts()));
+        histograms(
+                "millrace_stage_age_seconds",
+                "How long after its end an epoch passed each stage on this node.",
+                Histogram.BOUNDS_MS,
+                stages);
+        Map<Labels, Histogram.Counts> queues = new TreeMap<>();
+        timings.queues().forEach(each -> queues.put(Labels.of("queue", labelOf(each.queue())), each.counts()));
+        histograms("millrace_queue_wait_seconds", "How long tasks waited for a thread.", Histogram.BOUNDS_MS, queues);
+    }
+
+    private void addAccounts(Accounts accounts) {
+        Map<Labels, Long> used = new TreeMap<>();
+        Map<Labels, Long> limits = new TreeMap<>();
+        for (Accounts.Share share : accounts.memory()) {
+            used.put(Labels.of("use", share.use()), share.usedBytes());
+            limits.put(Labels.of("use", share.use()), share.limitBytes());
+        }
+        gauges("millrace_memory_used_bytes", "What each use has taken of the memory account.", used);
+        gauges("millrace_memory_limit_bytes", "What each use may take.", limits);
+        Map<Labels, Long> stored = new TreeMap<>();
+        accounts.disk().uses().forEach(folder -> stored.put(Labels.of("use", folder.use()), folder.usedBytes()));
+        gauges("millrace_disk_used_bytes", "What each use has on the disk.", stored);
+        gauge("millrace_disk_free_bytes", "Free space on the disk.", accounts.diskFree());
+        gauge("millrace_disk_reserve_bytes", "With less free, this node takes no records.", accounts.diskReserve());
     }
 
     private void addIngest(NodeReport.Health health) {
@@ -143,6 +176,25 @@ final class MetricsPage {
         counter("millrace_gc_seconds", "Time spent collecting garbage.", collectingMs / MS_PER_SECOND);
         gauge("millrace_heap_used_bytes", "Heap in use, garbage included.", jvm.totalMemory() - jvm.freeMemory());
         gauge("millrace_heap_max_bytes", "The most that the heap may grow to.", jvm.maxMemory());
+    }
+
+    private static String labelOf(Enum<?> value) {
+        return value.name().toLowerCase(Locale.ROOT);
+    }
+
+    private void histograms(String name, String help, List<Long> boundsMs, Map<Labels, Histogram.Counts> values) {
+        double[] bounds = DoubleStream.concat(
+                        boundsMs.stream().mapToDouble(ms -> ms / MS_PER_SECOND),
+                        DoubleStream.of(Double.POSITIVE_INFINITY))
+                .toArray();
+        HistogramSnapshot.Builder family =
+                HistogramSnapshot.builder().name(name).help(help);
+        values.forEach((labels, counts) -> family.dataPoint(HistogramSnapshot.HistogramDataPointSnapshot.builder()
+                .labels(labels)
+                .classicHistogramBuckets(ClassicHistogramBuckets.of(bounds, counts.byBucket()))
+                .sum(counts.sumMicros() / MS_PER_SECOND / 1000)
+                .build()));
+        page.metricSnapshot(family.build());
     }
 
     private void gauge(String name, String help, Number value) {

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.millrace.cluster.runtime.Disk;
+import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -80,17 +81,32 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public List<String> list(String folder) {
-        try (Stream<Path> entries = Files.list(root.resolve(folder))) {
-            return entries.filter(entry -> !Files.isDirectory(entry))
-                    .map(entry -> entry.getFileName().toString())
-                    .filter(name -> !name.equals(LOCK_FILE))
-                    .sorted()
-                    .toList();
-        } catch (NoSuchFileException e) {
-            return List.of();
-        } catch (IOException e) {
-            throw IoErrors.failed("list", root.resolve(folder), e);
+        return namesIn(folder, false);
+    }
+
+    @Override
+    public List<String> folders(String folder) {
+        return namesIn(folder, true);
+    }
+
+    @Override
+    public long bytesIn(String folder) {
+        long bytes = 0;
+        for (String name : list(folder)) {
+            bytes += root.resolve(folder).resolve(name).toFile().length();
         }
+        for (String name : folders(folder)) {
+            bytes += bytesIn(folder + "/" + name);
+        }
+        return bytes;
+    }
+
+    @Override
+    public synchronized void deleteFolder(String folder) {
+        Path path = root.resolve(folder);
+        durableFolders.remove(path);
+        // A folder that stays does no harm.
+        boolean unused = path.toFile().delete();
     }
 
     @Override
@@ -131,6 +147,20 @@ public final class FileDisk implements Disk, AutoCloseable {
     @Override
     public void close() throws IOException {
         lock.close();
+    }
+
+    private List<String> namesIn(String folder, boolean ofFolders) {
+        try (Stream<Path> entries = Files.list(root.resolve(folder))) {
+            return entries.filter(entry -> Files.isDirectory(entry) == ofFolders)
+                    .map(entry -> entry.getFileName().toString())
+                    .filter(name -> !name.equals(LOCK_FILE))
+                    .sorted()
+                    .toList();
+        } catch (NoSuchFileException e) {
+            return List.of();
+        } catch (IOException e) {
+            throw IoErrors.failed("list", root.resolve(folder), e);
+        }
     }
 
     /** Freeing its pages and blocks takes tens of milliseconds, and falls to whoever closes it last. Syncs must not wait. */

@@ -2,6 +2,7 @@ package dev.millrace.simulator.world;
 
 import dev.millrace.cluster.runtime.Disk;
 import dev.millrace.records.wire.Bytes;
+import java.io.File;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,29 @@ final class MountedDisk implements Disk {
                 .map(path -> path.substring(prefix.length()))
                 .toList();
     }
+
+    @Override
+    public List<String> folders(String folder) {
+        String prefix = folder + "/";
+        return disk.paths().stream()
+                .filter(path -> path.startsWith(prefix) && path.indexOf('/', prefix.length()) > 0)
+                .map(path -> path.substring(prefix.length(), path.indexOf('/', prefix.length())))
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    @Override
+    public long bytesIn(String folder) {
+        return disk.files().entrySet().stream()
+                .filter(file -> file.getKey().startsWith(folder + "/"))
+                .mapToLong(file -> file.getValue().size())
+                .sum();
+    }
+
+    /** A fake folder is only the start of its files' paths. */
+    @Override
+    public void deleteFolder(String folder) {}
 
     @Override
     public void rename(String from, String to) {

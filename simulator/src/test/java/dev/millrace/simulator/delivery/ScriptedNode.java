@@ -68,7 +68,7 @@ final class ScriptedNode implements Ticks {
         listeners.clear();
         shards.clear();
         tickAtMs = environment.clock().steadyMs();
-        delivery = new Delivery(environment, new Messenger(environment), this, 0);
+        delivery = new Delivery(environment, new Messenger(environment), this);
         machine.execute(() -> {
             hostShards();
             delivery.discardOthers(shards.keySet());

@@ -9,6 +9,7 @@ statement
     | CREATE (OR REPLACE)? QUERY name before=settings? AS select after=settings? EOF # createQuery
     | CREATE ALARM name before=settings? alarm after=settings? EOF        # createAlarm
     | DROP (QUERY | ALARM) name EOF                                       # dropQuery
+    | PURGE (QUERY | ALARM) name EOF                                      # purgeQuery
     | DROP (STREAM | TABLE) name CASCADE? EOF                                       # dropStream
     | ALTER STREAM name ADD COLUMN? column (',' ADD COLUMN? column)* EOF  # alterStream
     | CREATE TABLE table=name '(' tableColumn (',' tableColumn)*
@@ -151,7 +152,7 @@ name
     | SET | UPDATE | UPSERT | USING | VALUES
     | WATERMARK
     | ADD | ALL | ALTER | CASCADE | COLUMN | DESC | DESCRIBE | EXPLAIN | LIMIT | REPLACE | SHOW
-    | ASC | FILTER | NULLS | ORDER | WITHIN
+    | ASC | FILTER | NULLS | ORDER | PURGE | WITHIN
     ;
 
 // Reserved words.
@@ -200,6 +201,7 @@ INTERVAL : 'INTERVAL' ;
 LIMIT : 'LIMIT' ;
 NULLS : 'NULLS' ;
 ORDER : 'ORDER' ;
+PURGE : 'PURGE' ;
 QUERY : 'QUERY' ;
 REPLACE : 'REPLACE' ;
 SHOW : 'SHOW' ;

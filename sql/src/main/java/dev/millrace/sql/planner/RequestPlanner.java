@@ -19,6 +19,7 @@ import dev.millrace.sql.syntax.SqlParser.CreateTableContext;
 import dev.millrace.sql.syntax.SqlParser.DropQueryContext;
 import dev.millrace.sql.syntax.SqlParser.DropStreamContext;
 import dev.millrace.sql.syntax.SqlParser.NameContext;
+import dev.millrace.sql.syntax.SqlParser.PurgeQueryContext;
 import dev.millrace.sql.syntax.SqlParser.SelectContext;
 import dev.millrace.sql.syntax.SqlParser.SourceContext;
 import dev.millrace.sql.syntax.SqlParser.StatementContext;
@@ -87,6 +88,9 @@ public final class RequestPlanner {
             return createAlarm(create, text);
         }
         checkCount(++queriesDropped, Limits.QUERIES, "queries", statement.start);
+        if (statement instanceof PurgeQueryContext purge) {
+            return new Statement.PurgeQuery(Tokens.name(purge.name()), purge.start.getLine());
+        }
         return new Statement.DropQuery(Tokens.name(((DropQueryContext) statement).name()), statement.start.getLine());
     }
 

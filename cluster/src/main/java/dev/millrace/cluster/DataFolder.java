@@ -1,0 +1,56 @@
+package dev.millrace.cluster;
+
+import dev.millrace.cluster.results.ResultStore;
+import dev.millrace.cluster.runtime.Disk;
+import dev.millrace.cluster.storage.FolderFormat;
+import dev.millrace.cluster.storage.SealedFile;
+import dev.millrace.records.wire.Bytes;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * Makes a data folder fit to start on, even if its disk is full. A node must be able to write ticks, or it could never take the DROP
+ * and the PURGE that free the disk.
+ */
+public final class DataFolder {
+    /** A file that is there only to be deleted. */
+    private static final String BALLAST = "ballast";
+
+    private static final int BALLAST_BYTES = 4 << 20;
+
+    /** The ballast is made only where this much is free. With less, its place is left to ticks. */
+    private static final long ROOMY_BYTES = 4L * BALLAST_BYTES;
+
+    private static final List<String> FOLDERS_WITH_DRAFTS = List.of("checkpoints", "tables");
+
+    private DataFolder() {}
+
+    /**
+     * Call it before anything else is read or written.
+     *
+     * @throws NewerFormatException if a later release has used the folder
+     */
+    public static void prepare(Disk disk) {
+        FolderFormat.check(disk);
+        if (disk.freeBytes() < BALLAST_BYTES) {
+            disk.delete(BALLAST);
+            FOLDERS_WITH_DRAFTS.forEach(folder -> SealedFile.deleteDrafts(disk, folder));
+            ResultStore.dropUncommitted(disk);
+        }
+        FolderFormat.claim(disk);
+        if (disk.freeBytes() >= ROOMY_BYTES) {
+            makeBallast(disk);
+        }
+    }
+
+    /** Its bytes are random, since a file system may compress zeros away. */
+    private static void makeBallast(Disk disk) {
+        try (Disk.File ballast = disk.open(BALLAST)) {
+            if (ballast.size() < BALLAST_BYTES) {
+                byte[] bytes = new byte[BALLAST_BYTES - (int) ballast.size()];
+                new SplittableRandom(0).nextBytes(bytes);
+                ballast.append(Bytes.of(bytes));
+            }
+        }
+    }
+}

@@ -1,0 +1,88 @@
+package dev.millrace.cluster.results;
+
+import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.runtime.DiskAccount;
+import dev.millrace.cluster.runtime.DiskUse;
+import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.FadingSum;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.QueryInfo;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** How much each of a node's wordier queries has lately added to its disk. It is used on the loop. */
+public final class RecentWrites {
+    private static final long MEMORY_MS = 600_000;
+
+    /** A query that writes less in one save is not followed. */
+    static final int LEAST_BYTES = 8 << 10;
+
+    private static final int MOST_NAMED = 64;
+
+    /** A query that would come to hold more than one part in so many of the disk is over its share. */
+    private static final int PARTS = 10;
+
+    private final DiskAccount disk;
+    private final Clock clock;
+    private final ClusterView view;
+    private final Map<Long, FadingSum> byQuery = new TreeMap<>();
+
+    public RecentWrites(Environment environment, ClusterView view) {
+        disk = environment.diskAccount();
+        clock = environment.clock();
+        this.view = view;
+    }
+
+    void add(Long2LongMap bytesByQuery) {
+        long nowMs = clock.steadyMs();
+        bytesByQuery
+                .long2LongEntrySet()
+                .forEach(entry -> byQuery.computeIfAbsent(entry.getLongKey(), id -> new FadingSum(MEMORY_MS))
+                        .add((double) entry.getLongValue(), nowMs));
+    }
+
+    /** Call it now and then. */
+    public void forgetQuiet() {
+        byQuery.values().removeIf(sum -> sum.at(clock.steadyMs()) < LEAST_BYTES / 2.0);
+    }
+
+    /**
+     * The queries that this node would stop to save its disk, the costliest first. There are none until the disk is short. A disk that
+     * fills with records, or with many modest results, has none either: stopping would gain little, and refusing records loses nothing.
+     */
+    public long[] hogs() {
+        if (!disk.isShort()) {
+            return new long[0];
+        }
+        List<QueryInfo> hogs = byQuery.keySet().stream()
+                .map(view.catalog()::query)
+                .filter(Objects::nonNull)
+                .filter(query -> !query.isDropped() && view.catalog().stop(query.id()) == null && isOverItsShare(query))
+                .sorted(Comparator.comparingDouble(query -> -bytesOf(query)))
+                .toList();
+        boolean onlyAlarms =
+                hogs.stream().allMatch(query -> query.registration().isAlarm());
+        return hogs.stream()
+                .filter(query -> onlyAlarms
+                        ? !disk.hasRoom(DiskUse.FORKS_RESULTS, 0)
+                        : !query.registration().isAlarm())
+                .limit(MOST_NAMED)
+                .mapToLong(QueryInfo::id)
+                .toArray();
+    }
+
+    private boolean isOverItsShare(QueryInfo query) {
+        double bytes = bytesOf(query);
+        long ageMs = Math.max(1, view.time() - query.registration().startsAt());
+        return bytes * 256 > disk.reserveBytes()
+                && bytes * query.retentionMs() / Math.min(MEMORY_MS, ageMs) * PARTS > disk.totalBytes();
+    }
+
+    private double bytesOf(QueryInfo query) {
+        return Objects.requireNonNull(byQuery.get(query.id())).at(clock.steadyMs());
+    }
+}

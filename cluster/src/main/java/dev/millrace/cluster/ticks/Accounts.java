@@ -1,0 +1,59 @@
+package dev.millrace.cluster.ticks;
+
+import dev.millrace.cluster.runtime.DiskAccount;
+import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.runtime.MemoryUse;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+
+/**
+ * How full a node's memory and disk are.
+ *
+ * @param memoryUsed in the order of {@link MemoryUse}, as are the limits
+ * @param diskUsed in the order of {@link DiskAccount#FOLDERS}
+ * @param diskHogs the queries that it would stop to save its disk, the costliest first
+ */
+public record Accounts(
+        long[] memoryUsed, long[] memoryLimits, List<Long> diskUsed, long diskFree, long diskReserve, long[] diskHogs) {
+    public static final Accounts UNKNOWN = new Accounts(new long[0], new long[0], List.of(), 0, 0, new long[0]);
+
+    private static final List<MemoryUse> USES = List.of(MemoryUse.values());
+
+    public record Share(String use, long usedBytes, long limitBytes) {}
+
+    public record Folder(String use, long usedBytes) {}
+
+    /** With less free than the reserve, the node takes no records. */
+    public record DiskUsage(long freeBytes, long reserveBytes, List<Folder> uses) {}
+
+    public static Accounts of(Environment environment, long[] diskHogs) {
+        Collection<MemoryAccount.Share> shares = environment.memory().shares();
+        DiskAccount disk = environment.diskAccount();
+        return new Accounts(
+                shares.stream().mapToLong(MemoryAccount.Share::usedBytes).toArray(),
+                shares.stream().mapToLong(MemoryAccount.Share::limitBytes).toArray(),
+                disk.folderBytes(),
+                disk.freeBytes(),
+                disk.reserveBytes(),
+                diskHogs);
+    }
+
+    public List<Share> memory() {
+        return IntStream.range(0, memoryUsed.length)
+                .mapToObj(use ->
+                        new Share(USES.get(use).name().toLowerCase(Locale.ROOT), memoryUsed[use], memoryLimits[use]))
+                .toList();
+    }
+
+    public DiskUsage disk() {
+        return new DiskUsage(
+                diskFree,
+                diskReserve,
+                IntStream.range(0, diskUsed.size())
+                        .mapToObj(folder -> new Folder(DiskAccount.FOLDERS.get(folder), diskUsed.get(folder)))
+                        .toList());
+    }
+}
