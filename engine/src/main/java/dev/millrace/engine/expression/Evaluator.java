@@ -101,6 +101,16 @@ public final class Evaluator {
         return faults.take();
     }
 
+    /** Whether {@link #takeFaults} would give any. */
+    public boolean hasFaults() {
+        return faults.any();
+    }
+
+    /** How many of those were in one row. Only if there are any. */
+    public int faultsAt(int row) {
+        return faults.at(row);
+    }
+
     private void releaseTo(int mark) {
         scratch.releaseTo(mark);
         if (mark == 0) {

@@ -12,6 +12,7 @@ import dev.millrace.records.Limits;
 import dev.millrace.sql.plan.Expr;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 
 /** The folds of one stream and lane. */
 final class LaneGraph {
@@ -70,7 +71,7 @@ final class LaneGraph {
     }
 
     void suspend(SharedFold fold) {
-        index.remove(fold.terms);
+        index.remove(Objects.requireNonNull(fold.terms));
         fold.template.takeOffLadder(fold.slot);
         fold.terms = null;
         fold.isMatching = false;

@@ -1,164 +1,200 @@
 package dev.millrace.engine.match;
 
-import dev.millrace.records.ColumnBatch;
-import dev.millrace.sql.plan.Expr;
-import dev.millrace.sql.plan.Literals;
+import dev.millrace.engine.expression.Effort;
+import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
 import java.util.Arrays;
-import java.util.Objects;
 
-/** Takes one matcher's pairs of a row and a term for one block, tests their residuals, and hands them to the sink. */
+/** Turns one block's visits to leaves into pairs of a row and an entry, tests those that need it, and hands them to the sink. */
 final class Dispatcher {
-    private static final int GATHER_WORK = 4;
+    private static final int FAILED = -1;
 
-    private final Matcher matcher;
-    private final ColumnBatch batch;
+    /** In the units of {@link Effort}. */
+    private static final int TEST_WORK = 4;
+
     private final Terms terms;
+    private final Residuals residuals;
     private final MatchWorkspace work;
     private final MatchSink sink;
+    private final Pairs pairs;
+    private final Effort effort;
 
-    Dispatcher(Matcher matcher, ColumnBatch batch, Terms terms, MatchWorkspace work, MatchSink sink) {
-        this.matcher = matcher;
-        this.batch = batch;
+    /** For each leaf whose terms fault, its number of rows. They are told once a block. */
+    private final Object2IntLinkedOpenHashMap<int[]> faultingLeaves = new Object2IntLinkedOpenHashMap<>(0);
+
+    Dispatcher(Terms terms, Residuals residuals, MatchWorkspace work, MatchSink sink) {
         this.terms = terms;
+        this.residuals = residuals;
         this.work = work;
         this.sink = sink;
+        pairs = work.pairs;
+        effort = work.evaluator.effort;
     }
 
-    /** Where to add pairs, in order of row. */
-    Pairs withRoomFor(int count) {
-        if (work.pending.count > Pairs.CAPACITY - count) {
-            dispatch(work.pending);
+    /** Rows never fall until the next {@link #flush}. */
+    void visit(int[] leaf, int row) {
+        int at = leaf[Leaves.FAULTS_END];
+        int end = leaf[Leaves.END];
+        if (at > Leaves.HEADER) {
+            faultingLeaves.addTo(leaf, 1);
         }
-        return work.pending;
-    }
-
-    /** Empties the pairs. */
-    void dispatch(Pairs pairs) {
-        if (matcher.hasResiduals()) {
-            applyResiduals(pairs);
-        }
-        int template = matcher.key().template();
-        if (template == Matcher.MIXED) {
-            deliverByTemplate(pairs);
-        } else if (pairs.count > 0) {
-            int[] slots = terms.slots;
-            for (int i = 0; i < pairs.count; i++) {
-                pairs.ids[i] = slots[pairs.ids[i]];
+        while (at < end) {
+            int count = pairs.count;
+            int stop = Math.min(end, at + Pairs.CAPACITY - count);
+            for (; at < stop; at++) {
+                pairs.rows[count] = row;
+                pairs.ids[count++] = leaf[at];
             }
-            sink.matched(template, pairs.rows, pairs.ids, pairs.count);
+            pairs.count = count;
+            if (count == Pairs.CAPACITY) {
+                flush();
+            }
         }
+    }
+
+    /** Many rows take each entry in turn, so that a residual or template gets them all at once. */
+    void visitAll(int[] leaf, int[] rows, int count) {
+        if (leaf[Leaves.FAULTS_END] > Leaves.HEADER) {
+            faultingLeaves.addTo(leaf, count);
+        }
+        for (int at = leaf[Leaves.FAULTS_END]; at < leaf[Leaves.END]; at++) {
+            System.arraycopy(rows, 0, pairs.rows, 0, count);
+            Arrays.fill(pairs.ids, 0, count, leaf[at]);
+            pairs.count = count;
+            flush();
+        }
+    }
+
+    void flush() {
+        testBoxes();
+        if (terms.ownedCount > 0) {
+            dropRepeats();
+        }
+        if (terms.residualCount > 0) {
+            testResiduals();
+        }
+        deliver();
         pairs.count = 0;
     }
 
-    /** Tests the rows for one term of a route that is not indexed, and hands on those that pass. */
-    void filter(int term, int[] rows, int count) {
-        Residual.Use residual = terms.all.get(term).residual;
-        Expr condition = residual == null ? Literals.TRUE : Objects.requireNonNull(residual.condition());
-        Pairs passed = work.delivered;
-        int passedCount = work.evaluator.filter(
-                condition, batch, rows, count, passed.rows, (row, faults) -> faulted(term, faults));
-        charge(term, tracedWork());
-        if (passedCount > 0) {
-            Arrays.fill(passed.ids, 0, passedCount, terms.slots[term]);
-            sink.matched(terms.templates[term], passed.rows, passed.ids, passedCount);
-        }
-    }
-
-    /** The rows that pass, or all of them if any faults: each term must then count its own faults. */
-    int[] mayPass(Expr condition, int[] rows, int count) {
-        boolean[] faulted = {false};
-        int[] passed = work.delivered.rows;
-        int passedCount =
-                work.evaluator.filter(condition, batch, rows, count, passed, (row, faults) -> faulted[0] = true);
-        return faulted[0] ? Arrays.copyOf(rows, count) : Arrays.copyOf(passed, passedCount);
-    }
-
-    Screen screenOf(Bucket bucket) {
-        return new Screen(bucket, terms);
-    }
-
-    /** Makes a changed bucket a ladder if it can be one, and tells the sink. */
-    void arrangeLadder(Bucket bucket) {
-        int template = terms.templates[bucket.term(0)];
-        boolean alike = true;
-        for (int i = 0; i < bucket.size(); i++) {
-            int term = bucket.term(i);
-            sink.takeOffLadder(terms.templates[term], terms.slots[term]);
-            alike &= terms.possibleRungs.get(term) && terms.templates[term] == template;
-        }
-        if (alike && bucket.becomeLadder()) {
-            for (int rung = 0; rung < bucket.size(); rung++) {
-                int looser = rung == 0 ? MatchSink.NO_SLOT : terms.slots[bucket.termOfRung(rung - 1)];
-                sink.putOnLadder(template, terms.slots[bucket.termOfRung(rung)], looser);
+    /** At the end of the block. A split may have taken dead terms out of a leaf since its visit, but no other. */
+    void reportFaults() {
+        faultingLeaves.forEach((leaf, rows) -> {
+            for (int at = Leaves.HEADER; at < leaf[Leaves.FAULTS_END]; at++) {
+                faulted(leaf[at] >>> Leaves.FLAG_BITS, rows);
             }
+        });
+        faultingLeaves.clear();
+    }
+
+    private void testBoxes() {
+        int[] positions = work.positions;
+        int[] entries = pairs.ids;
+        int count = 0;
+        for (int i = 0; i < pairs.count; i++) {
+            positions[count] = i;
+            count += entries[i] & Leaves.TEST;
         }
-    }
-
-    /** The work that no fold has been charged for yet, if it is being traced. */
-    long tracedWork() {
-        long uncharged = work.evaluator.effort.takeUncharged();
-        return work.evaluator.effort.isTraced() ? uncharged : 0;
-    }
-
-    void charge(int term, long units) {
-        if (units > 0) {
-            sink.charge(terms.templates[term], terms.slots[term], units);
+        if (count == 0) {
+            return;
         }
-    }
-
-    void faulted(int term, long faults) {
-        sink.faulted(terms.templates[term], terms.slots[term], faults);
-    }
-
-    private void deliverByTemplate(Pairs pairs) {
-        Runs runs = work.runs;
-        Pairs delivered = work.delivered;
-        int runCount = runs.gather(pairs, terms.templates);
-        for (int run = 0; run < runCount; run++) {
-            int count = 0;
-            for (int i = runs.start(run); i < runs.end(run); i++) {
-                delivered.rows[count] = pairs.rows[runs.positions[i]];
-                delivered.ids[count++] = terms.slots[pairs.ids[runs.positions[i]]];
-            }
-            sink.matched(runs.key(run), delivered.rows, delivered.ids, count);
+        // Fetched in a loop of their own, so that the cache misses overlap.
+        long[][] boxes = terms.boxes;
+        int[] lengths = work.uses;
+        for (int i = 0; i < count; i++) {
+            lengths[i] = boxes[entries[positions[i]] >>> Leaves.FLAG_BITS].length;
         }
+        for (int i = 0; i < count; i++) {
+            int at = positions[i];
+            int term = entries[at] >>> Leaves.FLAG_BITS;
+            boolean inside = lengths[i] == 0 ? !terms.isDead(term) : work.block.isInside(boxes[term], pairs.rows[at]);
+            entries[at] = inside ? entries[at] : FAILED;
+        }
+        pairs.selectFound(pairs.rows, pairs.count);
     }
 
-    private void applyResiduals(Pairs pairs) {
-        Runs runs = work.runs;
-        int runCount = runs.gather(pairs, terms.residuals);
-        for (int run = 0; run < runCount; run++) {
-            if (runs.key(run) != 0) {
-                markFailures(pairs, runs.start(run), runs.end(run));
+    private void dropRepeats() {
+        for (int i = 0; i < pairs.count; i++) {
+            int owner = terms.owners[pairs.ids[i] >>> Leaves.FLAG_BITS];
+            if (owner != Terms.NONE && !work.seen.add(owner, pairs.rows[i])) {
+                pairs.ids[i] = FAILED;
             }
         }
         pairs.selectFound(pairs.rows, pairs.count);
     }
 
-    /** Complements the term of each pair in one run that fails the run's residual. */
-    private void markFailures(Pairs pairs, int from, int to) {
+    private void testResiduals() {
+        Runs runs = work.runs;
+        int[] entries = pairs.ids;
+        runs.clear();
+        for (int i = 0; i < pairs.count; i++) {
+            long residual =
+                    (entries[i] & Leaves.TEST) == 0 ? Terms.NONE : terms.residuals[entries[i] >>> Leaves.FLAG_BITS];
+            work.uses[i] = (int) residual;
+            runs.offer(i, (int) (residual >> Integer.SIZE));
+        }
+        int runCount = runs.gather();
+        for (int run = 0; run < runCount; run++) {
+            test(residuals.get(runs.key(run)), runs.start(run), runs.end(run));
+        }
+        pairs.selectFound(pairs.rows, pairs.count);
+    }
+
+    /** Complements the entry of each pair in one run that fails the run's residual. */
+    private void test(Residual residual, int from, int to) {
         int[] positions = work.runs.positions;
-        int[] ids = pairs.ids;
-        Residual residual = Objects.requireNonNull(terms.all.get(ids[positions[from]]).residual)
-                .residual();
-        ColumnBatch operands = work.operandsOf(residual);
-        residual.gather(batch, pairs, positions, from, to, terms, operands);
-        int[] passed = work.ints;
+        int[] entries = pairs.ids;
+        int[] passed = work.positions;
+        effort.takeUncharged();
         int passedCount = work.evaluator.filter(
                 residual.shape.condition(),
-                operands,
+                residual.gather(work, from, to),
                 work.everyRow,
                 to - from,
                 passed,
-                (row, faults) -> faulted(ids[positions[from + row]], faults));
-        work.evaluator.effort.add((long) (to - from) * operands.columnCount() * GATHER_WORK);
-        long workForEach = tracedWork() / (to - from);
+                (row, faults) -> faulted(entries[positions[from + row]] >>> Leaves.FLAG_BITS, faults));
+        effort.add((long) (to - from) * residual.shape.types().size() * TEST_WORK);
+        long workForEach = effort.isTraced() ? effort.takeUncharged() / (to - from) : 0;
         for (int i = from; i < to; i++) {
-            charge(ids[positions[i]], workForEach);
-            ids[positions[i]] ^= -1;
+            if (workForEach > 0) {
+                int term = entries[positions[i]] >>> Leaves.FLAG_BITS;
+                sink.charge(terms.template(term), terms.slot(term), workForEach);
+            }
+            entries[positions[i]] ^= -1;
         }
         for (int i = 0; i < passedCount; i++) {
-            ids[positions[from + passed[i]]] ^= -1;
+            entries[positions[from + passed[i]]] ^= -1;
+        }
+    }
+
+    private void deliver() {
+        Runs runs = work.runs;
+        int[] slots = pairs.ids;
+        long[] targets = terms.targets;
+        runs.clear();
+        for (int i = 0; i < pairs.count; i++) {
+            long target = targets[slots[i] >>> Leaves.FLAG_BITS];
+            slots[i] = (int) target;
+            runs.offer(i, (int) (target >> Integer.SIZE));
+        }
+        if (runs.areOneRunOf(pairs.count)) {
+            sink.matched(runs.firstKey(), pairs.rows, slots, pairs.count);
+            return;
+        }
+        Pairs delivered = work.delivered;
+        int runCount = runs.gather();
+        for (int run = 0; run < runCount; run++) {
+            int count = 0;
+            for (int i = runs.start(run); i < runs.end(run); i++) {
+                delivered.rows[count] = pairs.rows[runs.positions[i]];
+                delivered.ids[count++] = slots[runs.positions[i]];
+            }
+            sink.matched(runs.key(run), delivered.rows, delivered.ids, count);
+        }
+    }
+
+    private void faulted(int term, long faults) {
+        if (!terms.isDead(term)) {
+            sink.faulted(terms.template(term), terms.slot(term), faults);
         }
     }
 }

@@ -10,6 +10,7 @@ public enum Lookup {
     NONE,
     /** Rows find the filter by their values, so other rows cost it nothing. */
     BY_VALUE,
+    /** By ranges, or by the bounds that follow from its arithmetic. */
     BY_RANGE,
     /** One search of each row's text serves all such filters. */
     BY_SUBSTRING,
@@ -21,16 +22,32 @@ public enum Lookup {
         if (filter.equals(Literals.TRUE)) {
             return NONE;
         }
-        return FilterSplitter.ANY_EXPRESSION.split(filter).stream()
-                .map(clause -> of(clause.route()))
-                .max(Comparator.naturalOrder())
-                .orElseThrow();
+        Dimensions dimensions = new Dimensions();
+        return new TermPlanner(dimensions)
+                .plan(new Filters().normalise(filter)).terms().stream()
+                        .map(term -> of(term, dimensions))
+                        .max(Comparator.naturalOrder())
+                        .orElse(BY_VALUE);
     }
 
-    private static Lookup of(Route route) {
-        if (!route.isIndexed()) {
-            return SCAN;
+    private static Lookup of(Draft term, Dimensions dimensions) {
+        long[] box = term.box();
+        if (box == null) {
+            return BY_VALUE;
         }
-        return route.searchesText() ? BY_SUBSTRING : route.probes().isEmpty() ? BY_RANGE : BY_VALUE;
+        Lookup best = Formulas.dimensionsOf(term.formula.toLongArray()).length > 0 ? BY_RANGE : SCAN;
+        for (int at = 0; at < box.length; at = Box.next(box, at)) {
+            Dimension dimension = dimensions.get(Box.dimension(box, at));
+            Lookup way;
+            if (!dimension.hasParts) {
+                way = Box.isPoints(box, at) ? BY_VALUE : BY_RANGE;
+            } else if (!Box.wantsPart(box, at)) {
+                way = SCAN;
+            } else {
+                way = dimension.source.kind() == Dimension.Kind.INSIDE ? BY_SUBSTRING : BY_VALUE;
+            }
+            best = way.compareTo(best) < 0 ? way : best;
+        }
+        return best;
     }
 }

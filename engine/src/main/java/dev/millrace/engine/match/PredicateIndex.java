@@ -3,31 +3,27 @@ package dev.millrace.engine.match;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Operator;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
-import java.util.ArrayList;
-import java.util.HashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 
-/** The filters of many folds over one stream. Matching costs a pass for each route, and then only what matches. */
+/** The filters of many folds over one stream. Matching costs what matches, and little for the filters that do not. */
 public final class PredicateIndex {
-    /**
-     * So many templates of a route get a matcher each, whose pairs need no sorting. The rest share one, so that the
-     * passes over the rows stay few.
-     */
-    private static final int OWN_MATCHERS = 4;
+    /** Each costs a pass over the rows. Further filters go in the tree. */
+    private static final int MOST_ROUTES = 12;
 
-    /** Past this many routes, an expression that would need a new one is left to the residual. */
-    private static final int EXPRESSION_ROUTES = 32;
-
-    private final Map<Matcher.Key, Matcher> matchers = new LinkedHashMap<>();
-    private final Object2IntOpenHashMap<Route> matchersOfRoute = new Object2IntOpenHashMap<>();
-    private final Map<Residual.Shape, Residual> residualsByShape = new HashMap<>();
-    private final Slots<Residual> residuals = new Slots<>();
-    private final ConstantFolder constantFolder = new ConstantFolder();
+    private final Filters filters = new Filters();
+    private final Slots<Term> all = new Slots<>();
+    private final Dimensions dimensions = new Dimensions();
+    private final TermPlanner planner = new TermPlanner(dimensions);
+    private final Map<KeyRoute.Shape, KeyRoute> routes = new LinkedHashMap<>();
     private final Terms terms = new Terms();
+    private final Residuals residuals = new Residuals();
+    private final CellJudge judge = new CellJudge(terms, dimensions);
+    private final Tree tree = new Tree(terms, dimensions, judge);
+    private final Splitter splitter = new Splitter(tree, terms, dimensions, judge);
 
     private final boolean usesLadders;
 
@@ -35,81 +31,119 @@ public final class PredicateIndex {
         this.usesLadders = usesLadders;
     }
 
-    /** Returns what to {@link #remove} later, which is null for a filter that plainly nothing can pass. */
-    public @Nullable Term add(Expr written, int template, int slot) {
-        Expr filter = constantFolder.fold(written);
-        List<Clause> clauses = FilterSplitter.ANY_EXPRESSION.split(filter);
-        if (matchersOfRoute.size() >= EXPRESSION_ROUTES
-                && !clauses.stream().allMatch(clause -> matchersOfRoute.containsKey(clause.route()))) {
-            clauses = FilterSplitter.COLUMNS_ONLY.split(filter);
-        }
-        Term chain = null;
-        for (Clause clause : clauses) {
-            if (!clause.range().isEmpty()) {
-                int id = terms.all.next();
-                Matcher matcher = matcherFor(clause.route(), template);
-                chain = new Term(id, matcher, matcher.add(id, clause), useResidual(clause), chain);
-                boolean alone = clauses.size() == 1 && chain.buckets.length == 1 && chain.residual == null;
-                terms.add(chain, template, slot, usesLadders && alone);
+    /** Returns what to {@link #remove} later. */
+    public Term add(Expr filter, int template, int slot) {
+        TermPlanner.Plan plan = planner.plan(filters.normalise(filter));
+        Term added = new Term(all.next(), template, slot, dimensions.takeHeld());
+        all.add(added);
+        IntArrayList ids = new IntArrayList(plan.terms().size());
+        for (Draft draft : plan.terms()) {
+            long[] box = draft.box();
+            if (box == null) {
+                continue;
             }
+            boolean isWhole = plan.terms().size() == 1 && plan.residual().isEmpty();
+            KeyRoute.Place place = isWhole ? KeyRoute.Place.of(box, dimensions, template, slot) : null;
+            if (place != null && addToRoute(place)) {
+                added.place = place;
+                return added;
+            }
+            ids.add(terms.add(box, draft.formula.toLongArray(), template, slot));
         }
-        return chain;
+        if (!ids.isEmpty()) {
+            addToTree(ids, plan.residual());
+        }
+        added.ids = ids.toIntArray();
+        return added;
     }
 
-    public void remove(@Nullable Term chain) {
-        for (Term term = chain; term != null; term = term.next) {
-            term.matcher.remove(term);
-            terms.all.remove(term.id);
-            if (term.matcher.isEmpty()) {
-                Matcher.Key key = term.matcher.key();
-                matchers.remove(key);
-                matchersOfRoute.addTo(key.route(), -1);
-                matchersOfRoute.remove(key.route(), 0);
-            }
-            if (term.residual != null && --term.residual.residual().uses == 0) {
-                residualsByShape.remove(term.residual.residual().shape);
-                residuals.remove(term.residual.residual().id);
+    public void remove(Term filter) {
+        all.remove(filter.id);
+        KeyRoute.Place place = filter.place;
+        if (place != null && !Objects.requireNonNull(routes.get(place.shape())).remove(place)) {
+            routes.remove(place.shape());
+        }
+        long residual = Terms.NONE;
+        for (int id : filter.ids) {
+            residual = Math.max(residual, terms.residuals[id]);
+            terms.remove(id);
+        }
+        if (residual != Terms.NONE) {
+            residuals.release(residual);
+        }
+        dimensions.release(filter.held);
+        if (terms.deadCount() > terms.liveCount() / 4 + 16 || dimensions.isMostlyUnused()) {
+            tree.sweep();
+            if (tree.fullness() > 2 || dimensions.isMostlyUnused()) {
+                restart();
             }
         }
     }
 
     /** Tells the sink of every fold that each of these rising rows passes, once. */
     public void match(ColumnBatch batch, int[] rows, int count, MatchWorkspace work, MatchSink sink) {
-        for (Matcher matcher : matchers.values()) {
-            matcher.match(batch, rows, count, work, new Dispatcher(matcher, batch, terms, work, sink));
+        work.block.begin(dimensions, batch, rows, count);
+        for (KeyRoute route : routes.values()) {
+            route.match(rows, count, work, sink);
+        }
+        if (terms.liveCount() > 0) {
+            work.seen.clear(terms.limit());
+            Dispatcher out = new Dispatcher(terms, residuals, work, sink);
+            new Walk(tree, splitter, work, out).run(rows, count);
+            out.reportFaults();
+            if (splitter.takeWantsRestart()) {
+                restart();
+            }
+        }
+        if (work.evaluator.effort.isTraced()) {
+            chargeForDimensions(work.block, sink);
         }
     }
 
-    private Matcher matcherFor(Route route, int template) {
-        Matcher.Key own = new Matcher.Key(route, template);
-        Matcher matcher = matchers.get(own);
-        if (matcher != null) {
-            return matcher;
+    /** Each dimension's work is shared among the filters that use it, if that comes to anything for each filter. */
+    private void chargeForDimensions(BlockKeys block, MatchSink sink) {
+        if (block.work() < all.limit()) {
+            return;
         }
-        Matcher.Key key = matchersOfRoute.getInt(route) < OWN_MATCHERS ? own : new Matcher.Key(route, Matcher.MIXED);
-        return matchers.computeIfAbsent(key, absent -> {
-            matchersOfRoute.addTo(route, 1);
-            return new Matcher(key);
-        });
+        for (int id = 0; id < all.limit(); id++) {
+            Term filter = all.find(id);
+            long share = 0;
+            for (int at = 0; filter != null && at < filter.held.length; at += 2) {
+                share += block.workOn(filter.held[at]) / dimensions.get(filter.held[at]).uses;
+            }
+            if (filter != null && share > 0) {
+                sink.charge(filter.template, filter.slot, share);
+            }
+        }
     }
 
-    private Residual.@Nullable Use useResidual(Clause clause) {
-        if (clause.residual().isEmpty()) {
-            return null;
+    private boolean addToRoute(KeyRoute.Place place) {
+        KeyRoute.Shape shape = place.shape();
+        return (usesLadders || shape.bounded() == KeyRoute.NO_DIMENSION)
+                && (routes.size() < MOST_ROUTES || routes.containsKey(shape))
+                && routes.computeIfAbsent(shape, KeyRoute::new).add(place);
+    }
+
+    private void addToTree(IntArrayList ids, List<Expr> conditions) {
+        boolean mayFault = conditions.stream().anyMatch(Filters::mayFault);
+        long residual = Terms.NONE;
+        for (int id : ids.toIntArray()) {
+            if (ids.size() > 1) {
+                terms.setOwner(id, ids.getInt(0), mayFault);
+            }
+            // A term without a formula settles its filter, unless the faults of the others must be counted.
+            if (terms.formulas[id].length > 0 || !terms.isConclusive(id)) {
+                residual = residual != Terms.NONE
+                        ? residual
+                        : residuals.acquire(Filters.connect(Operator.AND, conditions));
+                terms.setResidual(id, residual);
+            }
+            tree.insert(id);
         }
-        List<Expr> constants = new ArrayList<>();
-        Expr condition = FilterSplitter.connect(Operator.AND, clause.residual());
-        Residual.Shape shape = Residual.shapeOf(condition, constants);
-        Residual residual = residualsByShape.get(shape);
-        if (residual == null) {
-            residual = new Residual(residuals.next(), shape);
-            residuals.add(residual);
-            residualsByShape.put(shape, residual);
-        }
-        residual.uses++;
-        Expr[] operands = constants.toArray(Expr[]::new);
-        return clause.route().isIndexed()
-                ? new Residual.Use(residual, operands, null, null)
-                : new Residual.Use(residual, operands, condition, Threshold.in(condition));
+    }
+
+    private void restart() {
+        tree.restart();
+        dimensions.forgetUnused();
     }
 }

@@ -5,10 +5,12 @@ import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Operator;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Conditions that differ only in their constants, as one expression. The constants become columns, so the pairs of
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Residual {
     /** Each costs a column of scratch. Later ones stay literals. */
-    private static final int MOST_CONSTANTS = 16;
+    private static final int MOST_CONSTANTS = 32;
 
     /**
      * @param condition over the operands
@@ -24,24 +26,22 @@ final class Residual {
      */
     record Shape(Expr condition, List<Integer> sources, List<ColumnType> types) {}
 
-    /**
-     * One term's use of a residual.
-     *
-     * @param condition over the record row, and like its threshold kept only on a route that is not indexed
-     */
-    record Use(
-            Residual residual,
-            Expr[] constants,
-            @Nullable Expr condition,
-            @Nullable Threshold threshold) {}
-
     final int id;
     final Shape shape;
-    int uses;
 
-    Residual(int id, Shape shape) {
+    private final int width;
+
+    /** Each use's constants, side by side. A double is kept as its bits. */
+    private long[] numbers = LongArrays.EMPTY_ARRAY;
+
+    private String[] texts = {};
+    private final IntArrayList freeUses = new IntArrayList();
+    private int useLimit;
+
+    Residual(int id, Shape shape, int width) {
         this.id = id;
         this.shape = shape;
+        this.width = width;
     }
 
     /** The condition's shape. Its constants are added to the list. */
@@ -50,45 +50,87 @@ final class Residual {
         return new Shape(lifter.lift(condition), lifter.sources, lifter.types);
     }
 
-    /** Fills the operands' first rows from the pairs at these positions. */
-    void gather(ColumnBatch batch, Pairs pairs, int[] positions, int from, int to, Terms terms, ColumnBatch operands) {
-        operands.clear();
-        for (int operand = 0; operand < operands.columnCount(); operand++) {
-            int source = shape.sources.get(operand);
-            ColumnVector into = operands.column(operand);
-            if (source >= 0) {
-                ColumnVector column = batch.column(source);
-                for (int i = from; i < to; i++) {
-                    copy(column, pairs.rows[positions[i]], into, i - from);
-                }
+    int addUse(List<Expr> constants) {
+        int use = freeUses.isEmpty() ? useLimit++ : freeUses.popInt();
+        numbers = LongArrays.grow(numbers, useLimit * width);
+        for (int i = 0; i < width; i++) {
+            if (constants.get(i) instanceof Expr.LongLiteral integer) {
+                numbers[use * width + i] = integer.value();
+            } else if (constants.get(i) instanceof Expr.DoubleLiteral real) {
+                numbers[use * width + i] = Double.doubleToRawLongBits(real.value());
             } else {
-                for (int i = from; i < to; i++) {
-                    Use use = Objects.requireNonNull(terms.all.get(pairs.ids[positions[i]]).residual);
-                    set(use.constants[~source], into, i - from);
-                }
+                texts = ObjectArrays.grow(texts, useLimit * width);
+                texts[use * width + i] = ((Expr.TextLiteral) constants.get(i)).value();
+            }
+        }
+        return use;
+    }
+
+    /** Returns whether any use is left. */
+    boolean removeUse(int use) {
+        if (texts.length > 0) {
+            Arrays.fill(texts, use * width, (use + 1) * width, "");
+        }
+        freeUses.add(use);
+        return freeUses.size() < useLimit;
+    }
+
+    /** The operands, with a row for each pair in one of the workspace's runs. */
+    ColumnBatch gather(MatchWorkspace work, int from, int to) {
+        int count = to - from;
+        int[] rows = work.delivered.rows;
+        int[] starts = work.delivered.ids;
+        for (int i = 0; i < count; i++) {
+            int position = work.runs.positions[from + i];
+            rows[i] = work.pairs.rows[position];
+            starts[i] = work.uses[position] * width;
+        }
+        ColumnBatch operands = work.operandsOf(shape.types);
+        for (int operand = 0; operand < shape.sources.size(); operand++) {
+            int source = shape.sources.get(operand);
+            if (source >= 0) {
+                copy(work.block.batch().column(source), rows, count, operands.column(operand));
+            } else {
+                copyConstants(~source, starts, count, operands.column(operand));
+            }
+        }
+        return operands;
+    }
+
+    private static void copy(ColumnVector from, int[] rows, int count, ColumnVector into) {
+        into.mayHaveNulls = from.mayHaveNulls;
+        for (int i = 0; from.mayHaveNulls && i < count; i++) {
+            into.nulls[i] = from.nulls[rows[i]];
+        }
+        if (into.type == ColumnType.DOUBLE) {
+            for (int i = 0; i < count; i++) {
+                into.doubles[i] = from.doubles[rows[i]];
+            }
+        } else if (into.type == ColumnType.VARCHAR) {
+            for (int i = 0; i < count; i++) {
+                into.texts[i] = from.texts[rows[i]];
+            }
+        } else {
+            for (int i = 0; i < count; i++) {
+                into.longs[i] = from.longs[rows[i]];
             }
         }
     }
 
-    private static void copy(ColumnVector from, int fromRow, ColumnVector into, int row) {
-        if (from.isNull(fromRow)) {
-            into.setNull(row);
-        } else if (into.type == ColumnType.DOUBLE) {
-            into.doubles[row] = from.doubles[fromRow];
+    private void copyConstants(int position, int[] starts, int count, ColumnVector into) {
+        into.mayHaveNulls = false;
+        if (into.type == ColumnType.DOUBLE) {
+            for (int i = 0; i < count; i++) {
+                into.doubles[i] = Double.longBitsToDouble(numbers[starts[i] + position]);
+            }
         } else if (into.type == ColumnType.VARCHAR) {
-            into.texts[row] = from.texts[fromRow];
+            for (int i = 0; i < count; i++) {
+                into.texts[i] = texts[starts[i] + position];
+            }
         } else {
-            into.longs[row] = from.longs[fromRow];
-        }
-    }
-
-    private static void set(Expr literal, ColumnVector into, int row) {
-        if (literal instanceof Expr.LongLiteral number) {
-            into.longs[row] = number.value();
-        } else if (literal instanceof Expr.DoubleLiteral number) {
-            into.doubles[row] = number.value();
-        } else {
-            into.texts[row] = ((Expr.TextLiteral) literal).value();
+            for (int i = 0; i < count; i++) {
+                into.longs[i] = numbers[starts[i] + position];
+            }
         }
     }
 

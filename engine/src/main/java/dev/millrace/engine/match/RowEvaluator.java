@@ -19,10 +19,7 @@ public final class RowEvaluator {
     public final Effort effort = new Effort();
 
     private final Evaluator evaluator = new Evaluator(effort);
-    private final Evaluator tracer = new Evaluator(effort);
     private final int[] distinctRows = new int[ColumnBatch.MAX_ROWS];
-    private final int[] tracedRows = new int[ColumnBatch.MAX_ROWS];
-    private final int[] faultsOfRow = new int[ColumnBatch.MAX_ROWS];
 
     /** As {@link Evaluator#evaluate}, for rows that never fall. */
     public ColumnVector evaluate(Expr expr, ColumnBatch batch, int[] rows, int count, FaultListener listener) {
@@ -35,20 +32,14 @@ public final class RowEvaluator {
             distinct += i + 1 == count || rows[i + 1] != rows[i] ? 1 : 0;
         }
         ColumnVector values = evaluator.evaluate(expr, batch, distinctRows, distinct);
-        if (evaluator.takeFaults() > 0) {
-            trace(expr, batch, distinctRows, 0, distinct);
-            report(rows, count, listener);
-        }
+        report(rows, count, listener);
         return values;
     }
 
     /** As {@link Evaluator#filter}, for distinct rows. {@code passed} is another array. */
     int filter(Expr condition, ColumnBatch batch, int[] rows, int count, int[] passed, FaultListener listener) {
         int passedCount = evaluator.filter(condition, batch, rows, count, passed);
-        if (evaluator.takeFaults() > 0) {
-            trace(condition, batch, rows, 0, count);
-            report(rows, count, listener);
-        }
+        report(rows, count, listener);
         return passedCount;
     }
 
@@ -56,28 +47,15 @@ public final class RowEvaluator {
         evaluator.release();
     }
 
-    /** Bisects, so that a few faults among many rows cost a few more vector passes. */
-    private void trace(Expr expr, ColumnBatch batch, int[] rows, int from, int to) {
-        System.arraycopy(rows, from, tracedRows, 0, to - from);
-        tracer.evaluate(expr, batch, tracedRows, to - from);
-        tracer.release();
-        int faults = (int) tracer.takeFaults();
-        if (faults == 0 || to - from == 1) {
-            for (int i = from; i < to; i++) {
-                faultsOfRow[rows[i]] = faults;
-            }
-        } else {
-            int middle = (from + to) >>> 1;
-            trace(expr, batch, rows, from, middle);
-            trace(expr, batch, rows, middle, to);
-        }
-    }
-
     private void report(int[] rows, int count, FaultListener listener) {
+        if (!evaluator.hasFaults()) {
+            return;
+        }
         for (int i = 0; i < count; i++) {
-            if (faultsOfRow[rows[i]] > 0) {
-                listener.faulted(i, faultsOfRow[rows[i]]);
+            if (evaluator.faultsAt(rows[i]) > 0) {
+                listener.faulted(i, evaluator.faultsAt(rows[i]));
             }
         }
+        evaluator.takeFaults();
     }
 }

@@ -1,20 +1,24 @@
 package dev.millrace.engine.match;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import org.jspecify.annotations.Nullable;
 
-/** One clause of one fold, as it stands in a {@link PredicateIndex}. A fold's terms are chained. */
+/** A filter as it stands in a {@link PredicateIndex}: its terms in the tree, or else its place in a route. */
 public final class Term {
     final int id;
-    final Matcher matcher;
-    final int[] buckets;
-    final Residual.@Nullable Use residual;
-    final @Nullable Term next;
+    final int template;
+    final int slot;
 
-    Term(int id, Matcher matcher, int[] buckets, Residual.@Nullable Use residual, @Nullable Term next) {
+    /** See {@link Dimensions#takeHeld}. */
+    final int[] held;
+
+    int[] ids = IntArrays.EMPTY_ARRAY;
+    KeyRoute.@Nullable Place place;
+
+    Term(int id, int template, int slot, int[] held) {
         this.id = id;
-        this.matcher = matcher;
-        this.buckets = buckets;
-        this.residual = residual;
-        this.next = next;
+        this.template = template;
+        this.slot = slot;
+        this.held = held;
     }
 }

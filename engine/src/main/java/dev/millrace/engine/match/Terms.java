@@ -1,28 +1,122 @@
 package dev.millrace.engine.match;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 import java.util.BitSet;
 
-/** An index's terms by id, with what inner loops need of them in arrays. */
+/**
+ * The terms of a tree by id, in arrays. One that is removed is only marked dead, since it may be in many leaves, and its id is
+ * free again once they have all been swept.
+ */
 final class Terms {
-    final Slots<Term> all = new Slots<>();
-    int[] templates = IntArrays.EMPTY_ARRAY;
-    int[] slots = IntArrays.EMPTY_ARRAY;
+    static final long DEAD = -1;
+    static final int NONE = -1;
 
-    /** One more than the residual's id, or 0 for none. */
-    int[] residuals = IntArrays.EMPTY_ARRAY;
+    long[][] boxes = {};
+    long[][] formulas = {};
 
-    /** The terms that are their fold's whole filter, in one bucket. */
-    final BitSet possibleRungs = new BitSet();
+    /** The template (high half) and slot of its fold, or {@link #DEAD}. */
+    long[] targets = LongArrays.EMPTY_ARRAY;
 
-    void add(Term term, int template, int slot, boolean possibleRung) {
-        int id = all.add(term);
-        possibleRungs.set(id, possibleRung);
-        templates = IntArrays.grow(templates, id + 1);
-        slots = IntArrays.grow(slots, id + 1);
-        residuals = IntArrays.grow(residuals, id + 1);
-        templates[id] = template;
-        slots[id] = slot;
-        residuals[id] = term.residual == null ? 0 : term.residual.residual().id + 1;
+    /** If its filter has several terms, the id of the first. A row that passes several must count once. */
+    int[] owners = IntArrays.EMPTY_ARRAY;
+
+    /** The id of its residual (high half) and of its constants there, or {@link #NONE}. */
+    long[] residuals = LongArrays.EMPTY_ARRAY;
+
+    int ownedCount;
+    int residualCount;
+
+    /** Those whose filter may meet faults in its other terms, so that no cell settles it. */
+    private final BitSet inconclusive = new BitSet();
+
+    private final IntArrayList dead = new IntArrayList();
+    private final IntArrayList free = new IntArrayList();
+    private int limit;
+    private long words;
+
+    int add(long[] box, long[] formula, int template, int slot) {
+        int id = free.isEmpty() ? limit++ : free.popInt();
+        if (id == targets.length) {
+            targets = LongArrays.grow(targets, id + 1);
+            boxes = Arrays.copyOf(boxes, targets.length);
+            formulas = Arrays.copyOf(formulas, targets.length);
+            owners = Arrays.copyOf(owners, targets.length);
+            residuals = Arrays.copyOf(residuals, targets.length);
+        }
+        boxes[id] = box;
+        formulas[id] = formula.length == 0 ? LongArrays.EMPTY_ARRAY : formula;
+        targets[id] = (long) template << Integer.SIZE | slot;
+        owners[id] = NONE;
+        residuals[id] = NONE;
+        inconclusive.clear(id);
+        words += wordsOf(id);
+        return id;
+    }
+
+    void setOwner(int id, int owner, boolean mayFault) {
+        owners[id] = owner;
+        inconclusive.set(id, mayFault);
+        ownedCount++;
+    }
+
+    void setResidual(int id, long residual) {
+        residuals[id] = residual;
+        residualCount++;
+    }
+
+    void remove(int id) {
+        words -= wordsOf(id);
+        ownedCount -= owners[id] == NONE ? 0 : 1;
+        residualCount -= residuals[id] == NONE ? 0 : 1;
+        targets[id] = DEAD;
+        boxes[id] = LongArrays.EMPTY_ARRAY;
+        formulas[id] = LongArrays.EMPTY_ARRAY;
+        dead.add(id);
+    }
+
+    /** Once no leaf lists a dead term. */
+    void freeDead() {
+        free.addAll(dead);
+        dead.clear();
+    }
+
+    boolean isDead(int id) {
+        return targets[id] == DEAD;
+    }
+
+    boolean isConclusive(int id) {
+        return !inconclusive.get(id);
+    }
+
+    int template(int id) {
+        return (int) (targets[id] >> Integer.SIZE);
+    }
+
+    int slot(int id) {
+        return (int) targets[id];
+    }
+
+    int limit() {
+        return limit;
+    }
+
+    int deadCount() {
+        return dead.size();
+    }
+
+    int liveCount() {
+        return limit - free.size() - dead.size();
+    }
+
+    /** The size of the live ones. */
+    long words() {
+        return words;
+    }
+
+    private int wordsOf(int id) {
+        return 1 + boxes[id].length + formulas[id].length;
     }
 }

@@ -1,9 +1,13 @@
 /**
  * The match step: from a block of rows to the pairs of a row and a fold whose filter it passes.
  *
- * <p>A filter is split into disjoint <em>clauses</em>. Each has equalities that are looked up, a range that is found in
- * sorted bounds, and a <em>residual</em> that is evaluated only for the pairs that get that far. Clauses that look up the
- * same expressions share a <em>route</em>, which costs one pass over the rows however many they are. A clause with
- * nothing to look up costs a pass of its own.
+ * <p>A <em>dimension</em> is something that is worked out once for each row, such as a column, a shared expression, or the
+ * indexed prefixes that a text has. Its values are <em>keys</em>. A filter is planned as one or more <em>terms</em>, of which a
+ * row must pass any. A term is a <em>box</em>, which is a set of keys on each of some dimensions, and a <em>formula</em> for
+ * what no box can say. The filter's <em>residual</em> is evaluated only for the pairs that neither has settled.
+ *
+ * <p>Terms are kept in a tree that cuts the space of rows into <em>cells</em>. Each leaf lists the terms that a row in its cell
+ * can pass, which interval arithmetic decides for a formula. A leaf is split only once rows have wasted more tests in it than a split
+ * costs, so the tree follows the real data, and the terms that rows stay away from cost nothing.
  */
 package dev.millrace.engine.match;

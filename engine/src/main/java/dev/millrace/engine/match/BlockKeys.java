@@ -1,0 +1,194 @@
+package dev.millrace.engine.match;
+
+import dev.millrace.engine.aggregate.OrderedLongs;
+import dev.millrace.records.ColumnBatch;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.ColumnVector;
+import dev.millrace.sql.plan.Expr;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** The keys and parts of one block's rows, by row. Each dimension is worked out when it is first needed. */
+final class BlockKeys {
+    private final RowEvaluator evaluator;
+    private final List<long[]> keyBuffers = new ArrayList<>();
+    private final List<int[][]> partBuffers = new ArrayList<>();
+    private final IntArrayList known = new IntArrayList();
+    private final IntArrayList faults = new IntArrayList();
+    private final RowEvaluator.FaultListener faultListener = (position, count) -> {
+        faults.add(position);
+        faults.add((int) count);
+    };
+    private int usedKeyBuffers;
+    private int usedPartBuffers;
+    private long[][] keys = new long[0][];
+    private int[][][] parts = new int[0][][];
+    private Dimensions dimensions = new Dimensions();
+    private ColumnBatch batch = new ColumnBatch(List.of(), 0);
+    private int[] rows = IntArrays.EMPTY_ARRAY;
+    private int count;
+    private long[] works = LongArrays.EMPTY_ARRAY;
+    private long work;
+
+    BlockKeys(RowEvaluator evaluator) {
+        this.evaluator = evaluator;
+    }
+
+    void begin(Dimensions ofIndex, ColumnBatch block, int[] selected, int selectedCount) {
+        for (int i = 0; i < known.size(); i++) {
+            keys[known.getInt(i)] = null;
+            parts[known.getInt(i)] = null;
+            works[known.getInt(i)] = 0;
+        }
+        work = 0;
+        known.clear();
+        usedKeyBuffers = 0;
+        usedPartBuffers = 0;
+        if (keys.length < ofIndex.limit()) {
+            keys = new long[2 * ofIndex.limit()][];
+            parts = new int[keys.length][][];
+            works = new long[keys.length];
+        }
+        dimensions = ofIndex;
+        batch = block;
+        rows = selected;
+        count = selectedCount;
+    }
+
+    /** What the dimensions have cost in this block, in the units of {@link dev.millrace.engine.expression.Effort}. */
+    long work() {
+        return work;
+    }
+
+    long workOn(int dimension) {
+        return works[dimension];
+    }
+
+    ColumnBatch batch() {
+        return batch;
+    }
+
+    int rowCount() {
+        return count;
+    }
+
+    int row(int position) {
+        return rows[position];
+    }
+
+    long[] keys(int dimension) {
+        long[] found = keys[dimension];
+        return found != null ? found : findKeys(dimensions.get(dimension));
+    }
+
+    /** A NULL text has null. */
+    int[][] parts(int dimension) {
+        int[][] found = parts[dimension];
+        return found != null ? found : findParts(dimensions.get(dimension));
+    }
+
+    boolean isInside(long[] box, int row) {
+        for (int at = 0; at < box.length; at = Box.next(box, at)) {
+            if (!satisfies(box, at, row)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    boolean satisfies(long[] box, int at, int row) {
+        int dimension = Box.dimension(box, at);
+        if (keys[dimension] != null || !dimensions.get(dimension).hasParts) {
+            return Box.contains(box, at, keys(dimension)[row]);
+        }
+        int[] ids = parts(dimension)[row];
+        return ids != null && (Arrays.binarySearch(ids, Box.part(box, at)) >= 0) == Box.wantsPart(box, at);
+    }
+
+    private long[] findKeys(Dimension dimension) {
+        if (usedKeyBuffers == keyBuffers.size()) {
+            keyBuffers.add(new long[ColumnBatch.MAX_ROWS]);
+        }
+        long[] found = keyBuffers.get(usedKeyBuffers++);
+        if (dimension.uses == 0) {
+            Arrays.fill(found, Keys.NULL);
+        } else {
+            ColumnVector values = evaluate(dimension);
+            if (dimension.lowest > Keys.LOWEST
+                    && dimension.source.value() instanceof Expr.Input
+                    && !values.mayHaveNulls) {
+                found = values.longs;
+            } else {
+                convert(dimension, values, found);
+                markNulls(values, found);
+            }
+            evaluator.release();
+        }
+        known.add(dimension.id);
+        keys[dimension.id] = found;
+        return found;
+    }
+
+    private void convert(Dimension dimension, ColumnVector values, long[] into) {
+        if (values.type == ColumnType.DOUBLE) {
+            OrderedLongs.of(values, rows, count, into);
+        } else if (values.type != ColumnType.VARCHAR) {
+            long[] longs = values.longs;
+            for (int i = 0; i < count; i++) {
+                into[rows[i]] = Math.max(Keys.LOWEST, longs[rows[i]]);
+            }
+        } else {
+            TextIds texts = dimension.texts;
+            for (int i = 0; i < count; i++) {
+                if (!values.isNull(rows[i])) {
+                    String text = values.texts[rows[i]];
+                    into[rows[i]] = texts != null ? texts.idOf(text) : TextWords.of(text, dimension.source.offset());
+                }
+            }
+        }
+    }
+
+    private void markNulls(ColumnVector values, long[] into) {
+        for (int i = 0; values.mayHaveNulls && i < count; i++) {
+            into[rows[i]] = values.nulls[rows[i]] ? Keys.NULL : into[rows[i]];
+        }
+        for (int at = 0; at < faults.size(); at += 2) {
+            int row = rows[faults.getInt(at)];
+            into[row] = faults.getInt(at + 1) == 1 && values.isNull(row) ? Keys.FAULT : Keys.FAULTS;
+        }
+    }
+
+    private int[][] findParts(Dimension dimension) {
+        if (usedPartBuffers == partBuffers.size()) {
+            partBuffers.add(new int[ColumnBatch.MAX_ROWS][]);
+        }
+        int[][] found = partBuffers.get(usedPartBuffers++);
+        if (dimension.uses == 0) {
+            Arrays.fill(found, null);
+        } else {
+            ColumnVector values = evaluate(dimension);
+            TextIds texts = dimension.texts();
+            for (int i = 0; i < count; i++) {
+                found[rows[i]] = values.isNull(rows[i]) ? null : texts.partsOf(values.texts[rows[i]]);
+            }
+            evaluator.release();
+        }
+        known.add(dimension.id);
+        parts[dimension.id] = found;
+        return found;
+    }
+
+    /** Its faults are nobody's yet: a term meets them only if the row gets that far in its filter. */
+    private ColumnVector evaluate(Dimension dimension) {
+        faults.clear();
+        evaluator.effort.takeUncharged();
+        ColumnVector values = evaluator.evaluate(dimension.source.value(), batch, rows, count, faultListener);
+        works[dimension.id] = evaluator.effort.takeUncharged();
+        work += works[dimension.id];
+        return values;
+    }
+}

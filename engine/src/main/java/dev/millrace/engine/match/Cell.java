@@ -1,0 +1,83 @@
+package dev.millrace.engine.match;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+
+/** What is known of the rows that get to a node: a range of keys on each dimension, and some parts that their texts have. */
+final class Cell {
+    private long[] lows = LongArrays.EMPTY_ARRAY;
+    private long[] highs = LongArrays.EMPTY_ARRAY;
+
+    /** For each step: a dimension and its range before, or the complement of a dimension, a part and 0. */
+    private final LongArrayList steps = new LongArrayList();
+
+    /** Becomes all of space. */
+    void reset(int dimensionLimit) {
+        undoTo(0);
+        if (lows.length < dimensionLimit) {
+            lows = new long[2 * dimensionLimit];
+            highs = new long[lows.length];
+            Arrays.fill(lows, Keys.NULL);
+            Arrays.fill(highs, Keys.HIGHEST);
+        }
+    }
+
+    long low(int dimension) {
+        return lows[dimension];
+    }
+
+    long high(int dimension) {
+        return highs[dimension];
+    }
+
+    boolean hasPart(int dimension, int part) {
+        for (int at = 0; at < steps.size(); at += 3) {
+            if (steps.getLong(at) == ~dimension && steps.getLong(at + 1) == part) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    void narrow(int dimension, long low, long high) {
+        step(dimension, lows[dimension], highs[dimension]);
+        lows[dimension] = Math.max(lows[dimension], low);
+        highs[dimension] = Math.min(highs[dimension], high);
+    }
+
+    /** To the keys from the cut on, or to those below it. */
+    void narrowToSide(int dimension, long cut, boolean upper) {
+        narrow(dimension, upper ? cut : Keys.NULL, upper ? Keys.HIGHEST : cut - 1);
+    }
+
+    /** To one key, or to the texts that have one part. */
+    void narrowTo(Dimension dimension, long keyOrPart) {
+        if (dimension.hasParts) {
+            step(~dimension.id, keyOrPart, 0);
+        } else {
+            narrow(dimension.id, keyOrPart, keyOrPart);
+        }
+    }
+
+    int mark() {
+        return steps.size();
+    }
+
+    void undoTo(int mark) {
+        for (int at = steps.size() - 3; at >= mark; at -= 3) {
+            int dimension = (int) steps.getLong(at);
+            if (dimension >= 0) {
+                lows[dimension] = steps.getLong(at + 1);
+                highs[dimension] = steps.getLong(at + 2);
+            }
+        }
+        steps.size(mark);
+    }
+
+    private void step(int dimension, long first, long second) {
+        steps.add(dimension);
+        steps.add(first);
+        steps.add(second);
+    }
+}

@@ -1,0 +1,95 @@
+package dev.millrace.engine.match;
+
+import it.unimi.dsi.fastutil.longs.LongArrays;
+
+/** Says what terms make of the rows in a cell. */
+final class CellJudge {
+    final Cell cell = new Cell();
+
+    private final Terms terms;
+    private final Dimensions dimensions;
+    private final Intervals intervals;
+
+    CellJudge(Terms terms, Dimensions dimensions) {
+        this.terms = terms;
+        this.dimensions = dimensions;
+        intervals = new Intervals(dimensions, cell);
+    }
+
+    Verdict judge(int term) {
+        long[] box = terms.boxes[term];
+        boolean inside = true;
+        for (int at = 0; at < box.length; at = Box.next(box, at)) {
+            Verdict verdict = judge(box, at);
+            if (verdict == Verdict.NEVER) {
+                return verdict;
+            }
+            inside &= verdict == Verdict.ALWAYS;
+        }
+        Verdict verdict = judgeFormula(term);
+        return verdict == Verdict.NEVER || (inside && terms.isConclusive(term)) ? verdict : Verdict.MAYBE;
+    }
+
+    Verdict judgeFormula(int term) {
+        long[] formula = terms.formulas[term];
+        return formula.length == 0 ? Verdict.ALWAYS : intervals.judge(formula);
+    }
+
+    /** Of one constraint. */
+    Verdict judge(long[] box, int at) {
+        Dimension dimension = dimensions.get(Box.dimension(box, at));
+        if (!dimension.hasParts) {
+            return Box.judge(box, at, cell.low(dimension.id), cell.high(dimension.id));
+        } else if (cell.hasPart(dimension.id, Box.part(box, at))) {
+            return Box.wantsPart(box, at) ? Verdict.ALWAYS : Verdict.NEVER;
+        }
+        return Verdict.MAYBE;
+    }
+
+    /** Whether cutting the cell on this dimension could tell more about the term. */
+    boolean dependsOn(int term, int dimension) {
+        return openConstraint(term, dimension) >= 0 || Formulas.reads(terms.formulas[term], dimension);
+    }
+
+    /**
+     * Where the term has a constraint on this dimension that the cell leaves open, or -1. Of parts, it is the one that the fewest
+     * terms name, and never one that must be absent.
+     */
+    int openConstraint(int term, int dimension) {
+        long[] box = terms.boxes[term];
+        Dimension on = dimensions.get(dimension);
+        int best = -1;
+        for (int at = 0; at < box.length; at = Box.next(box, at)) {
+            if (Box.dimension(box, at) != dimension || judge(box, at) != Verdict.MAYBE) {
+                continue;
+            } else if (!on.hasParts) {
+                return at;
+            }
+            TextIds texts = on.texts();
+            if (Box.wantsPart(box, at)
+                    && (best < 0 || texts.uses(Box.part(box, at)) < texts.uses(Box.part(box, best)))) {
+                best = at;
+            }
+        }
+        return best;
+    }
+
+    /** The keys or the part by which a lookup on this dimension can find the term. There are none if it cannot. */
+    long[] lookupKeys(int term, int dimension) {
+        long[] box = terms.boxes[term];
+        int at = openConstraint(term, dimension);
+        if (at >= 0 && dimensions.get(dimension).hasParts) {
+            return new long[] {Box.part(box, at)};
+        } else if (at < 0 || !Box.isPoints(box, at)) {
+            return LongArrays.EMPTY_ARRAY;
+        }
+        long[] keys = new long[Box.pairCount(box, at)];
+        int count = 0;
+        for (int pair = Box.firstReaching(box, at, cell.low(dimension));
+                pair < Box.next(box, at) && box[pair] <= cell.high(dimension);
+                pair += 2) {
+            keys[count++] = box[pair];
+        }
+        return LongArrays.trim(keys, count);
+    }
+}

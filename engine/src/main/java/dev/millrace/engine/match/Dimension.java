@@ -1,0 +1,56 @@
+package dev.millrace.engine.match;
+
+import dev.millrace.records.ColumnType;
+import dev.millrace.sql.plan.Expr;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Something that is worked out once for each row, for all the terms that ask about it. */
+final class Dimension {
+    enum Kind {
+        /** A number's ordered long, or the id of a text. */
+        VALUE,
+        /** A {@link TextWords word} of a text. */
+        WORD,
+        /** These three give a row no key, but the ids of all the <em>parts</em> that its text has in that place. */
+        PREFIX,
+        SUFFIX,
+        INSIDE
+    }
+
+    /** @param offset where a word starts */
+    record Source(Expr value, Kind kind, int offset) {}
+
+    final int id;
+    final Source source;
+    final ColumnType type;
+    final boolean mayFault;
+    final boolean hasParts;
+
+    /** Bounds on its keys, apart from NULL and the faults. */
+    final long lowest;
+
+    final long highest;
+
+    /** Null unless terms name texts of it. */
+    final @Nullable TextIds texts;
+
+    /** While no term uses it, its columns may not be decoded, and every row is taken to have NULL. */
+    int uses;
+
+    Dimension(int id, Source source) {
+        this.id = id;
+        this.source = source;
+        type = source.value.type();
+        mayFault = Filters.mayFault(source.value);
+        hasParts = source.kind != Kind.VALUE && source.kind != Kind.WORD;
+        texts = type == ColumnType.VARCHAR && source.kind != Kind.WORD ? new TextIds(source.kind) : null;
+        boolean narrow = type == ColumnType.INT && source.value instanceof Expr.Input;
+        lowest = type == ColumnType.BOOLEAN ? 0 : narrow ? Integer.MIN_VALUE : Keys.LOWEST;
+        highest = type == ColumnType.BOOLEAN ? 1 : narrow ? Integer.MAX_VALUE : Keys.HIGHEST;
+    }
+
+    TextIds texts() {
+        return Objects.requireNonNull(texts);
+    }
+}

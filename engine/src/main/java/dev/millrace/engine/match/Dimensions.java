@@ -1,0 +1,180 @@
+package dev.millrace.engine.match;
+
+import dev.millrace.engine.sharing.Exprs;
+import dev.millrace.records.ColumnType;
+import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Literals;
+import dev.millrace.sql.plan.Operator;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An index's dimensions. Each can cost a pass over the rows, so an expression becomes one only if other filters are likely to have
+ * it too. That choice changes what matching costs, and never what it finds.
+ */
+final class Dimensions {
+    private static final int MOST_EXPRESSIONS = 128;
+
+    /** Of those that differ only in their literals, and that interval arithmetic could not stand in for. */
+    private static final int MOST_KEY_VARIANTS = 32;
+
+    private static final int NO_TEXT = -1;
+
+    /** How an expression with literals is used. Those without any are always shared. */
+    enum Use {
+        /** In a formula. Its literals are probably the query's own. */
+        OPERAND(0),
+        /** Compared with a bound. If its literals are the query's own, only the first such query loses by it. */
+        BOUNDED(1),
+        KEY(MOST_KEY_VARIANTS);
+
+        final int mostVariants;
+
+        Use(int mostVariants) {
+            this.mostVariants = mostVariants;
+        }
+    }
+
+    private final Slots<Dimension> all = new Slots<>();
+    private final Map<Dimension.Source, Dimension> bySource = new LinkedHashMap<>();
+    private final Int2IntOpenHashMap variantsByFamily = new Int2IntOpenHashMap();
+    private int expressionCount;
+    private int usedCount;
+
+    /** Pairs of a dimension and a text's id, since the last {@link #takeHeld}. */
+    private final IntArrayList held = new IntArrayList();
+
+    Dimension get(int id) {
+        return all.get(id);
+    }
+
+    int limit() {
+        return all.limit();
+    }
+
+    @Nullable
+    Dimension acquire(Expr value, Use use) {
+        return acquire(new Dimension.Source(value, Dimension.Kind.VALUE, 0), use);
+    }
+
+    /** Null if it is not worth a dimension. */
+    @Nullable
+    Dimension acquire(Dimension.Source source, Use use) {
+        Dimension dimension = bySource.get(source);
+        if (dimension == null || dimension.uses == 0) {
+            if (!admits(source, use)) {
+                return null;
+            }
+            if (dimension == null) {
+                dimension = new Dimension(all.next(), source);
+                all.add(dimension);
+                bySource.put(source, dimension);
+            }
+            count(source, 1);
+        }
+        hold(dimension, NO_TEXT);
+        return dimension;
+    }
+
+    int acquireText(Dimension dimension, String text) {
+        int id = dimension.texts().acquire(text);
+        hold(dimension, id);
+        return id;
+    }
+
+    /** All that was acquired since the last call, to {@link #release} later. */
+    int[] takeHeld() {
+        int[] taken = held.toIntArray();
+        held.clear();
+        return taken;
+    }
+
+    void release(int[] taken) {
+        for (int at = 0; at < taken.length; at += 2) {
+            Dimension dimension = get(taken[at]);
+            if (taken[at + 1] != NO_TEXT) {
+                dimension.texts().release(taken[at + 1]);
+            }
+            if (--dimension.uses == 0) {
+                count(dimension.source, -1);
+            }
+        }
+    }
+
+    boolean isMostlyUnused() {
+        return bySource.size() > 2 * usedCount + MOST_EXPRESSIONS;
+    }
+
+    /** Only once no node of the tree, and no term, names an unused one. */
+    void forgetUnused() {
+        bySource.values().removeIf(dimension -> {
+            if (dimension.uses == 0) {
+                all.remove(dimension.id);
+            }
+            return dimension.uses == 0;
+        });
+    }
+
+    private void hold(Dimension dimension, int text) {
+        dimension.uses++;
+        held.add(dimension.id);
+        held.add(text);
+    }
+
+    private boolean admits(Dimension.Source source, Use use) {
+        Expr value = source.value();
+        if (isColumn(source)) {
+            return true;
+        } else if (expressionCount == MOST_EXPRESSIONS || Literals.isLiteral(value) || hidesFaults(value)) {
+            return false;
+        }
+        int mostVariants = use == Use.BOUNDED && wraps(value) ? MOST_KEY_VARIANTS : use.mostVariants;
+        return !Exprs.hasLeaf(value, Literals::isLiteral) || variantsByFamily.get(familyOf(value)) < mostVariants;
+    }
+
+    private void count(Dimension.Source source, int change) {
+        usedCount += change;
+        if (!isColumn(source)) {
+            expressionCount += change;
+            int family = familyOf(source.value());
+            if (variantsByFamily.addTo(family, change) + change == 0) {
+                variantsByFamily.remove(family);
+            }
+        }
+    }
+
+    private static boolean isColumn(Dimension.Source source) {
+        return source.value() instanceof Expr.Input && source.offset() == 0;
+    }
+
+    /** A key cannot say both that there was a fault and what took its place. */
+    private static boolean hidesFaults(Expr value) {
+        return value instanceof Expr.Call call
+                && call.operator() == Operator.COALESCE
+                && call.type() != ColumnType.VARCHAR
+                && Filters.mayFault(call.operands().get(0));
+    }
+
+    /** Whether a small range of its operands can give any value. */
+    private static boolean wraps(Expr value) {
+        return value instanceof Expr.Call call
+                && (call.operator() == Operator.REMAINDER
+                        || call.operands().stream().anyMatch(Dimensions::wraps));
+    }
+
+    /** A hash that leaves out the literals. */
+    private static int familyOf(Expr value) {
+        if (!(value instanceof Expr.Call call)) {
+            return value instanceof Expr.Input input ? HashCommon.mix(input.index() + 1) : 0;
+        }
+        int hash = call.operator().name().hashCode();
+        for (Expr operand : call.operands()) {
+            hash = HashCommon.mix(31 * hash + familyOf(operand));
+        }
+        return hash;
+    }
+}

@@ -1,0 +1,68 @@
+package dev.millrace.engine.match;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A term while it is planned. */
+final class Draft {
+    /** By dimension, the sets that its key must all be in. */
+    private final Int2ObjectLinkedOpenHashMap<List<long[]>> sets = new Int2ObjectLinkedOpenHashMap<>(2);
+
+    /** As in a {@link Box}. */
+    private final LongArrayList parts = new LongArrayList();
+
+    /** Conditions one after another, as {@link Formulas} writes them. */
+    final LongArrayList formula = new LongArrayList();
+
+    private int setWords;
+
+    void require(int dimension, long[] keys) {
+        sets.computeIfAbsent(dimension, absent -> new ArrayList<>(2)).add(keys);
+        setWords += 1 + keys.length;
+    }
+
+    void requirePart(Dimension dimension, int part, boolean wanted) {
+        Box.append(dimension.id, new long[] {part, wanted ? 1 : 0}, parts);
+    }
+
+    /** Adds all that the other asks for, after its own. */
+    Draft and(Draft other) {
+        for (Int2ObjectMap.Entry<List<long[]>> entry : other.sets.int2ObjectEntrySet()) {
+            entry.getValue().forEach(keys -> require(entry.getIntKey(), keys));
+        }
+        parts.addAll(other.parts);
+        formula.addAll(other.formula);
+        return this;
+    }
+
+    int words() {
+        return 1 + setWords + parts.size() + formula.size();
+    }
+
+    /** The dimension, if it asks only for a set of keys on one. Otherwise -1. */
+    int onlyDimension() {
+        return sets.size() == 1 && parts.isEmpty() && formula.isEmpty() ? sets.firstIntKey() : -1;
+    }
+
+    long[] keysOn(int dimension) {
+        return Keys.intersection(sets.get(dimension));
+    }
+
+    /** Null if no row can be in it. */
+    long @Nullable [] box() {
+        LongArrayList box = new LongArrayList(setWords + parts.size());
+        for (int dimension : sets.keySet().toIntArray()) {
+            long[] keys = keysOn(dimension);
+            if (keys.length == 0) {
+                return null;
+            }
+            Box.append(dimension, keys, box);
+        }
+        box.addAll(parts);
+        return box.toLongArray();
+    }
+}

@@ -1,0 +1,147 @@
+package dev.millrace.engine.match;
+
+import dev.millrace.engine.expression.Evaluator;
+import dev.millrace.records.ColumnBatch;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.ColumnVector;
+import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Literals;
+import dev.millrace.sql.plan.Operator;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Puts a filter in the form that is matched. It passes the same rows, and says which faults count: those that are met from left to
+ * right, once the conditions of an AND that cannot fault have been moved to its front.
+ */
+final class Filters {
+    private static final int[] ONE_ROW = {0};
+
+    private final ColumnBatch noColumns = new ColumnBatch(List.of(), 1);
+    private final Evaluator evaluator = new Evaluator();
+
+    /** Constants are worked out, NOT is moved inside AND, OR and comparisons, and a comparison has its literal second. */
+    Expr normalise(Expr filter) {
+        return condition(foldConstants(filter), false);
+    }
+
+    static List<Expr> operandsOf(Operator connective, Expr expr) {
+        return expr instanceof Expr.Call call && call.operator() == connective ? call.operands() : List.of(expr);
+    }
+
+    static Expr connect(Operator connective, List<Expr> operands) {
+        return operands.size() == 1 ? operands.get(0) : call(connective, operands);
+    }
+
+    static boolean mayFault(Expr expr) {
+        if (!(expr instanceof Expr.Call call)) {
+            return false;
+        }
+        Expr last = call.operands().get(call.operands().size() - 1);
+        boolean fallible = switch (call.operator()) {
+            case ADD, SUBTRACT, MULTIPLY, SQRT, POWER, CONCAT -> true;
+            case DIVIDE, REMAINDER ->
+                last instanceof Expr.LongLiteral integer
+                        ? integer.value() < 1
+                        : !(last instanceof Expr.DoubleLiteral real && real.value() >= 1);
+            case NEGATE, ABS -> call.type() != ColumnType.DOUBLE;
+            case ROUND -> !(last instanceof Expr.LongLiteral digits && digits.value() >= 0);
+            case CAST -> castMayFault(last.type(), call.type());
+            default -> false;
+        };
+        for (int i = 0; i < call.operands().size() && !fallible; i++) {
+            fallible = mayFault(call.operands().get(i));
+        }
+        return fallible;
+    }
+
+    private static boolean castMayFault(ColumnType from, ColumnType to) {
+        return from == ColumnType.VARCHAR
+                || (to == ColumnType.INT && from != ColumnType.BOOLEAN)
+                || (from == ColumnType.DOUBLE && to.heldAsLong() && to != ColumnType.BOOLEAN);
+    }
+
+    private static Expr condition(Expr expr, boolean negated) {
+        if (expr instanceof Expr.Call call) {
+            Operator operator = call.operator();
+            List<Expr> operands = call.operands();
+            if (operator == Operator.NOT) {
+                return condition(operands.get(0), !negated);
+            } else if (operator == Operator.AND || operator == Operator.OR) {
+                return connective(
+                        (operator == Operator.AND) != negated ? Operator.AND : Operator.OR, operands, negated);
+            } else if (operator.isComparison()) {
+                Operator comparison = negated ? opposite(operator) : operator;
+                return Literals.isLiteral(operands.get(0))
+                        ? call(comparison.mirrored(), List.of(operands.get(1), operands.get(0)))
+                        : call(comparison, operands);
+            }
+        }
+        return negated ? call(Operator.NOT, List.of(expr)) : expr;
+    }
+
+    private static Expr connective(Operator connective, List<Expr> operands, boolean negated) {
+        List<Expr> first = new ArrayList<>();
+        List<Expr> last = new ArrayList<>();
+        for (Expr operand : operands) {
+            for (Expr flat : operandsOf(connective, condition(operand, negated))) {
+                (connective == Operator.AND && mayFault(flat) ? last : first).add(flat);
+            }
+        }
+        first.addAll(last);
+        return connect(connective, first);
+    }
+
+    private static Operator opposite(Operator comparison) {
+        return switch (comparison) {
+            case EQUAL -> Operator.NOT_EQUAL;
+            case NOT_EQUAL -> Operator.EQUAL;
+            case LESS -> Operator.GREATER_OR_EQUAL;
+            case LESS_OR_EQUAL -> Operator.GREATER;
+            case GREATER -> Operator.LESS_OR_EQUAL;
+            default -> Operator.LESS;
+        };
+    }
+
+    @SuppressWarnings("ReferenceEquality") // An expression with nothing to work out is kept, and not copied.
+    private Expr foldConstants(Expr expr) {
+        if (!(expr instanceof Expr.Call call)) {
+            return expr;
+        }
+        List<Expr> operands = new ArrayList<>(call.operands().size());
+        boolean changed = false;
+        boolean constant = true;
+        for (Expr operand : call.operands()) {
+            Expr folded = foldConstants(operand);
+            operands.add(folded);
+            changed |= folded != operand;
+            constant &= Literals.isLiteral(folded);
+        }
+        Expr folded = changed ? new Expr.Call(call.operator(), operands, call.type()) : call;
+        // Text that is joined could be far longer than the filter.
+        return constant && call.operator() != Operator.CONCAT ? literalOf(folded) : folded;
+    }
+
+    /** One that meets a fault stays as it is, so that the fault is counted for each row. */
+    private Expr literalOf(Expr constant) {
+        ColumnVector value = evaluator.evaluate(constant, noColumns, ONE_ROW, 1);
+        Expr literal;
+        if (evaluator.takeFaults() > 0) {
+            literal = constant;
+        } else if (value.isNull(0)) {
+            literal = new Expr.NullLiteral(value.type);
+        } else if (value.type == ColumnType.VARCHAR) {
+            literal = new Expr.TextLiteral(value.texts[0]);
+        } else if (value.type == ColumnType.DOUBLE) {
+            literal = new Expr.DoubleLiteral(value.doubles[0]);
+        } else {
+            literal = new Expr.LongLiteral(value.longs[0], value.type);
+        }
+        evaluator.release();
+        return literal;
+    }
+
+    private static Expr call(Operator operator, List<Expr> operands) {
+        return new Expr.Call(operator, operands, ColumnType.BOOLEAN);
+    }
+}

@@ -1,0 +1,124 @@
+package dev.millrace.engine.match;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.Arrays;
+
+/** A map from keys to numbers that are not negative, made for lookups. */
+final class LongTable {
+    static final int ABSENT = -1;
+
+    /** Keys are looked up in a plain array while that needs at most this many cells for each. */
+    private static final int DENSE_CELLS = 8;
+
+    private static final int FREE_CELLS = 32;
+
+    private final Long2IntOpenHashMap values = new Long2IntOpenHashMap(2, 0.6f);
+    private long least = Long.MAX_VALUE;
+    private long most = Long.MIN_VALUE;
+
+    /** Its last cell is always absent. It is empty while the keys are too far apart. */
+    private int[] dense = IntArrays.EMPTY_ARRAY;
+
+    private long denseBase;
+
+    /** A one-hash Bloom filter. Most lookups find nothing, and it tells so without probing the map. */
+    private long[] sieve = new long[1];
+
+    private int sievedCount;
+
+    LongTable() {
+        values.defaultReturnValue(ABSENT);
+    }
+
+    boolean isEmpty() {
+        return values.isEmpty();
+    }
+
+    int[] values() {
+        return values.values().toIntArray();
+    }
+
+    void put(long key, int value) {
+        values.put(key, value);
+        least = Math.min(least, key);
+        most = Math.max(most, key);
+        if (++sievedCount > 4 * sieve.length) {
+            rebuild();
+        } else if (dense.length == 0) {
+            markInSieve(key);
+        } else if (!setDense(key, value)) {
+            rebuild();
+        }
+    }
+
+    void remove(long key) {
+        values.remove(key);
+        setDense(key, ABSENT);
+    }
+
+    int get(long key) {
+        if (dense.length > 0) {
+            return cellOf(dense, key - denseBase);
+        }
+        long bit = sieveBit(key);
+        return (sieve[(int) (bit >>> 6)] & (1L << bit)) == 0 ? ABSENT : values.get(key);
+    }
+
+    /** Sets each {@code found[i]} for the key of {@code rows[i]}. */
+    void lookUp(long[] keys, int[] rows, int count, int[] found) {
+        int[] table = dense;
+        long base = denseBase;
+        if (table.length == 0) {
+            for (int i = 0; i < count; i++) {
+                found[i] = get(keys[rows[i]]);
+            }
+        } else {
+            for (int i = 0; i < count; i++) {
+                found[i] = cellOf(table, keys[rows[i]] - base);
+            }
+        }
+    }
+
+    /** A key outside the array reads its last cell. That needs no branch. */
+    private static int cellOf(int[] table, long cell) {
+        long last = table.length - 1L;
+        long outside = (cell | (last - cell)) >> 63;
+        return table[(int) (cell ^ ((cell ^ last) & outside))];
+    }
+
+    /** The array gets room on both sides, so that keys that come in order seldom outgrow it. */
+    private void rebuild() {
+        sievedCount = values.size();
+        sieve = new long[Integer.highestOneBit(sievedCount)];
+        long span = most - least;
+        boolean compact = span >= 0 && span < (long) DENSE_CELLS * values.size() + FREE_CELLS;
+        dense = new int[compact ? (int) (span + span / 2) + 2 : 0];
+        denseBase = least - span / 4;
+        Arrays.fill(dense, ABSENT);
+        values.long2IntEntrySet().fastForEach(entry -> {
+            if (!setDense(entry.getLongKey(), entry.getIntValue())) {
+                markInSieve(entry.getLongKey());
+            }
+        });
+    }
+
+    private boolean setDense(long key, int value) {
+        long cell = key - denseBase;
+        boolean fits = cell >= 0 && cell < dense.length - 1;
+        if (fits) {
+            dense[(int) cell] = value;
+        }
+        return fits;
+    }
+
+    private void markInSieve(long key) {
+        long bit = sieveBit(key);
+        sieve[(int) (bit >>> 6)] |= 1L << bit;
+    }
+
+    private long sieveBit(long key) {
+        return HashCommon.mix(key) & ((long) sieve.length * Long.SIZE - 1);
+    }
+}

@@ -1,0 +1,34 @@
+package dev.millrace.engine.match;
+
+import dev.millrace.sql.plan.Expr;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** An index's residuals, one for each shape. */
+final class Residuals {
+    private final Slots<Residual> all = new Slots<>();
+    private final Map<Residual.Shape, Residual> byShape = new HashMap<>();
+
+    Residual get(int id) {
+        return all.get(id);
+    }
+
+    /** Returns the residual's id (high half) and the use's. */
+    long acquire(Expr condition) {
+        List<Expr> constants = new ArrayList<>();
+        Residual residual = byShape.computeIfAbsent(
+                Residual.shapeOf(condition, constants),
+                shape -> all.get(all.add(new Residual(all.next(), shape, constants.size()))));
+        return (long) residual.id << Integer.SIZE | residual.addUse(constants);
+    }
+
+    void release(long use) {
+        Residual residual = get((int) (use >> Integer.SIZE));
+        if (!residual.removeUse((int) use)) {
+            byShape.remove(residual.shape);
+            all.remove(residual.id);
+        }
+    }
+}

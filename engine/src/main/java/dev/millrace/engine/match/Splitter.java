@@ -1,0 +1,165 @@
+package dev.millrace.engine.match;
+
+/** Splits a leaf whose rows have paid for it. */
+final class Splitter {
+    /** Past this depth the cuts have followed rows that moved on, and the tree starts again. */
+    private static final int DEEPEST = 160;
+
+    /** In a full tree, only a leaf with more tests than this is split. In one twice as full, none is, and it starts again. */
+    private static final int TESTS_OF_A_BAD_LEAF = 64;
+
+    /** So few terms that a cut says nothing about are cheaper on both its sides than in a rest, if the leaf is small. */
+    private static final int MOST_COPIED = 16;
+
+    private static final int SMALL_LEAF = 512;
+    private static final int PRICES_AFTER_A_FAILURE = 16;
+
+    private final Tree tree;
+    private final Terms terms;
+    private final CellJudge judge;
+    private final Cell cell;
+    private final SplitChooser chooser;
+    private boolean wantsRestart;
+
+    Splitter(Tree tree, Terms terms, Dimensions dimensions, CellJudge judge) {
+        this.tree = tree;
+        this.terms = terms;
+        this.judge = judge;
+        cell = judge.cell;
+        chooser = new SplitChooser(terms, dimensions, judge);
+    }
+
+    boolean takeWantsRestart() {
+        boolean wanted = wantsRestart;
+        wantsRestart = false;
+        return wanted;
+    }
+
+    /** Returns whether the node is any better. The rows are those that are in it now. */
+    boolean split(int node, int[] rows, int count, BlockKeys block) {
+        boolean tooDeep = tree.enterCell(node) > DEEPEST;
+        tree.dropDead(node);
+        int[] leaf = tree.leaf(node);
+        Leaves.defer(leaf, PRICES_AFTER_A_FAILURE);
+        boolean isBad = leaf[Leaves.TESTS] > TESTS_OF_A_BAD_LEAF;
+        if (tooDeep || tree.fullness() > (isBad ? 2 : 1)) {
+            wantsRestart |= isBad;
+            return false;
+        }
+        Sample sample = Sample.of(leaf, rows, count);
+        if (sample.openCount() == 0) {
+            return false;
+        } else if (isWorthJudging(sample)) {
+            fill(node, tree.empty(node), true);
+            return true;
+        }
+        SplitChooser.Split split = chooser.choose(sample, rows, count, block);
+        if (split != null && split.isLookup()) {
+            lookUp(node, split, sample, block);
+        } else if (split != null) {
+            cut(node, split, sample, block);
+        }
+        return split != null;
+    }
+
+    private void lookUp(int node, SplitChooser.Split split, Sample sample, BlockKeys block) {
+        int[] leaf = tree.empty(node);
+        tree.makeLookup(node, split.dimension());
+        int mark = cell.mark();
+        boolean anyFollows = false;
+        for (int at = Leaves.HEADER; at < leaf[Leaves.END]; at++) {
+            int term = leaf[at] >>> Leaves.FLAG_BITS;
+            long[] keys = judge.lookupKeys(term, split.dimension().id);
+            if (keys.length == 0 || (anyFollows && hasBetterWay(term, split, sample, block))) {
+                tree.add(tree.restFor(node), term, Leaves.verdictOf(leaf[at]));
+                continue;
+            }
+            anyFollows = true;
+            for (long key : keys) {
+                cell.narrowTo(split.dimension(), key);
+                tree.add(tree.childFor(node, key), term, judge.judge(term));
+                cell.undoTo(mark);
+            }
+        }
+    }
+
+    private void cut(int node, SplitChooser.Split split, Sample sample, BlockKeys block) {
+        int dimension = split.dimension().id;
+        int[] leaf = tree.empty(node);
+        int[] following = Leaves.empty(Leaves.size(leaf));
+        int[] others = Leaves.empty(0);
+        for (int at = Leaves.HEADER; at < leaf[Leaves.END]; at++) {
+            int term = leaf[at] >>> Leaves.FLAG_BITS;
+            if ((leaf[at] & Leaves.TEST) != 0
+                    && judge.dependsOn(term, dimension)
+                    && !(Leaves.size(following) > 0 && hasBetterWay(term, split, sample, block))) {
+                following = Leaves.add(following, term, Verdict.MAYBE);
+            } else {
+                others = Leaves.add(others, term, Leaves.verdictOf(leaf[at]));
+            }
+        }
+        tree.makeCut(node, dimension, split.cut());
+        boolean copiesOthers = Leaves.size(others) <= MOST_COPIED && Leaves.size(leaf) <= SMALL_LEAF;
+        int mark = cell.mark();
+        for (int upper = 0; upper < 2; upper++) {
+            int side = tree.side(node, upper == 1);
+            cell.narrowToSide(dimension, split.cut(), upper == 1);
+            // A fence around formulas often settles none, and judging them is most of what a split costs.
+            fill(side, following, Leaves.size(leaf) <= SMALL_LEAF || settledCount(sample) > 0);
+            cell.undoTo(mark);
+            if (copiesOthers) {
+                fill(side, others, false);
+            }
+        }
+        for (int at = Leaves.HEADER; at < others[Leaves.END] && !copiesOthers; at++) {
+            tree.add(tree.restFor(node), others[at] >>> Leaves.FLAG_BITS, Leaves.verdictOf(others[at]));
+        }
+    }
+
+    private void fill(int node, int[] from, boolean judgesAgain) {
+        for (int at = Leaves.HEADER; at < from[Leaves.END]; at++) {
+            int term = from[at] >>> Leaves.FLAG_BITS;
+            tree.add(node, term, judgesAgain ? judge.judge(term) : Leaves.verdictOf(from[at]));
+        }
+    }
+
+    /** Terms that were copied without being judged may be settled already. */
+    private boolean isWorthJudging(Sample sample) {
+        return 4 * settledCount(sample) > sample.terms().length;
+    }
+
+    private int settledCount(Sample sample) {
+        int settled = 0;
+        for (int term : sample.terms()) {
+            settled += judge.judge(term) == Verdict.MAYBE ? 0 : 1;
+        }
+        return settled;
+    }
+
+    /**
+     * Whether another of the term's constraints turns far more rows away. Among terms of many kinds, it then waits in the rest for a
+     * split on that one. Otherwise every child would need every other dimension.
+     */
+    private boolean hasBetterWay(int term, SplitChooser.Split split, Sample sample, BlockKeys block) {
+        long[] box = terms.boxes[term];
+        int own = split.isMixed() ? judge.openConstraint(term, split.dimension().id) : -1;
+        if (own < 0 || sample.rows().length < Sample.MANY_ROWS || Box.next(box, 0) == box.length) {
+            return false;
+        }
+        int passed = passedCount(box, own, sample, block);
+        for (int at = 0; at < box.length && 8 * passed > sample.rows().length; at = Box.next(box, at)) {
+            if (at != own && 4 * passedCount(box, at, sample, block) < passed) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static int passedCount(long[] box, int at, Sample sample, BlockKeys block) {
+        int passed = 0;
+        for (int row : sample.rows()) {
+            passed += block.satisfies(box, at, row) ? 1 : 0;
+        }
+        return passed;
+    }
+}

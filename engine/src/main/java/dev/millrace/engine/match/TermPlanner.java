@@ -1,0 +1,147 @@
+package dev.millrace.engine.match;
+
+import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Literals;
+import dev.millrace.sql.plan.Operator;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Plans a {@linkplain Filters normalised} filter as terms. Their total size stays within a few times the filter's own. */
+final class TermPlanner {
+    /** How many times its own size, in columns, literals and operators, an AND of ORs may get by being multiplied out. */
+    private static final int GROWTH = 8;
+
+    private static final int FREE_SIZE = 256;
+
+    /** What one of those may take in a term. */
+    private static final int WORDS_EACH = 3;
+
+    /**
+     * @param residual the filter's conditions that the terms' boxes do not settle
+     */
+    record Plan(List<Draft> terms, List<Expr> residual) {}
+
+    private final Dimensions dimensions;
+    private final Formulas formulas;
+    private final TextConditions texts;
+
+    TermPlanner(Dimensions dimensions) {
+        this.dimensions = dimensions;
+        formulas = new Formulas(dimensions);
+        texts = new TextConditions(dimensions);
+    }
+
+    Plan plan(Expr filter) {
+        List<Expr> residual = new ArrayList<>();
+        return new Plan(allOf(Filters.operandsOf(Operator.AND, filter), residual), residual);
+    }
+
+    private List<Draft> allOf(List<Expr> conditions, List<Expr> residual) {
+        long size = 0;
+        for (Expr condition : conditions) {
+            size += sizeOf(condition);
+        }
+        List<Draft> product = List.of(new Draft());
+        boolean mayHaveFaulted = false;
+        for (Expr condition : texts.takeRanges(conditions, product.get(0))) {
+            // After a fault may have been met, a box must not turn the row away.
+            List<Draft> choices = mayHaveFaulted ? List.of(formulaOf(condition)) : choicesOf(condition);
+            mayHaveFaulted = mayHaveFaulted || Filters.mayFault(condition);
+            // Each term also takes the other conditions.
+            if (choices.size() > 1
+                    && (long) product.size() * choices.size() * (size - sizeOf(condition))
+                            > GROWTH * size + FREE_SIZE) {
+                choices = List.of(formulaOf(condition));
+            }
+            if (choices.stream().anyMatch(choice -> !choice.formula.isEmpty())) {
+                residual.add(condition);
+            }
+            product = times(product, choices);
+        }
+        return product;
+    }
+
+    private List<Draft> choicesOf(Expr condition) {
+        if (Literals.isLiteral(condition)) {
+            return condition.equals(Literals.TRUE) ? List.of(new Draft()) : List.of();
+        }
+        List<Expr> alternatives = Filters.operandsOf(Operator.OR, condition);
+        if (alternatives.size() == 1) {
+            return List.of(termOf(condition));
+        }
+        List<Draft> choices = new ArrayList<>();
+        Int2ObjectLinkedOpenHashMap<List<long[]>> setsByDimension = new Int2ObjectLinkedOpenHashMap<>();
+        for (Expr alternative : alternatives) {
+            for (Draft choice : allOf(Filters.operandsOf(Operator.AND, alternative), new ArrayList<>())) {
+                int dimension = choice.onlyDimension();
+                if (dimension < 0) {
+                    choices.add(choice);
+                } else {
+                    setsByDimension
+                            .computeIfAbsent(dimension, absent -> new ArrayList<>())
+                            .add(choice.keysOn(dimension));
+                }
+            }
+        }
+        for (Int2ObjectMap.Entry<List<long[]>> sets : setsByDimension.int2ObjectEntrySet()) {
+            Draft choice = new Draft();
+            choice.require(sets.getIntKey(), Keys.union(sets.getValue()));
+            choices.add(choice);
+        }
+        // Growth at each level of a deep nest would compound.
+        return wordsOf(choices) > WORDS_EACH * ((long) GROWTH * sizeOf(condition) + FREE_SIZE)
+                ? List.of(formulaOf(condition))
+                : choices;
+    }
+
+    /** Of a condition that is neither AND nor OR. */
+    private Draft termOf(Expr condition) {
+        if (Filters.mayFault(condition)) {
+            return formulaOf(condition);
+        }
+        Draft draft = new Draft();
+        Membership membership = Membership.of(condition, dimensions);
+        if (membership != null) {
+            draft.require(membership.dimension().id, membership.keys());
+        } else if (!texts.requireParts(condition, draft)) {
+            formulas.write(condition, draft.formula);
+        }
+        return draft;
+    }
+
+    private Draft formulaOf(Expr condition) {
+        Draft draft = new Draft();
+        formulas.write(condition, draft.formula);
+        return draft;
+    }
+
+    private static List<Draft> times(List<Draft> firsts, List<Draft> seconds) {
+        List<Draft> product = new ArrayList<>(firsts.size() * seconds.size());
+        for (Draft first : firsts) {
+            for (Draft second : seconds) {
+                product.add((seconds.size() == 1 ? first : new Draft().and(first)).and(second));
+            }
+        }
+        return product;
+    }
+
+    private static long wordsOf(List<Draft> drafts) {
+        long words = 0;
+        for (Draft draft : drafts) {
+            words += draft.words();
+        }
+        return words;
+    }
+
+    private static int sizeOf(Expr expr) {
+        int size = 1;
+        if (expr instanceof Expr.Call call) {
+            for (Expr operand : call.operands()) {
+                size += sizeOf(operand);
+            }
+        }
+        return size;
+    }
+}

@@ -1,0 +1,140 @@
+package dev.millrace.engine.match;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.engine.expression.Evaluator;
+import dev.millrace.records.ColumnBatch;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.Invariants;
+import dev.millrace.sql.plan.Expr;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** An index, whose every answer can be checked against evaluating each filter by itself. */
+final class IndexRig implements MatchSink {
+    private static final class Fold {
+        final String text;
+        final Expr filter;
+        final Term term;
+        final BitSet rows = new BitSet();
+        long faults;
+        int looser = NO_SLOT;
+
+        Fold(String text, Expr filter, Term term) {
+            this.text = text;
+            this.filter = filter;
+            this.term = term;
+        }
+    }
+
+    final ColumnBatch batch;
+    long matchCount;
+    long faultCount;
+
+    private final TestSchema schema;
+    private final PredicateIndex index = new PredicateIndex(true);
+    private final RowEvaluator evaluator = new RowEvaluator();
+    private final MatchWorkspace work = new MatchWorkspace(evaluator);
+    private final Slots<Fold> folds = new Slots<>();
+
+    IndexRig(String columns) {
+        schema = new TestSchema(columns);
+        batch = schema.newBatch();
+    }
+
+    int add(String text, int template) {
+        Expr filter = schema.compile(text);
+        return folds.add(new Fold(text, filter, index.add(filter, template, folds.next())));
+    }
+
+    void remove(int slot) {
+        index.remove(folds.get(slot).term);
+        folds.remove(slot);
+    }
+
+    /** Returns the work of the residuals and dimensions. */
+    long match(int[] rows) {
+        forEachFold(fold -> {
+            fold.rows.clear();
+            fold.faults = 0;
+        });
+        long before = evaluator.effort.work();
+        index.match(batch, rows, rows.length, work, this);
+        return evaluator.effort.work() - before;
+    }
+
+    void matchAndCheck(int[] rows) {
+        match(rows);
+        Evaluator naive = new Evaluator();
+        Filters filters = new Filters();
+        int[] passed = new int[rows.length];
+        forEachFold(fold -> {
+            BitSet expected = new BitSet();
+            Arrays.stream(passed, 0, naive.filter(fold.filter, batch, rows, rows.length, passed))
+                    .forEach(expected::set);
+            naive.takeFaults();
+            naive.filter(filters.normalise(fold.filter), batch, rows, rows.length, passed);
+            long faults = naive.takeFaults();
+            if (!fold.rows.equals(expected) || fold.faults != faults) {
+                expected.xor(fold.rows);
+                assertThat(expected.stream().limit(3).mapToObj(this::describe))
+                        .as("rows wrong for %s", fold.text)
+                        .isEmpty();
+                assertThat(fold.faults).as("faults of %s", fold.text).isEqualTo(faults);
+            }
+            matchCount += fold.rows.cardinality();
+            faultCount += faults;
+        });
+    }
+
+    @Override
+    public void matched(int template, int[] rows, int[] slots, int count) {
+        for (int i = 0; i < count; i++) {
+            Invariants.check(i == 0 || rows[i - 1] <= rows[i], "rows never fall");
+            for (int slot = slots[i]; slot != NO_SLOT; slot = folds.get(slot).looser) {
+                Fold fold = folds.get(slot);
+                Invariants.check(fold.term.template == template && !fold.rows.get(rows[i]), "a match is told once");
+                fold.rows.set(rows[i]);
+            }
+        }
+    }
+
+    @Override
+    public void putOnLadder(int template, int slot, int looserSlot) {
+        folds.get(slot).looser = looserSlot;
+    }
+
+    @Override
+    public void takeOffLadder(int template, int slot) {
+        folds.get(slot).looser = NO_SLOT;
+    }
+
+    @Override
+    public void faulted(int template, int slot, long faults) {
+        folds.get(slot).faults += faults;
+    }
+
+    private void forEachFold(Consumer<Fold> action) {
+        IntStream.range(0, folds.limit())
+                .mapToObj(folds::find)
+                .filter(Objects::nonNull)
+                .forEach(action);
+    }
+
+    private String describe(int row) {
+        return IntStream.range(0, batch.columnCount())
+                .mapToObj(batch::column)
+                .map(column -> column.isNull(row)
+                        ? "NULL"
+                        : column.type.heldAsLong()
+                                ? Long.toString(column.longs[row])
+                                : column.type == ColumnType.DOUBLE
+                                        ? Double.toString(column.doubles[row])
+                                        : column.texts[row])
+                .collect(Collectors.joining(", "));
+    }
+}
