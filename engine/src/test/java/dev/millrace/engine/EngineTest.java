@@ -66,7 +66,19 @@ class EngineTest {
     }
 
     @Test
-    void thresholdsOnAnotherColumnAreScreenedWithoutLosingARowOrAFault() {
+    void aQuotientKeepsBothItsBoundsExceptInTheRowsOfTheFirstRelease() {
+        graph.changeRulesAt(START + 1000);
+        long query = add("SELECT COUNT(*)" + SECOND + "WHERE x / n BETWEEN 1 AND 2 GROUP BY window_end");
+        for (long time = START; time <= START + 1000; time += 1000) {
+            send(time, row(1, 2, 1), row(1, 2, 3), row(1, 2, 5));
+            advanceTo(time + 1000);
+        }
+        assertThat(windows.get(query).stream().map(Window::rows))
+                .containsExactly(List.of(List.of(2L)), List.of(List.of(1L)));
+    }
+
+    @Test
+    void thresholdsOnAnotherColumnLoseNoRowAndNoFault() {
         long[][] pairs = {{7, 2}, {-7, 2}, {7, -2}, {-7, -2}, {0, 0}, {1, 0}, {30, 3}, {5, 1L << 60}, {5, 1}};
         Map<Long, Long> factors = new HashMap<>();
         for (long factor = -20; factor <= 20; factor++) {
@@ -75,7 +87,6 @@ class EngineTest {
                     factor);
         }
         for (int epoch = 0; epoch < 2; epoch++) {
-            // The row that overflows comes only once, since a fault turns the screen off.
             boolean overflows = epoch == 0;
             send(
                     START + 200L * epoch,

@@ -71,7 +71,7 @@ class FoldLimitsTest {
     void costlyFiltersAreBlamedEvenIfTheirTurnNeverCame() {
         add("SELECT k FROM s WHERE k = 7");
         List<Long> costly = IntStream.range(0, 200)
-                .mapToObj(i -> add("SELECT k FROM s WHERE t LIKE '%zzzz_" + i + "%'"))
+                .mapToObj(i -> add("SELECT k FROM s WHERE t NOT LIKE '%zzzz_" + i + "%'"))
                 .toList();
         Overflow overflow = overflowOf(Lane.ALERTS, batch(NOW, 1, i -> new Object[] {7L, 0.0, "z".repeat(8_000_000)}));
         assertThat(overflow.cause()).isEqualTo(Overflow.Cause.WORK);
@@ -81,7 +81,7 @@ class FoldLimitsTest {
     @Test
     void aHugeExpressionIsBlamedOnlyWhenItGetsManyRows() {
         add("SELECT k FROM s WHERE k = 7");
-        long costly = add("SELECT k FROM s WHERE " + joined(2500, " OR ", i -> "(x+" + i + ")*k*k<x-1"));
+        long costly = add("SELECT k FROM s WHERE " + joined(2500, " OR ", i -> "(x+" + i + ")*k<k*(x+" + i + ")"));
         for (int second = 0; second < 5; second++) {
             LoggedRows few = batch(NOW + 1000L * second, 500, FoldLimitsTest::meter);
             assertThat(fold(Lane.ALERTS, few).overflow()).isNull();

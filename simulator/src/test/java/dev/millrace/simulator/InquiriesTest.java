@@ -107,6 +107,8 @@ class InquiriesTest {
                         Map.of("filter", "by_value", "shares_state", "1", "shares_pass", "2", "panes", "30"));
         assertThat(explain("total")).containsAllEntriesOf(Map.of("shares_state", "0", "shares_pass", "1"));
         assertThat(explain("CREATE QUERY x AS SELECT id FROM s WHERE v * 2 > id"))
+                .containsEntry("filter", "by_range");
+        assertThat(explain("CREATE QUERY x AS SELECT id FROM s WHERE CAST(k AS VARCHAR) NOT LIKE '1_'"))
                 .containsEntry("filter", "scan");
         assertThat(rows("SHOW QUERIES")).hasSize(3);
     }

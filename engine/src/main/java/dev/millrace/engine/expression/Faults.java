@@ -1,9 +1,9 @@
 package dev.millrace.engine.expression;
 
-import java.util.Arrays;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnVector;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
 
 /** Counts the values that could not be computed, each of which becomes NULL. */
 final class Faults {

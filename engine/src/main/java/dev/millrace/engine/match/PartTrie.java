@@ -151,7 +151,7 @@ final class PartTrie {
 
     private int sieveBit(long window) {
         long kept = window & (-1L >>> (Long.SIZE - Character.SIZE * gram));
-        return (int) (kept * 0x9E3779B97F4A7C15L >>> (Long.SIZE - SIEVE_BITS));
+        return (int) ((kept * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - SIEVE_BITS));
     }
 
     private char charOf(String text, int start, int depth) {

@@ -2,7 +2,7 @@ package dev.millrace.engine.match;
 
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.sql.plan.Expr;
-import java.lang.ref.Reference;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -18,6 +18,9 @@ public final class MatchBenchmark implements MatchSink {
     private static final int WARMUP_ROWS = Integer.getInteger("warmup", 2_000_000);
     private static final int MEASURED_ROWS = 500_000;
     private static final int TEMPLATES = 4;
+
+    /** Keeps what is measured from the collector. */
+    private final List<Object> kept = new ArrayList<>();
 
     private long matches;
 
@@ -65,8 +68,9 @@ public final class MatchBenchmark implements MatchSink {
             measured += done < WARMUP_ROWS ? 0 : BLOCK_ROWS;
             longest = Math.max(longest, took);
         }
+        kept.addAll(List.of(index, filters));
         long bytes = liveHeap() - heapBefore;
-        Reference.reachabilityFence(List.of(index, filters));
+        kept.clear();
         return "%5.1f matches %5d ns (warm-up %5d, worst block %4d ms, add %4.1f us, %3d MB)"
                 .formatted(
                         (double) matches / measured,

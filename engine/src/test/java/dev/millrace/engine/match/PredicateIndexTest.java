@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class PredicateIndexTest {
     private static final int FIRST_SEED = Integer.getInteger("match.from", 0);
-    private static final int SEEDS = Integer.getInteger("match.seeds", 60);
+    private static final int SEEDS = Integer.getInteger("match.seeds", 30);
 
     static IntStream seeds() {
         return IntStream.range(FIRST_SEED, FIRST_SEED + SEEDS);

@@ -60,7 +60,10 @@ final class RandomFilters {
         for (char next : shapes.get(random.nextInt(shapes.size())).toCharArray()) {
             switch (next) {
                 case '#' -> filter.append('(').append(integer()).append(')');
-                case '~' -> filter.append(last = "(" + real() + ")");
+                case '~' -> {
+                    last = "(" + real() + ")";
+                    filter.append(last);
+                }
                 case '^' -> filter.append(last);
                 case '@' -> filter.append('\'').append(text()).append('\'');
                 case '$' -> filter.append('\'').append(pattern()).append('\'');
