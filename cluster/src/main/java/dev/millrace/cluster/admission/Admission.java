@@ -44,6 +44,8 @@ public final class Admission implements Ticks.Listener {
     /** The rest of the requests' memory is for those that wait, and for parsing. */
     private static final int CREDIT_SHARE = 4;
 
+    private static final int BATCHES_IN_CREDIT = 5;
+
     private static final double RATE_MEMORY_MS = 500;
     private static final double PEAK_MEMORY_MS = 30_000;
 
@@ -124,6 +126,11 @@ public final class Admission implements Ticks.Listener {
         return waitMs;
     }
 
+    /** A batch that held all the credit would pass through the stages one at a time, leaving the others idle. */
+    public long fullBatchBytes() {
+        return credit.limitBytes() / BATCHES_IN_CREDIT;
+    }
+
     public long requestsRefused() {
         return requestsRefused;
     }
@@ -179,7 +186,8 @@ public final class Admission implements Ticks.Listener {
     private void refuseOverdue() {
         long nowMs = clock.steadyMs();
         for (Rank rank : ranks) {
-            long patienceMs = paceMs() + (nowMs < rank.overloadedUntilMs ? OVERLOAD_PATIENCE_MS : PATIENCE_MS);
+            long patienceMs =
+                    view.roles().tickPeriodMs() + (nowMs < rank.overloadedUntilMs ? OVERLOAD_PATIENCE_MS : PATIENCE_MS);
             for (Waiter oldest = rank.line.oldest(); oldest != null; oldest = rank.line.oldest()) {
                 if (progressMs - oldest.arrivedAtProgressMs <= patienceMs
                         && nowMs - oldest.arrivedAtMs < LONGEST_WAIT_MS) {
@@ -212,9 +220,9 @@ public final class Admission implements Ticks.Listener {
         return progressMs + Math.min(USUAL_GAP_MS, clock.steadyMs() - finishedAtMs);
     }
 
-    /** On average a request waits half a period for its batch, and half a period for its tick. */
+    /** A request may wait a period for its batch, and another for its tick. */
     private long paceMs() {
-        return view.roles().tickPeriodMs();
+        return 2 * view.roles().tickPeriodMs();
     }
 
     /** By then, what is under way now will have finished. */

@@ -67,7 +67,7 @@ final class Credit {
     /**
      * Moves the limit by this request's part of a round, towards the load at which it would have met the target.
      *
-     * @param paceMs how long a request usually waits for its batch and its tick
+     * @param paceMs how long a request may wait for its batch and its tick
      * @param clusterIsSlack the cluster is taking far less than it lately has, so others' requests make no queue
      */
     void learn(Loan loan, double tookMs, double paceMs, boolean clusterIsSlack) {
@@ -87,7 +87,7 @@ final class Credit {
             double evening = load + loan.bytes() > limitBytes ? loan.bytes() * (loan.bytes() / load) : 0;
             limitBytes = Math.max(limitBytes, Math.min(grown, load * spare)) + evening;
         } else {
-            limitBytes *= StrictMath.pow(Math.max(0.25, spare), loan.bytes() / load);
+            limitBytes *= StrictMath.pow(Math.max(0.25, spare), loan.bytes() / Math.max(load, limitBytes));
         }
         limitBytes = Math.max(LEAST_BYTES, Math.min((double) mostBytes, limitBytes));
     }

@@ -68,6 +68,10 @@ final class Intake {
         return requestsRefused;
     }
 
+    void setFullBatchBytes(long bytes) {
+        packer.setFullBytes(bytes);
+    }
+
     double parseDelayMs() {
         return parsing.delayMs();
     }

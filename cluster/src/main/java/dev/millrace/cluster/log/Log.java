@@ -88,6 +88,11 @@ public final class Log {
                 : new MillraceException(ErrorCode.OUTCOME_UNKNOWN, what + "; a Producer-Id would make a retry safe");
     }
 
+    /** A batch of this size leaves without waiting for its round. */
+    public void setFullBatchBytes(long bytes) {
+        intake.setFullBatchBytes(bytes);
+    }
+
     public double parseDelayMs() {
         return intake.parseDelayMs();
     }

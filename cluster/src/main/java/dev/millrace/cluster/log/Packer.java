@@ -77,6 +77,8 @@ final class Packer {
     private final Ticks ticks;
     private final Copier copier;
     private final Int2ObjectMap<OpenBatch> openByStream = new Int2ObjectLinkedOpenHashMap<>();
+    private long fullBytes = BATCH_BYTES;
+    private boolean roundComing;
     private long nextRoundMs;
     private long lastNumber;
 
@@ -88,8 +90,13 @@ final class Packer {
         this.nextRoundMs = clock.steadyMs();
     }
 
+    void setFullBytes(long bytes) {
+        fullBytes = bytes;
+    }
+
     void add(StreamInfo stream, Parcel parcel) {
-        if (openByStream.isEmpty()) {
+        if (!roundComing) {
+            roundComing = true;
             long waitMs = nextRoundMs - clock.steadyMs();
             if (waitMs > 0) {
                 loop.schedule(waitMs, this::sendRound);
@@ -108,9 +115,14 @@ final class Packer {
             openByStream.put(stream.id(), batch);
         }
         batch.add(parcel);
+        if (batch.bytes >= fullBytes) {
+            openByStream.remove(stream.id());
+            send(batch);
+        }
     }
 
     private void sendRound() {
+        roundComing = false;
         nextRoundMs = clock.steadyMs() + ticks.view().roles().tickPeriodMs();
         List<OpenBatch> batches = List.copyOf(openByStream.values());
         openByStream.clear();

@@ -59,6 +59,7 @@ public final class LocalEntry {
                             pass.abandon();
                         }
                     });
+                    log.setFullBatchBytes(admission.fullBatchBytes());
                     log.ingest(request.stream(), request.format(), request.body(), number, onParsed, reply);
                 },
                 reply::completeExceptionally);

@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CountingCluster {
     private static final long WINDOW_MS = 200;
+    private static final long SETTLE_IN_MS = 2500;
     private static final long START_WITHIN_MS = 120_000;
     private static final long SETTLE_WITHIN_MS = 60_000;
 
@@ -54,6 +55,7 @@ public final class CountingCluster {
     private final Map<WindowName, Long> counted = new HashMap<>();
     private final Map<Long, Long> latenessByEnd = new HashMap<>();
     private final TreeMap<Long, Long> longestWaitByEnd = new TreeMap<>();
+    private final Map<String, Long> lastEndByQuery = new TreeMap<>();
     private long progress;
     private long rowsInDoubt;
     private int unanswered;
@@ -83,6 +85,8 @@ public final class CountingCluster {
             Invariants.check(waitedMs < START_WITHIN_MS, "the cluster starts");
             world.runFor(500);
         }
+        // Nodes are sent requests only once they have settled in.
+        world.runFor(SETTLE_IN_MS);
         define(streams);
     }
 
@@ -185,22 +189,39 @@ public final class CountingCluster {
 
     private void define(List<Priority> streams) {
         StringBuilder sql = new StringBuilder();
-        List<Cursor> cursors = new ArrayList<>();
+
         for (int number = 0; number < streams.size(); number++) {
             String name = streamName(number);
             sql.append("CREATE STREAM %s (k BIGINT) WITH (priority = '%s');".formatted(name, streams.get(number)))
                     .append(" CREATE QUERY n_%s AS SELECT COUNT(*) AS n".formatted(name))
                     .append(" FROM TUMBLE(%s, accepted_at, INTERVAL '200' MILLISECOND) GROUP BY window_end;"
                             .formatted(name));
-            cursors.add(new Cursor("n_" + name, null));
+            lastEndByQuery.put("n_" + name, 0L);
         }
         await(nodes.get(0).sql(sql.toString(), null));
-        await(nodes.get(0).subscribe(cursors, (lines, sent) -> {
-                    lines.forEach(this::hear);
-                    sent.run();
-                }))
-                .start();
+        subscribe(0);
         world.runFor(2 * WINDOW_MS);
+    }
+
+    /** A slow node sends its subscribers away, and they go on at the next. */
+    @SuppressWarnings("FutureReturnValueIgnored") // A failure shows as results that never come.
+    private void subscribe(int node) {
+        List<Cursor> cursors = new ArrayList<>();
+        lastEndByQuery.forEach((query, end) -> cursors.add(new Cursor(query, Math.max(end, progress))));
+        Runnable moveOn = () -> world.after(WINDOW_MS, () -> subscribe((node + 1) % nodes.size()));
+        nodes.get(node)
+                .subscribe(cursors, (lines, sent) -> {
+                    for (ResultLine line : lines) {
+                        if (line instanceof ResultLine.Failed) {
+                            moveOn.run();
+                        } else {
+                            hear(line);
+                        }
+                    }
+                    sent.run();
+                })
+                .whenComplete(
+                        (subscription, failure) -> world.after(0, failure == null ? subscription::start : moveOn));
     }
 
     private void hear(ResultLine line) {
@@ -208,6 +229,7 @@ public final class CountingCluster {
             Long count = (Long) ResultValues.read(new ByteReader(window.rows()));
             WindowName name = new WindowName(window.query().name().written().substring("n_".length()), window.end());
             Invariants.check(counted.put(name, Objects.requireNonNull(count)) == null, name + " comes once");
+            lastEndByQuery.put("n_" + name.stream(), window.end());
             longestWaitByEnd.merge(window.end(), world.wallMs() - window.end(), Math::max);
         } else {
             progress = ((ResultLine.Progress) line).time();
