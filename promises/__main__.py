@@ -1,6 +1,7 @@
 """The command line."""
 
 import argparse
+import os
 import shutil
 import sys
 import tempfile
@@ -9,7 +10,7 @@ from contextlib import closing
 from pathlib import Path
 from random import Random
 
-from . import checks, faults, history, limits
+from . import checks, faults, history, limits, soak
 from .local import LocalCluster
 from .recording import session
 
@@ -43,6 +44,13 @@ def run_limits(options):
         return checks.report((check.__name__, _cases(check, limits.Target(cluster.urls))) for check in chosen)
 
 
+def run_soak(options):
+    heap = f"-Xms{options.heap}m -Xmx{options.heap}m -Xmn{options.heap // 4}m"
+    os.environ["MILLRACE_NODE_OPTS"] = f"{heap} {os.environ.get('MILLRACE_NODE_OPTS', '')}"
+    with LocalCluster(options.out / "cluster", options.nodes, options.port, secure=False) as cluster:
+        return soak.run(cluster, options.seed, options.seconds, options.users, options.only)
+
+
 def _cases(check, target):
     """A check that cannot be set up is violated, and the others still run."""
     try:
@@ -57,14 +65,15 @@ def parse_arguments():
     own = argparse.ArgumentParser(add_help=False)
     own.add_argument("--nodes", type=int, default=3)
     own.add_argument("--port", type=int, default=7600, help="the first of the nodes' ports")
-    own.add_argument("--secure", action="store_true", help="with TLS and tokens")
+    tls = argparse.ArgumentParser(add_help=False)
+    tls.add_argument("--secure", action="store_true", help="with TLS and tokens")
     load = argparse.ArgumentParser(add_help=False)
     load.add_argument("--seconds", type=float, default=90)
     load.add_argument("--seed", type=int, default=1, help="draws the records and the faults")
 
     parser = argparse.ArgumentParser(prog="python3 -m promises", description="Checks Millrace against its promises.")
     commands = parser.add_subparsers(required=True)
-    local = commands.add_parser("local", parents=[output, own, load], help="start a cluster, and break it under load")
+    local = commands.add_parser("local", parents=[output, own, tls, load], help="break a new cluster under load")
     local.add_argument("--faults", nargs="*", choices=faults.FAULTS, default=list(faults.FAULTS))
     local.set_defaults(run=run_local)
     remote = commands.add_parser("remote", parents=[output, load], help="load a cluster that something else breaks")
@@ -74,10 +83,15 @@ def parse_arguments():
     again.add_argument("out", type=Path, metavar="folder")
     again.set_defaults(run=judge)
     edges = commands.add_parser(
-        "limits", parents=[output, own], help="try bad input, and each limit at and past its edge"
+        "limits", parents=[output, own, tls], help="try bad input, and each limit at and past its edge"
     )
     edges.add_argument("--only", nargs="+", choices=[check.__name__ for check in limits.CHECKS], metavar="CHECK")
     edges.set_defaults(run=run_limits)
+    greedy = commands.add_parser("soak", parents=[output, own, load], help="set greedy users beside a bystander")
+    greedy.add_argument("--heap", type=int, default=1024, help="each node's, in MiB")
+    greedy.add_argument("--users", type=int, default=2, help="how many act at once")
+    greedy.add_argument("--only", nargs="+", choices=soak.EPISODES, default=list(soak.EPISODES), metavar="EPISODE")
+    greedy.set_defaults(run=run_soak)
     return parser.parse_args()
 
 

@@ -95,6 +95,15 @@ def subscribe(url, cursors, timeout=3.0):
     return Lines(url, "POST", "/v1/subscribe", body, {"Content-Type": "application/json"}, timeout)
 
 
+def without_rows(text):
+    """A subscription's line less its rows, and those as they came. They may be too many to parse."""
+    start = text.find(b'"rows":', 0, 2000)
+    if start < 0:
+        return json.loads(text), None
+    start, end = start + len(b'"rows":'), text.rindex(b"]") + 1
+    return json.loads(text[:start] + b"[]" + text[end:]), text[start:end]
+
+
 def records_path(stream):
     return f"/v1/streams/{stream}/records"
 
@@ -127,11 +136,14 @@ class Lines:
         self._connection.close()
 
     def __iter__(self):
-        unfinished = b""
+        unfinished = []
         try:
             while piece := self._response.read1(1 << 16):
-                *lines, unfinished = (unfinished + piece).split(b"\n")
-                yield from lines
+                *endings, rest = piece.split(b"\n")
+                for ending in endings:
+                    yield b"".join([*unfinished, ending])
+                    unfinished = []
+                unfinished.append(rest)
             self.ending = "complete"
         except socket.timeout:
             self.ending = "silent"
