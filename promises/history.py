@@ -8,6 +8,7 @@
 | `life` | The acknowledged CREATE of a query or an alarm |
 | `drop` | Its acknowledged DROP |
 | `replacement` | An acknowledged CREATE OR REPLACE, and when it was seen to have taken over |
+| `heavy` | When large bodies were accepted, a digest of each window that they gave, and which queries had been split off |
 | `table` | The table's rows after a change, and the time from which records must see them |
 | `raised` | What an alarm said was raised |
 | `position` | How far a node said that the source had been read |

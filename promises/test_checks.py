@@ -12,7 +12,7 @@ from .checks import CHECKS, Evidence
 
 _UNAVAILABLE = {"error": {"code": "unavailable", "message": "no leader", "retryable": True}}
 _PROBED = ["no_404_after_create", "repeated_statements", "names_in_use", "all_or_none", "tables", "added_columns"]
-_PROBED += ["dropped_streams", "show", "new_tokens", "roles", "revoked_tokens"]
+_PROBED += ["dropped_streams", "show", "new_tokens", "roles", "revoked_tokens", "purged_results"]
 _RAISE = {"small": 3, "alarm": "raised", "at": 1255, "since": 1005, "request": "b"}
 
 
@@ -124,6 +124,10 @@ def _replaced(handover):
     return _adding("replacement", name="q", template="ranked", stream="s", starts_at=1600, done=6000, handover=handover)
 
 
+def _held(start, until):
+    return _adding("holds", body={"lines": [{"holds": [{"from": start, "until": until}]}]})
+
+
 def _log_gets(*entry):
     return lambda events: events["log"][0].records.append(list(entry))
 
@@ -188,12 +192,14 @@ FORGERIES = [
     ("raised_keys_match_the_changes", _set("raised", 0, body={"lines": [{"as_of": 1300, "raised": []}]})),
     ("raised_keys_match_the_changes", _set("raised", 0, body={"lines": [{"as_of": 1020, "raised": []}]})),
     ("late_rows_are_counted", _set_ack(0, late=1)),
-    (
-        "holds_keep_their_bound",
-        _adding("holds", body={"lines": [{"holds": [{"from": -40_000, "until": 0}]}]}),
-    ),
+    ("holds_keep_their_bound", _held(-40_000, 0)),
     ("only_gaps_mark_windows", _set_line(0, gap=True)),
     ("only_gaps_mark_windows", _set_line(4, gap=True, window_end=1270)),
+    ("only_gaps_mark_windows", _all(_held(-40_000, -19_000), _set("attempt", 4, status=404), _set_line(4, gap=True))),
+    ("held_up_rows_mark_timers", _held(1200, 4000)),
+    ("large_windows_equal_the_serial_run", _adding("heavy", times=[1005], heard={"big": []}, split=[])),
+    ("splits_change_no_result", _adding("heavy", times=[1005], heard={"big": [[1006, "0"]]}, split=["big"])),
+    ("purged_results_are_gone", _wrong_probe("purged_results")),
     ("every_gap_marks_its_windows", _all(_outage(1300, 5000), _set_line(1, window_end=3000))),
     (
         "every_copy_has_the_same_mark",

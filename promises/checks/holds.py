@@ -3,16 +3,26 @@
 BOUND_MS = 20_000
 # The most that retries are given after the bound.
 RETRIES_MS = 8_500
+_SLOW_MS = 500
 
 
 class Holds:
     def __init__(self, events):
         told = (hold for answer in events["holds"] for line in answer.body.get("lines", []) for hold in line["holds"])
         self.spans = sorted(dict(sorted((hold["from"], hold["until"]) for hold in told)).items())
+        self._signs = [(p.sent, p.got) for p in events["pulse"] if p.status != 200 or p.got - p.sent > _SLOW_MS]
+        self._signs += [
+            (a.sent, a.got) for a in events["attempt"] if a.status in (0, 429, 503) or a.got - a.sent > _SLOW_MS
+        ]
 
     def clock(self, time):
         """What the watermark trails at this time of the log."""
         return next((start for start, until in self.spans if start <= time < until), time)
 
-    def passed_bound_before(self, time):
-        return any(start < time and until - start > BOUND_MS for start, until in self.spans)
+    def covers(self, time):
+        return any(start <= time < until for start, until in self.spans)
+
+    def may_be_past_bound(self, start, end):
+        """Marks begin only when a hold has passed its bound, and last only while clients see signs of trouble."""
+        passed = any(begin < end and until - begin > BOUND_MS for begin, until in self.spans)
+        return passed and any(sent < end + RETRIES_MS and start < got + RETRIES_MS for sent, got in self._signs)

@@ -7,6 +7,7 @@ from .evidence import describe, unless
 _QUIET_MS = 1500
 _CUT_OFF_MS = 2000 + 2000
 _PULSE_MS = 500
+_BETWEEN_PULSES_MS = 300
 _COULD_NOT_REACH = 3
 
 
@@ -73,9 +74,9 @@ def a_cut_off_node_says_so(evidence):
 
 
 def tail_keeps_trying(evidence):
-    """It takes its URLs to be wrong if none has ever answered. The pulses must bear that out."""
+    """It takes its URLs to be wrong if none has ever answered. The pulses must bear that out, if only the next."""
     for tail in evidence.events["tail"]:
-        silent = {p.node for p in _pulses(evidence, tail.sent, tail.got) if not p.status}
+        silent = {p.node for p in _pulses(evidence, tail.sent, tail.got + _BETWEEN_PULSES_MS) if not p.status}
         never_answered = not tail.printed and silent == set(evidence.run.urls)
         kept = tail.code < 0 or tail.code == _COULD_NOT_REACH and never_answered
         yield unless(kept, lambda: f"tail exited with {tail.code}: {tail.complaints}")

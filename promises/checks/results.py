@@ -4,6 +4,7 @@ from bisect import bisect_right
 from functools import cache
 
 from .. import alarms
+from ..heavy import HEAVY
 from .evidence import describe, exactly, unless
 
 
@@ -111,6 +112,22 @@ def raised_keys_match_the_changes(evidence):
         yield unless(kept, lambda: f"after an ack at {newest}, wanted {wanted}, got {answer}")
 
 
+def _heavy_queries(evidence, were_split):
+    for use in evidence.events["heavy"]:
+        for query, (name, got) in zip(HEAVY, use.heard.items()):
+            if (name in use.split) == were_split:
+                wanted = query.windows(use.times)
+                yield unless(got == wanted, lambda: f"{name}, with bodies at {use.times}: got {got}, wanted {wanted}")
+
+
+def large_windows_equal_the_serial_run(evidence):
+    return _heavy_queries(evidence, were_split=False)
+
+
+def splits_change_no_result(evidence):
+    return _heavy_queries(evidence, were_split=True)
+
+
 def no_query_stops_by_itself(evidence):
     for line in evidence.lines:
         if "error" in line:
@@ -125,5 +142,7 @@ CHECKS = [
     from_now_opens_with_progress,
     dropped_queries_say_so,
     raised_keys_match_the_changes,
+    large_windows_equal_the_serial_run,
+    splits_change_no_result,
     no_query_stops_by_itself,
 ]

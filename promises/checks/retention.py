@@ -40,4 +40,8 @@ def records_410_only_past_retention(evidence):
             )
 
 
-CHECKS = [results_410_only_past_retention, records_410_only_past_retention]
+def purged_results_are_gone(evidence):
+    return evidence.probes("purged_results")
+
+
+CHECKS = [purged_results_are_gone, results_410_only_past_retention, records_410_only_past_retention]

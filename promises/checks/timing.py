@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from ..alarms import ALARMS, OnWindows
+from ..alarms import ALARMS, Held, OnWindows, Silent
 from ..queries import QUERIES
 from ..workload import DELAY_MS
 from .evidence import unless
@@ -38,6 +38,10 @@ def _windows(evidence):
             yield line, on_arrival or isinstance(alarm, OnWindows)
 
 
+def _has_timers(evidence, line):
+    return isinstance(ALARMS.get(evidence.lives[line["query"]][0].template), (Held, Silent))
+
+
 def _extent(evidence, line):
     """The part of a window that its query saw."""
     end = line["window_end"]
@@ -56,7 +60,10 @@ def only_gaps_mark_windows(evidence):
         if "gap" in line:
             kept = is_markable and _quiet_stretches(evidence, line)
             if evidence.is_measured(line["query"]):
-                kept = kept or evidence.holds.passed_bound_before(line["window_end"] + DELAY_MS)
+                kept = kept or evidence.holds.may_be_past_bound(line["window_start"], line["window_end"] + DELAY_MS)
+            elif _has_timers(evidence, line):
+                end = line["window_end"]
+                kept = evidence.holds.covers(end - 1) or evidence.holds.may_be_past_bound(end, end)
             yield unless(kept, lambda: f"{line['query']} at {line['window_end']} is marked, with no gap in it")
 
 
@@ -71,6 +78,14 @@ def every_gap_marks_its_windows(evidence):
             yield unless("gap" in line, lambda: f"{line['query']} at {end} is not marked, for a gap in {stretches}")
 
 
+def held_up_rows_mark_timers(evidence):
+    """These alarms are timed by `accepted_at`, so their timers run on through a hold."""
+    for line, _ in _windows(evidence):
+        end = line["window_end"]
+        if _has_timers(evidence, line) and evidence.holds.covers(end - 1) and evidence.holds.covers(end):
+            yield unless("gap" in line, lambda: f"{line['query']} at {end} is not marked, though rows were held up")
+
+
 def every_copy_has_the_same_mark(evidence):
     marks = {}
     for line, _ in _windows(evidence):
@@ -83,5 +98,6 @@ CHECKS = [
     holds_keep_their_bound,
     only_gaps_mark_windows,
     every_gap_marks_its_windows,
+    held_up_rows_mark_timers,
     every_copy_has_the_same_mark,
 ]

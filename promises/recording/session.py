@@ -6,6 +6,7 @@ from .. import api
 from . import readers, tools
 from .connectors import Connector, send_points
 from .definers import Definer
+from .heavy_user import use_heavily
 from .producers import NumberedProducer, Replayer, send_unnumbered
 from .revisers import Replacer, TableKeeper, Widener
 from .run import PATIENCE_S, Run
@@ -54,6 +55,7 @@ def _start_definers(run):
     run.repeat(Definer(run).renew_stream, 2)
     run.repeat(TableKeeper(run).step, 0.2)
     run.repeat(Replacer(run).step, 1)
+    run.repeat(partial(use_heavily, run), 4)
     run.repeat(Widener(run).step, 8)
     if api.is_secure(run.urls[0]):
         keeper = TokenKeeper(run)
