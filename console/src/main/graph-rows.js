@@ -7,7 +7,6 @@ export const MOST_NODE_ROWS = 8;
 
 const DUTIES = [
   ["owner", "shard owner"],
-  ["combiner", "combiner"],
   ["other", "other node"],
   ["reserve", "reserve"],
 ];

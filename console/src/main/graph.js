@@ -28,7 +28,7 @@ const STEPS = [
 
 export function drawGraph(parent, rows) {
   const nodes = rows.flatMap((row) => row.nodes);
-  const steps = STEPS.filter((step) => !step.isOptional || nodes.some((node) => node.roles.includes("combiner")));
+  const steps = STEPS.filter((step) => !step.isOptional || step.amount(nodes) > 0);
   const width = Math.max(LEAST_WIDTH, parent.clientWidth);
   const columns = layOut(steps, rows, width);
   const height = HEAD_HEIGHT + ROW_HEIGHT * rows.length + FOOT_HEIGHT;

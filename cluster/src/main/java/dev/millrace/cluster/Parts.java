@@ -74,7 +74,6 @@ final class Parts {
     final Chronicle chronicle;
 
     Parts(Environment environment, NodeOptions options) {
-        long memory = environment.memory().plannedBytes();
         messenger = new Messenger(environment);
         SequencerState state = new SequencerState();
         control = new Controllers(environment.clock(), messenger, state.view(), options.shardBudget());

@@ -134,7 +134,8 @@ final class Explanation {
         return switch (lookup) {
             case NONE -> "every record counts";
             case BY_VALUE -> "a hash lookup, shared with like filters; other records cost it nothing";
-            case BY_RANGE -> "a search of ranges or of the bounds of its arithmetic, shared with like filters; other records cost it nothing";
+            case BY_RANGE ->
+                "a search of ranges or of the bounds of its arithmetic, shared with like filters; other records cost it nothing";
             case BY_SUBSTRING -> "one search of the text, shared with like filters";
             case SCAN -> "tested on every record; an equality or a range on a column would index it";
         };
