@@ -3,7 +3,6 @@ package dev.millrace.cluster;
 import dev.millrace.cluster.access.Administration;
 import dev.millrace.cluster.admission.Admission;
 import dev.millrace.cluster.admission.RequestMemory;
-import dev.millrace.cluster.admission.StrainMeter;
 import dev.millrace.cluster.alarms.RaisedAlarms;
 import dev.millrace.cluster.consensus.Consensus;
 import dev.millrace.cluster.consensus.RaftConsensus;
@@ -67,7 +66,6 @@ final class Parts {
     final Administration administration;
 
     // What watches the node.
-    final StrainMeter strain;
     final SlownessMeter slowness;
     final TimedProducers timedProducers;
     final DelayMeter delays;
@@ -101,15 +99,13 @@ final class Parts {
 
         timedProducers = new TimedProducers(environment.clock(), ticks.view());
         slowness = new SlownessMeter(environment, messenger, ticks, log.history()::syncMs);
-        strain = new StrainMeter(shards::forEachLag);
         sql = new SqlRequests(
                 environment, ticks, tables::memoryRefusal, new DefinitionTexts(messenger, ticks, sequencer));
         administration = new Administration(environment.loop(), messenger, ticks, sequencer);
         delays = new DelayMeter(environment.clock());
         chronicle = new Chronicle(ticks);
         // They hear each tick in this order.
-        Stream.of(tables, chronicle, admission, strain, ownBatches, combiner, shards)
-                .forEach(ticks::addListener);
+        Stream.of(tables, chronicle, admission, ownBatches, combiner, shards).forEach(ticks::addListener);
 
         consensus = sequencer.start(
                 ticks, replicated -> new RaftConsensus(environment, messenger, options.join(), replicated));

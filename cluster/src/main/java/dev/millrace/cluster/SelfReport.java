@@ -91,7 +91,7 @@ final class SelfReport {
                 parts.messenger.framesSent(),
                 environment.clock().cpuMs(),
                 parts.messenger.recentPeers(),
-                parts.strain.strain(parts.slowness.measureMs()),
+                parts.slowness.measureMs(),
                 steps,
                 parts.delays.reportedCounts(),
                 parts.shards.progress(),

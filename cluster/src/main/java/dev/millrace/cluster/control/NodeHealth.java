@@ -4,6 +4,7 @@ import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.ShardId;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -97,9 +98,7 @@ final class NodeHealth {
         reviewedAt = view.time();
         List<Member> active = view.roles().active();
         Set<Integer> slow = slowerThanMost();
-        for (int partition = 0; partition < ClusterView.PARTITIONS; partition++) {
-            addTrailingReplicas(partition, slow);
-        }
+        ShardId.ORDINARY.forEach(shard -> addTrailingReplicas(shard, slow));
         long room = active.size() / NODES_PER_SLOW_ONE
                 - active.stream()
                         .filter(member -> isLastinglySlow(member) || (isHeldSlow(member) && slow.contains(member.id())))
@@ -164,8 +163,7 @@ final class NodeHealth {
     }
 
     private Set<Integer> slowerThanMost() {
-        ToLongFunction<NodeReport> slownessMs =
-                report -> report.health().strain().slownessMs();
+        ToLongFunction<NodeReport> slownessMs = report -> report.health().slownessMs();
         long limitMs = 3 * reports.median(view, slownessMs) + SLOWER_BY_MS;
         Set<Integer> slow = new HashSet<>();
         for (Member member : view.roles().active()) {
@@ -178,14 +176,18 @@ final class NodeHealth {
     }
 
     /** Replicas of a shard do the same work, so one that trails the best is short of CPU, whatever the load is. */
-    private void addTrailingReplicas(int partition, Set<Integer> slow) {
+    private void addTrailingReplicas(ShardId shard, Set<Integer> slow) {
         // One that is being added, and so is last, or is still starting, is behind through no fault of its own.
-        List<Member> replicas = view.replicaMembers(partition).stream()
+        List<Member> replicas = view.replicaMembers(shard.partition()).stream()
                 .limit(ClusterView.COPIES)
-                .filter(member -> member.up() && reports.of(member) != null && standingOf(member).hasBeenReady)
+                .filter(member ->
+                        member.up() && reports.progressOf(member, shard) != null && standingOf(member).hasBeenReady)
                 .toList();
-        ToLongFunction<Member> overdueMs = member ->
-                Objects.requireNonNull(reports.of(member)).health().strain().overdueMs()[partition];
+        // A shard lags by a whole epoch from the moment that one ends.
+        ToLongFunction<Member> overdueMs = member -> Math.max(
+                0,
+                Objects.requireNonNull(reports.progressOf(member, shard)).lagMs()
+                        - shard.lane().epochEnd(0));
         long bestMs = replicas.stream().mapToLong(overdueMs).min().orElse(0);
         replicas.stream()
                 .filter(member -> overdueMs.applyAsLong(member) > 2 * bestMs + TRAILING_BY_MS)

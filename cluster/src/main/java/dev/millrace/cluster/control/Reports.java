@@ -13,7 +13,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The newest report from each node, as the leader has them. */
@@ -118,18 +117,5 @@ public final class Reports implements Evidence {
     /** What the replica that is up and furthest on last said. */
     public Optional<NodeReport.ShardProgress> furthest(ShardId shard, ClusterView view) {
         return standings(shard, view).stream().findFirst();
-    }
-
-    /** By partition, how far past an epoch's end its best replica has lately been. */
-    long[] overdueMs(ClusterView view) {
-        return IntStream.range(0, ClusterView.PARTITIONS)
-                .mapToLong(partition -> view.replicaMembers(partition).stream()
-                        .filter(Member::up)
-                        .map(this::of)
-                        .filter(Objects::nonNull)
-                        .mapToLong(report -> report.health().strain().overdueMs()[partition])
-                        .min()
-                        .orElse(0))
-                .toArray();
     }
 }

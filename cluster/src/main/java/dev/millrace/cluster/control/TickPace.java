@@ -41,7 +41,7 @@ final class TickPace {
         long periodMs = periodFor(
                 senders.size(),
                 reports.median(view, NodeReport::cores),
-                reports.median(view, report -> report.health().strain().slownessMs()));
+                reports.median(view, report -> report.health().slownessMs()));
         senders.clear();
         long currentMs = view.roles().tickPeriodMs();
         if (periodMs >= currentMs) {

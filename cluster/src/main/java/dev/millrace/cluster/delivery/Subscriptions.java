@@ -49,7 +49,7 @@ final class Subscriptions implements Ticks.Listener {
     private final Pulse progress;
     private long trackCount;
     private long lastTickTime = Long.MAX_VALUE;
-    private boolean straggler;
+    private boolean slow;
 
     Subscriptions(Environment environment, Messenger messenger, Ticks ticks, Feeds feeds) {
         this.environment = environment;
@@ -84,7 +84,7 @@ final class Subscriptions implements Ticks.Listener {
             }
         }
         lastTickTime = tick.time();
-        shedIfStraggler();
+        shedIfSlow();
         if (open.isEmpty()) {
             return;
         }
@@ -163,13 +163,11 @@ final class Subscriptions implements Ticks.Listener {
     }
 
     /** Each is sent away only once: one that comes back may know no other node. */
-    private void shedIfStraggler() {
+    private void shedIfSlow() {
         Member self = ticks.self();
-        boolean wasStraggler = straggler;
-        straggler = self != null && view.isStraggler(self);
-        if (straggler
-                && !wasStraggler
-                && view.roles().active().stream().anyMatch(other -> other.up() && !view.isStraggler(other))) {
+        boolean wasSlow = slow;
+        slow = self != null && view.isSlow(self);
+        if (slow && !wasSlow && view.roles().active().stream().anyMatch(other -> other.up() && !view.isSlow(other))) {
             List.copyOf(open)
                     .forEach(subscription -> subscription.fail(
                             new MillraceException(ErrorCode.UNAVAILABLE, "this node is slow; resume on another node")));

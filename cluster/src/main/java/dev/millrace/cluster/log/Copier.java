@@ -144,7 +144,7 @@ final class Copier {
         private void onSynced(Member holder) {
             refusals.remove(holder);
             synced.add(holder);
-            if (synced.size() >= choice.syncsNeeded(self)) {
+            if (synced.size() >= choice.syncsNeeded()) {
                 finish();
                 onDurable.accept(holders());
             }
@@ -153,7 +153,7 @@ final class Copier {
         private void onRefused(Member holder, Copy.Verdict verdict) {
             refusals.put(holder, verdict);
             long willing = tried.stream().filter(Member::isActive).count() - refusals.size();
-            if (recruit(true) || willing >= choice.syncsNeeded(self)) {
+            if (recruit(true) || willing >= choice.syncsNeeded()) {
                 return;
             }
             finish();

@@ -4,6 +4,7 @@ import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.PeerHealth;
 import dev.millrace.cluster.view.BatchId;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.LayoutCache;
 import dev.millrace.cluster.view.Member;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.util.ArrayList;
@@ -34,29 +35,30 @@ final class HolderChoice {
     /** By holder, when the receipt for each batch fell due, the oldest first. */
     private final Map<String, Long2LongLinkedOpenHashMap> owed = new HashMap<>();
 
-    private List<Member> nearest = List.of();
-    private int activeCount;
-    private long layoutVersion = -1;
+    /** By the id of the node that chooses, which is known only once it has joined. */
+    private final LayoutCache<Map<Integer, List<Member>>> nearest;
 
     HolderChoice(ClusterView view, Clock clock, PeerHealth health) {
         this.health = health;
         this.view = view;
         this.clock = clock;
+        nearest = new LayoutCache<>(view, HashMap::new);
     }
 
     /** While a cluster is being founded, its first member is not alone: the other voters have yet to be admitted. */
-    int syncsNeeded(Member self) {
-        refresh(self);
-        return activeCount == 1 && view.members().size() >= view.voters().size() ? 1 : 2;
+    int syncsNeeded() {
+        return view.roles().active().size() == 1
+                        && view.members().size() >= view.voters().size()
+                ? 1
+                : 2;
     }
 
     /** The best neighbour that has not been tried, to hold a copy beside the given holders. It may be down. */
     @Nullable
     Member pick(Member self, Collection<Member> holders, Collection<Member> tried) {
-        refresh(self);
         Member best = null;
         int bestRank = -1;
-        for (Member member : nearest) {
+        for (Member member : nearest.get().computeIfAbsent(self.id(), id -> nearestTo(self))) {
             int rank = (isPrompt(member) ? 4 : 0)
                     + (member.up() ? 2 : 0)
                     + (Placement.isInNewRack(member, holders) ? 1 : 0);
@@ -103,21 +105,16 @@ final class HolderChoice {
     }
 
     /** The next active members on the ring: those that are up before those that are not, and from many racks. */
-    private void refresh(Member self) {
-        if (layoutVersion == view.layoutVersion()) {
-            return;
-        }
-        layoutVersion = view.layoutVersion();
+    private List<Member> nearestTo(Member self) {
         List<Member> ring = new ArrayList<>(view.members());
         Collections.rotate(ring, -self.id());
         ring.removeIf(member -> !member.isActive());
-        activeCount = ring.size();
         ring.removeIf(member -> member.id() == self.id());
         Map<String, Integer> countByRack = new HashMap<>();
         Stream<Member> firstChoices = ring.stream()
                 .filter(member ->
                         member.up() && countByRack.merge(member.rack(), 1, Integer::sum) <= FIRST_CHOICES_IN_RACK);
-        nearest = Stream.of(firstChoices, ring.stream().filter(Member::up), ring.stream())
+        return Stream.of(firstChoices, ring.stream().filter(Member::up), ring.stream())
                 .flatMap(Function.identity())
                 .distinct()
                 .limit(COUNT)

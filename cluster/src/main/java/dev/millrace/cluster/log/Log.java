@@ -61,7 +61,7 @@ public final class Log {
             }
         });
         // At a random phase, so that nodes that share a disk do not all sync at once.
-        loop.schedule(environment.random().nextLong(Pace.choreGapMs(view)), this::doChoresAgainAndAgain);
+        loop.schedule(environment.random().nextLong(choreGapMs()), this::doChoresAgainAndAgain);
     }
 
     /** The reply comes once the records are durable and in a tick. It fails only with a {@link MillraceException}. {@code onParsed} gets the encoded rows. */
@@ -158,7 +158,12 @@ public final class Log {
         if (view.tickIndex() > 0) {
             doChores();
         }
-        loop.schedule(Pace.choreGapMs(view), this::doChoresAgainAndAgain);
+        loop.schedule(choreGapMs(), this::doChoresAgainAndAgain);
+    }
+
+    /** Longer in a larger cluster, since small syncs and messages are its costs. */
+    private long choreGapMs() {
+        return Math.min(5_000, 1_000 + 4L * view.roles().active().size());
     }
 
     private void doChores() {

@@ -1,6 +1,7 @@
 package dev.millrace.cluster.routing;
 
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.LayoutCache;
 import dev.millrace.cluster.view.Member;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -30,13 +31,15 @@ public final class Homes {
 
     private final ClusterView view;
     private final String address;
-    private final Int2ObjectMap<Place> places = new Int2ObjectOpenHashMap<>();
-    private List<Member> sound = List.of();
-    private long layoutVersion = -1;
+    private final LayoutCache<Int2ObjectMap<Place>> places;
+    private final LayoutCache<List<Member>> sound;
 
     public Homes(ClusterView view, String address) {
         this.view = view;
         this.address = address;
+        places = new LayoutCache<>(view, Int2ObjectOpenHashMap::new);
+        sound = new LayoutCache<>(
+                view, () -> view.roles().active().stream().filter(this::isSound).toList());
     }
 
     static int tagOf(int hash) {
@@ -45,23 +48,17 @@ public final class Homes {
 
     /** This node's. */
     public Place placeIn(int tag) {
-        sound();
-        Place place = places.get(tag);
+        Place place = places.get().get(tag);
         if (place == null) {
-            place = placeIn(tag, sound, address);
-            places.put(tag, place);
+            place = placeIn(tag, sound(), address);
+            places.get().put(tag, place);
         }
         return place;
     }
 
     /** The nodes that may be sent requests, in order of id. */
     public List<Member> sound() {
-        if (layoutVersion != view.layoutVersion()) {
-            layoutVersion = view.layoutVersion();
-            sound = view.roles().active().stream().filter(this::isSound).toList();
-            places.clear();
-        }
-        return sound;
+        return sound.get();
     }
 
     boolean isSound(Member member) {

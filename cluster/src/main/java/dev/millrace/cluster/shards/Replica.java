@@ -287,7 +287,7 @@ final class Replica {
         if (others.size() < ClusterView.COPIES || !of.equals(shard)) {
             Collections.rotate(others, shard.partition());
         }
-        others.sort(Comparator.comparing(member -> view.warming().contains(member.id())));
+        others.sort(Comparator.comparing(view::isDegraded));
         return others;
     }
 

@@ -32,7 +32,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -110,15 +109,6 @@ public final class ShardHost implements Ticks.Listener {
                         .flatMap(run -> Stream.ofNullable(run.takeTally(environment.clock())))
                         .map(tally -> tally.summarize(replica.getKey())))
                 .toList();
-    }
-
-    /** Of the founding shards. Cheap enough for every tick, which {@link #progress} is not. */
-    public void forEachLag(ObjLongConsumer<ShardId> action) {
-        replicas.forEach((shard, replica) -> {
-            if (!shard.isForked()) {
-                action.accept(shard, replica.lagMs());
-            }
-        });
     }
 
     public boolean isCaughtUp() {

@@ -2,7 +2,6 @@ package dev.millrace.cluster.ticks;
 
 import dev.millrace.cluster.log.TickHistory;
 import dev.millrace.cluster.status.ClusterStatus;
-import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.FoldCost;
 import dev.millrace.engine.QueryStop;
@@ -46,6 +45,7 @@ public record NodeReport(
      *
      * @param auditedThrough the tick through which it has compared its disk with the log
      * @param tablesSavedThrough its disk has every table through this time
+     * @param slownessMs see {@link SlownessMeter}
      * @param resultDelays the windows that it has handed to subscribers, by delay. Empty until there is one
      */
     public record Health(
@@ -59,29 +59,14 @@ public record NodeReport(
             long messagesSent,
             long cpuMs,
             int peers,
-            Strain strain,
+            long slownessMs,
             List<ClusterStatus.StepCounts> steps,
             long[] resultDelays,
             List<ShardProgress> shards,
             List<String> problems,
             Accounts accounts) {
         public static final Health UNKNOWN = new Health(
-                false,
-                0,
-                0,
-                0,
-                0,
-                0,
-                0,
-                0,
-                0,
-                0,
-                new Strain(0, new long[ClusterView.PARTITIONS]),
-                List.of(),
-                new long[0],
-                List.of(),
-                List.of(),
-                Accounts.UNKNOWN);
+                false, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of(), new long[0], List.of(), List.of(), Accounts.UNKNOWN);
     }
 
     /**
@@ -107,14 +92,6 @@ public record NodeReport(
             return (lagMs < CAUGHT_UP_LAG_MS || shard.isForked()) && savedThrough >= Math.max(1, cutTime);
         }
     }
-
-    /**
-     * What the leader needs to limit the input.
-     *
-     * @param slownessMs see {@link SlownessMeter}
-     * @param overdueMs by partition, the longest that this node's replicas have lately been past an epoch's end
-     */
-    public record Strain(long slownessMs, long[] overdueMs) {}
 
     /**
      * What one replica's windows cost.

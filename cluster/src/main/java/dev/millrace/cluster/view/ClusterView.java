@@ -173,7 +173,7 @@ public final class ClusterView {
         return tickPeriodMs;
     }
 
-    public boolean isStraggler(Member member) {
+    public boolean isSlow(Member member) {
         return slow.contains(member.id());
     }
 
@@ -183,10 +183,6 @@ public final class ClusterView {
 
     public List<String> voters() {
         return voters;
-    }
-
-    public List<Integer> warming() {
-        return returning;
     }
 
     public Change.Cut cut() {

@@ -1,18 +1,12 @@
 package dev.millrace.cluster.view;
 
 import dev.millrace.engine.Lane;
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
-/**
- * The jobs that follow from the view alone, so every node finds the same nodes for them. They go by standing, not by
- * who is up, so that a flapping node does not reshuffle the others.
- */
+/** The jobs and periods that follow from the view alone, so that every node finds the same. */
 public final class Roles {
     /** How often a reserve reports. */
     public static final long CHECK_IN_PERIOD_MS = 1000;
@@ -26,27 +20,28 @@ public final class Roles {
     private static final long SHORTEST_REPORT_PERIOD_MS = 250;
     private static final long MOST_REPORTS_A_SECOND = 2000;
 
-    private static final int MOST_OWNERS_TAKING_TURNS = 12;
-    private static final int LARGE_NODES = 64;
-
     private final ClusterView view;
     private final Tree tree;
-    private long version = -1;
-    private List<Member> active = List.of();
-    private Set<Integer> owners = Set.of();
-    private final Set<Integer> forkOwners = new HashSet<>();
-    private List<List<String>> turns = List.of();
-    private Duties duties = Duties.NONE;
+    private final LayoutCache<List<Member>> active;
+    private final LayoutCache<Set<Integer>> owners;
+    private final LayoutCache<Turns> turns;
 
     Roles(ClusterView view) {
         this.view = view;
         tree = new Tree(view);
+        active = new LayoutCache<>(
+                view, () -> view.members().stream().filter(Member::isActive).toList());
+        owners = new LayoutCache<>(
+                view,
+                () -> view.shards().stream()
+                        .flatMap(shard -> view.replicas(shard.partition()).stream())
+                        .collect(Collectors.toSet()));
+        turns = new LayoutCache<>(view, () -> Turns.shareOut(view, relays()));
     }
 
     /** In order of id. */
     public List<Member> active() {
-        refresh();
-        return active;
+        return active.get();
     }
 
     public Tree tree() {
@@ -58,16 +53,6 @@ public final class Roles {
         return tree.relays();
     }
 
-    /** Whether so many nodes work that each sees only a few requests in a tick. */
-    public boolean isLarge() {
-        return active().size() > LARGE_NODES;
-    }
-
-    public Duties duties() {
-        refresh();
-        return duties;
-    }
-
     public boolean isRelay(Member member) {
         return relays().stream().anyMatch(relay -> relay.id() == member.id());
     }
@@ -77,31 +62,22 @@ public final class Roles {
         return view.replicaMembers(shard.partition()).stream()
                 .min(Comparator.comparing((Member member) -> !member.up())
                         .thenComparing(
-                                member -> turnOf(member.address(), new ShardId(Lane.WHOLE_SECONDS, shard.partition()))))
+                                member -> turnOf(member.address(), new ShardId(Lane.WHOLE_SECONDS, shard.partition())))
+                        .thenComparing(view::isDegraded))
                 .map(Member::address)
                 .orElse("");
     }
 
     /** Whether it is a replica of any shard. */
     public boolean isOwner(Member member) {
-        refresh();
-        return owners.contains(member.id()) || forkOwners.contains(member.id());
+        return owners.get().contains(member.id());
     }
 
-    /**
-     * A node with many partitions would close them all at the same instant. So the replicas take turns: the one whose
-     * turn is 0 closes a partition's whole seconds at once and serves subscribers, and the others follow a little later.
-     * In a large cluster the first turn is the {@linkplain Duties front's}, in every ordinary lane.
-     */
+    /** How many replicas close an epoch before this one does. Only whole seconds are taken in {@link Turns}. */
     public int turnOf(String address, ShardId shard) {
-        refresh();
-        if (duties.areSharedOut()) {
-            return duties.isBack(address, shard) ? 1 : 0;
-        }
-        if (shard.lane() != Lane.WHOLE_SECONDS || shard.isForked()) {
-            return 0;
-        }
-        return Math.max(0, turns.get(shard.partition()).indexOf(address));
+        return shard.lane() != Lane.WHOLE_SECONDS || shard.isForked()
+                ? 0
+                : Math.max(0, turns.get().byPartition().get(shard.partition()).indexOf(address));
     }
 
     /** A submission waits for the next multiple of this. With none waiting, ticks are {@link #IDLE_TICK_MS} apart. */
@@ -117,41 +93,5 @@ public final class Roles {
     /** A reserve may be dozing. */
     public long reportPeriodMs(Member member) {
         return member.isReserve() ? CHECK_IN_PERIOD_MS : reportPeriodMs();
-    }
-
-    /** First turns are shared out evenly. A replica that is down, degraded or added in another's place goes last. */
-    private List<List<String>> shareOutTurns() {
-        List<List<String>> byPartition = new ArrayList<>();
-        Map<Integer, Integer> firstTurns = new HashMap<>();
-        for (int partition = 0; partition < ClusterView.PARTITIONS; partition++) {
-            List<Member> replicas = view.replicaMembers(partition);
-            List<Member> ordered = new ArrayList<>(replicas);
-            ordered.sort(Comparator.comparing(
-                            (Member member) -> !member.up() || replicas.indexOf(member) >= ClusterView.COPIES)
-                    .thenComparing(view::isDegraded)
-                    .thenComparing(member -> firstTurns.getOrDefault(member.id(), 0)));
-            ordered.stream().limit(1).forEach(first -> firstTurns.merge(first.id(), 1, Integer::sum));
-            byPartition.add(ordered.stream().map(Member::address).toList());
-        }
-        return byPartition;
-    }
-
-    private void refresh() {
-        if (version == view.layoutVersion()) {
-            return;
-        }
-        version = view.layoutVersion();
-        active = view.members().stream().filter(Member::isActive).toList();
-        owners = new HashSet<>();
-        forkOwners.clear();
-        for (int partition = 0; partition < ClusterView.PARTITIONS; partition++) {
-            owners.addAll(view.replicas(partition));
-        }
-        boolean hasFronts = owners.size() > MOST_OWNERS_TAKING_TURNS;
-        view.shardMap()
-                .forks()
-                .forEach(fork -> forkOwners.addAll(view.replicas(fork.shard().partition())));
-        turns = shareOutTurns();
-        duties = hasFronts ? Duties.shareOut(view, active, relays()) : Duties.NONE;
     }
 }
