@@ -18,7 +18,9 @@ import org.jspecify.annotations.Nullable;
  * before its first partial.
  */
 public interface WindowShard {
-    /** Merging weighs little, since it also grows with the number of nodes that fold, which is no query's doing. */
+    /**
+     * A unit of work is a group read for a window, a result row written, an alarm's reading, or so many bytes of a partial merged. Merging weighs little, since it also grows with the number of nodes that fold, which is no query's doing.
+     */
     int MERGED_BYTES_PER_UNIT = 512;
 
     /** See {@link RuleChange}. It comes before anything else, and again in the log's order if the time was not yet known. */
@@ -109,20 +111,16 @@ public interface WindowShard {
     /** For each live query that met any: how often division by zero, overflow or a non-finite result gave NULL. */
     Map<Long, Long> arithmeticFaults();
 
-    /**
-     * From now on, counts the work of each step that takes at least this many units. A unit is a group read for a
-     * window, a result row written, or {@value #MERGED_BYTES_PER_UNIT} bytes of a partial merged.
-     */
-    void countWorkFrom(long leastUnits);
-
-    /** The units counted for each query since the last call. The queries of a fold share its merging evenly. */
-    Map<Long, Long> takeWork();
-
     /** About how much memory its open windows and its alarms' keys take. Cheap. */
     long retainedBytes();
 
     /** Of each fold that has state, or has had work since {@link #restartCosts}. */
-    List<FoldCost> costs();
+    default List<FoldCost> costs() {
+        return costs(0, 0);
+    }
+
+    /** Of those among them that reach either amount. The others cost next to nothing. */
+    List<FoldCost> costs(long leastWork, long leastStateBytes);
 
     void restartCosts();
 

@@ -131,8 +131,9 @@ class AlarmTest {
     }
 
     @Test
-    void anAlarmTakesMoreRowsThanAWindowHoldsAndStopsAtItsKeyLimit() {
+    void anAlarmTakesMoreRowsThanAWindowHoldsAndStopsAtTheOldKeyLimit() {
         AlarmRig rig = new AlarmRig(COLUMNS, "ON s PER k RAISE WHEN v > 0", 0, new WindowLimits(1, 2, 100))
+                .rulesChangeAt(1000)
                 .send(0, row(1, 0.0), row(1, 0.0), row(1, 1.0), row(2, 1.0))
                 .send(10, row(3, 1.0))
                 .restartAt(20)

@@ -53,7 +53,7 @@ public final class EngineBenchmark {
     private int churned;
     private Costs costs = new Costs();
 
-    /** Times are in nanoseconds. */
+    /** Times are in nanoseconds of this thread's CPU time. */
     private static final class Costs {
         long fold;
         long finish;
@@ -101,9 +101,7 @@ public final class EngineBenchmark {
         for (Lane lane : Lane.ORDINARY) {
             shards.put(
                     lane,
-                    Stream.generate(() -> Engine.newShard(lane))
-                            .limit(PARTITIONS)
-                            .toList());
+                    Stream.generate(() -> newShard(lane)).limit(PARTITIONS).toList());
         }
     }
 
@@ -121,32 +119,31 @@ public final class EngineBenchmark {
     private void run() {
         liveHeap();
         long heapBefore = liveHeap();
-        long started = System.nanoTime();
+        long started = cpuNanos();
         queries.forEach(graphs.get(0)::add);
-        long addNanos = System.nanoTime() - started;
+        long addNanos = cpuNanos() - started;
         long graphBytes = liveHeap() - heapBefore;
         graphs.stream().skip(1).forEach(graph -> queries.forEach(graph::add));
         queries.forEach(query -> shardOf(query).add(query));
         runFor(WARMUP_SECONDS);
         costs = new Costs();
-        long cpuBefore = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+
         LongSummaryStatistics seconds = new LongSummaryStatistics();
         for (int second = 0; second < MEASURED_SECONDS; second++) {
-            started = System.nanoTime();
+            started = cpuNanos();
             runFor(1);
-            seconds.accept(System.nanoTime() - started);
+            seconds.accept(cpuNanos() - started);
         }
         double records = (double) workload.recordsPerSecond() * MEASURED_SECONDS;
         double nanos = seconds.getSum() / records;
-        double cpuNanos = (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - cpuBefore) / records;
+
         Collections.sort(costs.bursts);
         System.out.printf(
-                "%-16s %5.1fM/s %6.1f ns (on a core %.1f; best second %.1f; fold %.1f, finish %.1f, merge %.1f, windows %.1f); %.1f matches a record; %d rows/s; partials %.1f MB/s;"
-                        + " burst %.1f + %.1f + %.1f ms; worst advance %.1f ms; add %d ms; graph %.1f MB; heap %.0f MB; %s%n",
+                "%-16s %5.1fM/s %6.1f ns ( best second %.1f; fold %.1f, finish %.1f, merge %.1f, windows %.1f); %.1f matches a record; %d rows/s; partials %.1f MB/s;"
+                        + " burst %.1f + %.1f + %.1f ms; worst advance %.1f ms; add %d ms; graph %.1f MB; heap %.0f MB, state %.0f MB; %s%n",
                 workload.name(),
                 1e3 / nanos,
                 nanos,
-                cpuNanos,
                 (double) seconds.getMin() / workload.recordsPerSecond(),
                 costs.fold / records,
                 costs.finish / records,
@@ -162,6 +159,11 @@ public final class EngineBenchmark {
                 addNanos / 1_000_000,
                 graphBytes / 1e6,
                 (liveHeap() - heapBefore) / 1e6,
+                shards.values().stream()
+                                .flatMap(List::stream)
+                                .mapToLong(WindowShard::retainedBytes)
+                                .sum()
+                        / 1e6,
                 checkpointCost());
     }
 
@@ -191,9 +193,9 @@ public final class EngineBenchmark {
     }
 
     private void prepareWindows() {
-        long started = System.nanoTime();
+        long started = cpuNanos();
         shards.get(Lane.WHOLE_SECONDS).forEach(shard -> shard.prepare(Lane.WHOLE_SECONDS.epochEnd(now)));
-        costs.windows += System.nanoTime() - started;
+        costs.windows += cpuNanos() - started;
     }
 
     private void replaceOneQuery() {
@@ -208,7 +210,7 @@ public final class EngineBenchmark {
     }
 
     private void foldTick() {
-        long started = System.nanoTime();
+        long started = cpuNanos();
         for (int rows = 0; rows < workload.recordsPerSecond() / 1000 * TICK_MS; rows += BATCH_ROWS) {
             int thread = (int) (offset / BATCH_ROWS % PARTIALS);
             List<MegaGraph.Fold> open = new ArrayList<>();
@@ -220,7 +222,7 @@ public final class EngineBenchmark {
                     .fold(new LoggedRows(0, stream.schema(), now - 1, offset, batch, new int[0]), tables, open);
             offset += BATCH_ROWS;
         }
-        costs.fold += System.nanoTime() - started;
+        costs.fold += cpuNanos() - started;
     }
 
     private MegaGraph.Fold[] openFolds(Lane lane) {
@@ -231,20 +233,20 @@ public final class EngineBenchmark {
 
     private void closeEpoch(Lane lane) {
         for (MegaGraph.Fold fold : folds.remove(lane)) {
-            long started = System.nanoTime();
+            long started = cpuNanos();
             List<Bytes> partials = fold.finish();
-            long finished = System.nanoTime();
+            long finished = cpuNanos();
             for (int partition = 0; partition < PARTITIONS; partition++) {
                 shards.get(lane).get(partition).merge(now, partials.get(partition));
                 costs.partialBytes += partials.get(partition).length();
             }
             costs.finish += finished - started;
-            costs.merge += System.nanoTime() - finished;
+            costs.merge += cpuNanos() - finished;
         }
         for (WindowShard shard : shards.get(lane)) {
-            long started = System.nanoTime();
+            long started = cpuNanos();
             ResultBlock block = shard.advanceTo(now);
-            long burst = System.nanoTime() - started;
+            long burst = cpuNanos() - started;
             costs.windows += burst;
             costs.bursts.add(burst);
             costs.resultRows += IntStream.of(block.rowCounts()).sum();
@@ -281,10 +283,10 @@ public final class EngineBenchmark {
                 .orElseThrow();
         long least = Long.MAX_VALUE;
         int bytes = 0;
-        for (int i = 0; i < 10; i++) {
-            long started = System.nanoTime();
+        for (int i = 0; i < 3; i++) {
+            long started = cpuNanos();
             bytes = largest.checkpoint().length();
-            least = Math.min(least, System.nanoTime() - started);
+            least = Math.min(least, cpuNanos() - started);
         }
         return "checkpoint %.1f ms, %.1f MB".formatted(least / 1e6, bytes / 1e6);
     }
@@ -296,5 +298,15 @@ public final class EngineBenchmark {
     private static long liveHeap() {
         System.gc();
         return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+    }
+
+    private static WindowShard newShard(Lane lane) {
+        WindowShard shard = Engine.newShard(lane);
+        shard.limitTo(Runtime.getRuntime().maxMemory(), 1 << 30);
+        return shard;
+    }
+
+    private static long cpuNanos() {
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
 }

@@ -3,7 +3,6 @@ package dev.millrace.engine;
 import static dev.millrace.engine.AlarmRig.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.millrace.engine.window.WindowLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -100,17 +99,18 @@ class MeasuredAlarmTest {
 
     @Test
     void stampsThatTheWatermarkHasPassedTakeNoRoom() {
-        AlarmRig rig = new AlarmRig(LIVE, BAND, 0, new WindowLimits(100, 25, 100));
+        AlarmRig rig = new AlarmRig(LIVE, BAND);
         for (int key = 0; key < 200; key++) {
             rig.send(100L * key, reading(100L * key, key, 230));
         }
-        assertThat(rig.advanceTo(20_000).shard().stops()).isEmpty();
+        // A table for 25 keys has 64 slots of 16 bytes.
+        assertThat(rig.advanceTo(20_000).shard().retainedBytes()).isLessThanOrEqualTo(1024);
         rig.send(
                 20_000,
-                IntStream.range(0, 26)
+                IntStream.range(0, 200)
                         .mapToObj(key -> reading(20_000, key, 230))
                         .toArray(Object[][]::new));
-        assertThat(rig.advanceTo(20_001).shard().stops()).hasSize(1);
+        assertThat(rig.advanceTo(20_001).shard().retainedBytes()).isGreaterThan(200 * 16);
     }
 
     @Test

@@ -3,11 +3,13 @@ package dev.millrace.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.engine.measured.TwoClockShard;
+import dev.millrace.engine.time.RuleChange;
 import dev.millrace.engine.window.WindowLimits;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
+/** The fixed limits, which hold in a replay of release 0.1.0. */
 final class MeasuredLimitsTest {
     private static final long NOW = 1_800_000_000_000L;
     private static final TestStream STREAM = TestStream.of(0, "ts TIMESTAMP, k BIGINT, WATERMARK FOR ts AS ts");
@@ -43,6 +45,7 @@ final class MeasuredLimitsTest {
         RegisteredQuery query =
                 STREAM.query(0, NOW, 1, "SELECT k FROM TUMBLE(s, ts, INTERVAL '1 s') GROUP BY window_end, k");
         graph.add(query);
+        shard.changeRulesAt(RuleChange.NOT_YET);
         shard.add(query);
         List<Object[]> rows = LongStream.range(0, (long) seconds * keys)
                 .mapToObj(row -> new Object[] {row / keys * 1000, row % keys})

@@ -3,6 +3,7 @@ package dev.millrace.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.engine.measured.TwoClockShard;
+import dev.millrace.engine.time.RuleChange;
 import dev.millrace.engine.window.WindowLimits;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
@@ -89,6 +90,15 @@ final class RandomRun {
             queries.add(new NaiveQuery(query, text, limits));
             changes.add(new Change(endOfTime, queries.get(queries.size() - 1), false));
         }
+    }
+
+    /** The fixed limits hold only where a test has set them, as they do in a replay of release 0.1.0. */
+    private WindowShard newShard(Lane lane) {
+        WindowShard shard = new TwoClockShard(lane, KeyRange.ALL, limits);
+        if (!limits.equals(WindowLimits.DEFAULT)) {
+            shard.changeRulesAt(RuleChange.NOT_YET);
+        }
+        return shard;
     }
 
     private TestStream pickStream() {
@@ -209,7 +219,7 @@ final class RandomRun {
         Owner(Lane lane, int partition) {
             this.lane = lane;
             this.partition = partition;
-            shard = new TwoClockShard(lane, KeyRange.ALL, limits);
+            shard = newShard(lane);
         }
 
         void take(long epochEnd, List<Bytes> partials) {
@@ -238,7 +248,7 @@ final class RandomRun {
             if (random.nextInt(10) == 0) {
                 Bytes checkpoint = shard.checkpoint();
                 Map<Long, Long> faults = shard.arithmeticFaults();
-                shard = new TwoClockShard(lane, KeyRange.ALL, limits);
+                shard = newShard(lane);
                 listener = new Listener();
                 restoredAt = time;
                 listener.catchUp(time, this::tell);

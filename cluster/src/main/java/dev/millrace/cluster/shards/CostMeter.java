@@ -77,15 +77,20 @@ final class CostMeter {
 
     /** On the windows' queue. */
     private Reading measure(WindowShard engine, ShardBudget budget, long spans, boolean isFull, boolean restarts) {
-        List<FoldCost> folds = engine.costs().stream()
-                .map(fold -> spans == 1
-                        ? fold
-                        : new FoldCost(
-                                fold.queryIds(), fold.stateBytes(), fold.work() / spans, fold.outputBytes() / spans))
-                .filter(fold -> isFull || shard.isForked() || budget.isLarge(fold))
-                .sorted(Comparator.comparingLong(fold -> -budget.weigh(fold)))
-                .limit(MOST_FOLDS)
-                .toList();
+        boolean wantsAll = isFull || shard.isForked();
+        List<FoldCost> folds =
+                engine.costs(wantsAll ? 0 : budget.work() / 16, wantsAll ? 0 : budget.stateBytes() / 16).stream()
+                        .map(fold -> spans == 1
+                                ? fold
+                                : new FoldCost(
+                                        fold.queryIds(),
+                                        fold.stateBytes(),
+                                        fold.work() / spans,
+                                        fold.outputBytes() / spans))
+                        .filter(fold -> wantsAll || budget.isLarge(fold))
+                        .sorted(Comparator.comparingLong(fold -> -budget.weigh(fold)))
+                        .limit(MOST_FOLDS)
+                        .toList();
         if (restarts) {
             engine.restartCosts();
         }

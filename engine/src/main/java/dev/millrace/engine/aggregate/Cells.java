@@ -1,5 +1,6 @@
 package dev.millrace.engine.aggregate;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,7 @@ public class Cells {
     private static final int OWN_BYTES = 64;
 
     private static final int TEXT_BYTES = 44;
-    private static final int ARRAY_BYTES = 20;
+
     private static final int WIDE_SUM_BYTES = 84;
 
     protected long[] words;
@@ -23,7 +24,7 @@ public class Cells {
     private long attachedBytes;
 
     public Cells(int capacity) {
-        words = new long[capacity];
+        words = capacity == 0 ? LongArrays.EMPTY_ARRAY : new long[capacity];
     }
 
     public final int capacity() {
@@ -40,6 +41,11 @@ public class Cells {
         detach(from, to);
     }
 
+    /** For scratch, whose words need not be cleared. */
+    public final void detachAll() {
+        detach(0, attachments.length);
+    }
+
     public final void resize(int capacity) {
         words = Arrays.copyOf(words, capacity);
         if (attachments.length > 0) {
@@ -51,7 +57,7 @@ public class Cells {
     /** The two ranges may overlap. */
     public final void copy(int from, Cells into, int to, int count) {
         System.arraycopy(words, from, into.words, to, count);
-        if (attachments.length > 0) {
+        if (hasAttachments()) {
             long gained = bytesAttached(from, from + count) - into.bytesAttached(to, to + count);
             System.arraycopy(attachments, from, into.attachments(), to, count);
             into.attachedBytes += gained;
@@ -74,10 +80,15 @@ public class Cells {
         Cells old = new Cells(0);
         old.words = words;
         old.attachments = attachments;
+        old.attachedBytes = attachedBytes;
         words = new long[capacity];
         attachments = NO_ATTACHMENTS;
         attachedBytes = 0;
         return old;
+    }
+
+    final boolean hasAttachments() {
+        return attachedBytes > 0;
     }
 
     protected final @Nullable Object attachment(int at) {
@@ -115,8 +126,6 @@ public class Cells {
     private static long bytesOf(@Nullable Object attachment) {
         if (attachment instanceof String text) {
             return TEXT_BYTES + (long) text.length();
-        } else if (attachment instanceof byte[] bytes) {
-            return ARRAY_BYTES + (long) bytes.length;
         }
         return attachment instanceof WideSum sum ? WIDE_SUM_BYTES + sum.units().bitLength() / Byte.SIZE : 0;
     }

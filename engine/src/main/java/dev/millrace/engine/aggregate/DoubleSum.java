@@ -3,7 +3,6 @@ package dev.millrace.engine.aggregate;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
-import dev.millrace.sql.plan.Aggregate;
 import java.math.BigInteger;
 
 /**
@@ -13,7 +12,7 @@ import java.math.BigInteger;
  *
  * <p>Written as the count shifted above two flags, then {@code high}, then {@code low} and the spill where flagged.
  */
-final class DoubleSum implements AggregateState {
+final class DoubleSum extends Sum {
     private static final int HIGH = 1;
     private static final int LOW = 2;
     private static final int HAS_LOW = 1;
@@ -21,35 +20,19 @@ final class DoubleSum implements AggregateState {
     private static final int FLAG_BITS = 2;
 
     @Override
-    public int wordCount() {
-        return 3;
-    }
-
-    @Override
-    public void accumulate(Arguments arguments, int[] rows, int[] cells, int count, Cells into, int offset) {
-        ColumnVector values = arguments.values();
+    void addValues(ColumnVector values, int[] rows, int[] cells, int count, Cells into, int offset) {
         long[] words = into.words;
         double[] doubles = values.doubles;
-        for (int i = 0; i < count; i++) {
-            words[cells[i] + offset]++;
-        }
-        // The short loop above has fetched the cells, many at a time.
         for (int i = 0; i < count; i++) {
             add(into, words, cells[i] + offset, doubles[rows[i]]);
         }
     }
 
     @Override
-    public void merge(Cells from, int[] fromCells, int[] cells, int count, Cells into, int offset) {
-        for (int i = 0; i < count; i++) {
-            int fromAt = fromCells[i] + offset;
-            int at = cells[i] + offset;
-            into.words[at] += from.words[fromAt];
-            add(into, into.words, at, get(from.words, fromAt + HIGH));
-            add(into, into.words, at, get(from.words, fromAt + LOW));
-            if (from.attachment(fromAt) instanceof WideSum spill) {
-                spill(into, at, spill);
-            }
+    void addTotal(Cells from, int fromAt, Cells into, int at) {
+        addPair(into, at, high(from, fromAt), low(from, fromAt));
+        if (from.attachment(fromAt) instanceof WideSum spill) {
+            spill(into, at, spill);
         }
     }
 
@@ -76,10 +59,7 @@ final class DoubleSum implements AggregateState {
             int at = cells[i] + offset;
             long header = in.getUnsigned();
             into.words[at] += header >>> FLAG_BITS;
-            add(into, into.words, at, in.getDouble());
-            if ((header & HAS_LOW) != 0) {
-                add(into, into.words, at, in.getDouble());
-            }
+            addPair(into, at, in.getDouble(), (header & HAS_LOW) != 0 ? in.getDouble() : 0);
             if ((header & HAS_SPILL) != 0) {
                 spill(into, at, WideSum.read(in));
             }
@@ -87,32 +67,26 @@ final class DoubleSum implements AggregateState {
     }
 
     @Override
-    public int finish(Aggregate.Kind aggregate, Cells from, int[] cells, int count, int offset, ColumnVector result) {
-        int overflows = 0;
-        for (int row = 0; row < count; row++) {
-            overflows += finish(aggregate, from, cells[row] + offset, result, row) ? 0 : 1;
-        }
-        return overflows;
+    double rounded(Cells cells, int at) {
+        // One IEEE addition is the exact sum of its operands, rounded once.
+        return cells.attachment(at) != null ? exact(cells, at).over(BigInteger.ONE) : high(cells, at) + low(cells, at);
     }
 
-    /** Returns false if the value does not fit its type. */
-    private static boolean finish(Aggregate.Kind aggregate, Cells cells, int at, ColumnVector result, int row) {
-        long count = cells.words[at];
-        // One IEEE addition is the exact sum of its operands, rounded once.
-        double sum = cells.attachment(at) != null
-                ? exact(cells, at).over(BigInteger.ONE)
-                : get(cells.words, at + HIGH) + get(cells.words, at + LOW);
-        if (count == 0 || !Double.isFinite(sum)) {
-            result.setNull(row);
-            return count == 0;
-        }
-        // Adding zero turns -0.0 into 0.0.
-        result.doubles[row] = (aggregate == Aggregate.Kind.AVG ? sum / (double) count : sum) + 0.0;
-        return true;
+    @Override
+    boolean setTotal(Cells cells, int at, ColumnVector result, int row) {
+        return setDouble(rounded(cells, at), 1, result, row);
+    }
+
+    static double high(Cells cells, int at) {
+        return get(cells.words, at + HIGH);
+    }
+
+    static double low(Cells cells, int at) {
+        return get(cells.words, at + LOW);
     }
 
     static WideSum exact(Cells cells, int at) {
-        WideSum sum = WideSum.of(get(cells.words, at + HIGH)).plus(WideSum.of(get(cells.words, at + LOW)));
+        WideSum sum = WideSum.of(high(cells, at)).plus(WideSum.of(low(cells, at)));
         return cells.attachment(at) instanceof WideSum spill ? sum.plus(spill) : sum;
     }
 
@@ -129,10 +103,25 @@ final class DoubleSum implements AggregateState {
         }
     }
 
+    /** Two rounding errors nearly always add up exactly, and then this costs little more than one value does. */
+    private static void addPair(Cells cells, int at, double otherHigh, double otherLow) {
+        double high = high(cells, at);
+        double low = low(cells, at);
+        double error = roundingError(high, otherHigh);
+        double lows = low + otherLow;
+        double newLow = lows + error;
+        if (lows - low == otherLow && lows - otherLow == low && newLow - lows == error && newLow - error == lows) {
+            set(cells.words, at, high + otherHigh, newLow);
+        } else {
+            add(cells, cells.words, at, otherHigh);
+            add(cells, cells.words, at, otherLow);
+        }
+    }
+
     /** Moves what it can of {@code low} into {@code high}, which usually makes room for the bits that did not fit. */
     private static void addAndRebalance(Cells cells, int at, double value) {
-        double high = get(cells.words, at + HIGH);
-        double low = get(cells.words, at + LOW);
+        double high = high(cells, at);
+        double low = low(cells, at);
         double error = roundingError(high, value);
         double unplaced = roundingError(low, error);
         double newLow = roundingError(high + value, low + error);
@@ -148,7 +137,7 @@ final class DoubleSum implements AggregateState {
     }
 
     /** Exactly what {@code a + b} rounds away (Knuth's TwoSum), or not finite if any step overflows. */
-    private static double roundingError(double a, double b) {
+    static double roundingError(double a, double b) {
         double sum = a + b;
         double partOfB = sum - a;
         return (a - (sum - partOfB)) + (b - partOfB);

@@ -3,43 +3,27 @@ package dev.millrace.engine.aggregate;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
-import dev.millrace.sql.plan.Aggregate;
 import java.math.BigInteger;
 
 /**
  * A count, and a total that is {@code low + wraps * 2^64} with both signed. So only the true total can overflow, never a
  * step on the way to it.
  */
-final class IntegerSum implements AggregateState {
+final class IntegerSum extends Sum {
     private static final int LOW = 1;
     private static final int WRAPS = 2;
 
     @Override
-    public int wordCount() {
-        return 3;
-    }
-
-    @Override
-    public void accumulate(Arguments arguments, int[] rows, int[] cells, int count, Cells into, int offset) {
-        ColumnVector values = arguments.values();
-        long[] words = into.words;
-        long[] longs = values.longs;
+    void addValues(ColumnVector values, int[] rows, int[] cells, int count, Cells into, int offset) {
         for (int i = 0; i < count; i++) {
-            int at = cells[i] + offset;
-            words[at]++;
-            add(words, at, longs[rows[i]]);
+            add(into.words, cells[i] + offset, values.longs[rows[i]]);
         }
     }
 
     @Override
-    public void merge(Cells from, int[] fromCells, int[] cells, int count, Cells into, int offset) {
-        for (int i = 0; i < count; i++) {
-            int fromAt = fromCells[i] + offset;
-            int at = cells[i] + offset;
-            into.words[at] += from.words[fromAt];
-            add(into.words, at, from.words[fromAt + LOW]);
-            into.words[at + WRAPS] += from.words[fromAt + WRAPS];
-        }
+    void addTotal(Cells from, int fromAt, Cells into, int at) {
+        add(into.words, at, from.words[fromAt + LOW]);
+        into.words[at + WRAPS] += from.words[fromAt + WRAPS];
     }
 
     @Override
@@ -61,28 +45,15 @@ final class IntegerSum implements AggregateState {
     }
 
     @Override
-    public int finish(Aggregate.Kind aggregate, Cells from, int[] cells, int count, int offset, ColumnVector result) {
-        int overflows = 0;
-        for (int row = 0; row < count; row++) {
-            overflows += finish(aggregate, from, cells[row] + offset, result, row) ? 0 : 1;
-        }
-        return overflows;
+    double rounded(Cells cells, int at) {
+        long wraps = cells.words[at + WRAPS];
+        return wraps == 0 ? (double) cells.words[at + LOW] : toDouble(cells.words[at + LOW], wraps);
     }
 
-    /** Returns false if the value does not fit its type. */
-    private static boolean finish(Aggregate.Kind aggregate, Cells cells, int at, ColumnVector result, int row) {
-        long count = cells.words[at];
-        long low = cells.words[at + LOW];
-        long wraps = cells.words[at + WRAPS];
-        if (count > 0 && aggregate == Aggregate.Kind.AVG) {
-            result.doubles[row] = (wraps == 0 ? (double) low : toDouble(low, wraps)) / (double) count;
-        } else if (count > 0 && wraps == 0) {
-            result.longs[row] = low;
-        } else {
-            result.setNull(row);
-            return count == 0;
-        }
-        return true;
+    @Override
+    boolean setTotal(Cells cells, int at, ColumnVector result, int row) {
+        result.longs[row] = cells.words[at + LOW];
+        return cells.words[at + WRAPS] == 0;
     }
 
     private static void add(long[] words, int at, long value) {

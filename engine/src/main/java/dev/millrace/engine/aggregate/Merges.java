@@ -1,6 +1,5 @@
 package dev.millrace.engine.aggregate;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 
 /** Merges of one cell into another that are put off, to be done together. */
@@ -16,11 +15,6 @@ public final class Merges {
         }
         fromCells[count] = fromCell;
         cells[count++] = cell;
-    }
-
-    public void reverse() {
-        IntArrays.reverse(fromCells, 0, count);
-        IntArrays.reverse(cells, 0, count);
     }
 
     /** Does them in order, and is then empty. */

@@ -14,8 +14,8 @@ import java.math.BigInteger;
  */
 final class Moments implements AggregateState {
     private static final DoubleSum SUM = new DoubleSum();
-    private static final int SQUARES = SUM.wordCount();
-    private static final int ERRORS = 2 * SUM.wordCount();
+    private static final int SQUARES = Sum.WORDS;
+    private static final int ERRORS = 2 * Sum.WORDS;
 
     /** Outside these, a product may overflow or its error underflow. */
     private static final double LEAST_SPLIT = 0x1p-480;
@@ -23,9 +23,15 @@ final class Moments implements AggregateState {
     private static final double GREATEST_SPLIT = 0x1p500;
     private static final long GREATEST_EXACT_INTEGER = 1L << 53;
 
+    /** Within these, the quick way's divisor is exact, and nothing in it that matters overflows or underflows. */
+    private static final long MOST_QUICK_VALUES = 1L << 26;
+
+    private static final double LEAST_QUICK = 0x1p-300;
+    private static final double GREATEST_QUICK = 0x1p300;
+
     @Override
     public int wordCount() {
-        return 3 * SUM.wordCount();
+        return 3 * Sum.WORDS;
     }
 
     @Override
@@ -45,21 +51,21 @@ final class Moments implements AggregateState {
 
     @Override
     public void merge(Cells from, int[] fromCells, int[] cells, int count, Cells into, int offset) {
-        for (int part = 0; part < wordCount(); part += SUM.wordCount()) {
+        for (int part = 0; part < wordCount(); part += Sum.WORDS) {
             SUM.merge(from, fromCells, cells, count, into, offset + part);
         }
     }
 
     @Override
     public void write(Cells from, int[] cells, int first, int end, int offset, ByteWriter out) {
-        for (int part = 0; part < wordCount(); part += SUM.wordCount()) {
+        for (int part = 0; part < wordCount(); part += Sum.WORDS) {
             SUM.write(from, cells, first, end, offset + part, out);
         }
     }
 
     @Override
     public void mergeWritten(ByteReader in, int[] cells, int first, int end, Cells into, int offset) {
-        for (int part = 0; part < wordCount(); part += SUM.wordCount()) {
+        for (int part = 0; part < wordCount(); part += Sum.WORDS) {
             SUM.mergeWritten(in, cells, first, end, into, offset + part);
         }
     }
@@ -75,7 +81,8 @@ final class Moments implements AggregateState {
                 result.setNull(row);
                 continue;
             }
-            double variance = variance(from, at, lostDegrees);
+            double quick = from.words[at] == 1 ? 0 : quickVariance(from, at, lostDegrees);
+            double variance = Double.isNaN(quick) ? variance(from, at, lostDegrees) : quick;
             result.doubles[row] = root ? Math.sqrt(variance) : variance;
             if (!Double.isFinite(variance)) {
                 result.setNull(row);
@@ -83,6 +90,52 @@ final class Moments implements AggregateState {
             }
         }
         return overflows;
+    }
+
+    /**
+     * The same as {@link #variance}, or NaN. It works to about twice a double's precision, bounds its error, and answers only if every value
+     * within that bound rounds alike.
+     */
+    private static double quickVariance(Cells cells, int at, int lostDegrees) {
+        double count = (double) cells.words[at];
+        double sum = DoubleSum.high(cells, at);
+        double sumLow = DoubleSum.low(cells, at);
+        double squares = DoubleSum.high(cells, at + SQUARES);
+        if (count > MOST_QUICK_VALUES || squares < LEAST_QUICK || squares > GREATEST_QUICK || hasSpill(cells, at)) {
+            return Double.NaN;
+        }
+        double scaled = count * squares;
+        double squared = sum * sum;
+        double rough = scaled - squared;
+        double[] smallTerms = {
+            DoubleSum.roundingError(scaled, -squared),
+            Math.fma(count, squares, -scaled),
+            -Math.fma(sum, sum, -squared),
+            count * DoubleSum.low(cells, at + SQUARES),
+            count * DoubleSum.high(cells, at + ERRORS),
+            count * DoubleSum.low(cells, at + ERRORS),
+            -2 * sum * sumLow,
+            -sumLow * sumLow
+        };
+        double rest = 0;
+        double magnitude = Double.MIN_NORMAL;
+        for (double term : smallTerms) {
+            rest += term;
+            magnitude += Math.abs(term);
+        }
+        double divisor = count * (count - lostDegrees);
+        double quotient = rough / divisor;
+        double correction = (Math.fma(-quotient, divisor, rough) + rest) / divisor;
+        // Each of these is over thrice what the roundings behind it can come to.
+        double error = (magnitude / divisor + Math.abs(correction)) * 0x1p-48;
+        double least = quotient + (correction - error);
+        return least == quotient + (correction + error) && least > LEAST_QUICK * LEAST_QUICK ? least : Double.NaN;
+    }
+
+    private static boolean hasSpill(Cells cells, int at) {
+        return cells.attachment(at) != null
+                || cells.attachment(at + SQUARES) != null
+                || cells.attachment(at + ERRORS) != null;
     }
 
     /** (n Σx² - (Σx)²) / (n (n - lostDegrees)). Nothing is rounded before the division, so nothing cancels. */

@@ -55,7 +55,7 @@ public final class Combiner {
                     groups = new Groups(layouts.computeIfAbsent(description, CellLayout::describedBy));
                     body.putBytes(description);
                 }
-                merger.merge(in, groups, new Groups.Placement(0, 0, 0));
+                merger.merge(in, groups);
             }
         }
         if (groups != null) {

@@ -17,17 +17,17 @@ public final class BodyMerger {
     /** Walking pays while it passes at most about so many groups for each byte of the keys. */
     private static final int GROUPS_FOR_A_BYTE = 4;
 
-    private final long[] prefixes = new long[RUN];
+    private final long[] probes = new long[RUN];
     private final int[] keyStarts = new int[RUN];
     private final int[] keyLengths = new int[RUN];
     private final int[] guesses = new int[RUN];
-    private final long[] guessedPrefixes = new long[RUN];
+    private final long[] guessedCodes = new long[RUN];
 
     /** Only written, so that the compiler keeps the reads that warm the cache. */
     long warmed;
 
-    /** Reads a body from just after its layout. Returns how many panes that began. */
-    public int merge(ByteReader body, Groups into, Groups.Placement placement) {
+    /** Reads a body from just after its layout. Returns how many of its groups had no rows before. */
+    public int merge(ByteReader body, Groups into) {
         Bytes allKeys = body.getBytes();
         ByteReader keys = new ByteReader(allKeys);
         boolean dense = into.size() / GROUPS_FOR_A_BYTE <= allKeys.length();
@@ -45,13 +45,13 @@ public final class BodyMerger {
                 Arrays.fill(guesses, 0, count, GroupRecords.ABSENT);
             }
             for (int i = 0; i < count; i++) {
-                boolean right = guesses[i] >= 0 && guessedPrefixes[i] == prefixes[i] && keyLengths[i] <= Long.BYTES;
-                guesses[i] = right ? guesses[i] : into.find(prefixes[i], allKeys.array(), keyStarts[i], keyLengths[i]);
+                boolean right = guesses[i] >= 0 && guessedCodes[i] == probes[i] && keyLengths[i] <= Long.BYTES;
+                guesses[i] = right ? guesses[i] : into.find(probes[i], allKeys.array(), keyStarts[i], keyLengths[i]);
             }
             if (walkable) {
                 into.noteWalkable(guesses, count);
             }
-            begun += into.add(guesses, count, body, placement);
+            begun += into.add(guesses, count, body);
         }
         return begun;
     }
@@ -60,7 +60,7 @@ public final class BodyMerger {
         int count = 0;
         for (; count < RUN && keys.remaining() > 0; count++) {
             Bytes key = keys.getBytes();
-            prefixes[count] = GroupKeys.prefixOf(key);
+            probes[count] = GroupRecords.probeOf(key.array(), key.offset(), key.length());
             keyStarts[count] = key.offset();
             keyLengths[count] = key.length();
         }
@@ -69,11 +69,11 @@ public final class BodyMerger {
 
     private boolean rises(int count) {
         for (int i = 1; i < count; i++) {
-            if (Long.compareUnsigned(prefixes[i - 1], prefixes[i]) >= 0) {
+            if (Long.compareUnsigned(probes[i - 1], probes[i]) >= 0) {
                 return false;
             }
         }
-        return true;
+        return !GroupRecords.isLong(probes[count - 1]);
     }
 
     /** Guesses the first sorted group from the cursor on that is not below each key. Returns the cursor after that. */
@@ -82,12 +82,12 @@ public final class BodyMerger {
         int last = groups.sortedCount() - 1;
         int group = cursor;
         for (int i = 0; i < count; ) {
-            long prefix = groups.prefixOf(group);
+            long code = groups.codeOf(group);
             guesses[i] = group;
-            guessedPrefixes[i] = prefix;
+            guessedCodes[i] = code;
             // Whether a group is in the body is a toss-up, so the steps are arithmetic and not branches.
-            long own = prefix ^ Long.MIN_VALUE;
-            long wanted = prefixes[i] ^ Long.MIN_VALUE;
+            long own = code ^ Long.MIN_VALUE;
+            long wanted = probes[i] ^ Long.MIN_VALUE;
             i += group == last ? 1 : 1 + OrderedLongs.maskIfLess(own, wanted);
             group += group == last ? 0 : 1 + OrderedLongs.maskIfLess(wanted, own);
         }
@@ -96,10 +96,15 @@ public final class BodyMerger {
 
     private void guess(Groups groups, int count) {
         for (int i = 0; i < count; i++) {
-            guesses[i] = groups.guess(prefixes[i]);
+            guesses[i] = groups.guess(probes[i]);
         }
         for (int i = 0; i < count; i++) {
-            guessedPrefixes[i] = groups.prefixOf(guesses[i] & ~(guesses[i] >> 31));
+            guessedCodes[i] = groups.codeOf(guesses[i] & ~(guesses[i] >> 31));
         }
+        long read = 0;
+        for (int i = 0; i < count; i++) {
+            read += groups.prefixOf(guessedCodes[i]);
+        }
+        warmed = read;
     }
 }

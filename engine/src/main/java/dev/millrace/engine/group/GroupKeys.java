@@ -2,6 +2,7 @@ package dev.millrace.engine.group;
 
 import dev.millrace.engine.aggregate.OrderedLongs;
 import dev.millrace.records.ColumnVector;
+import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import java.lang.invoke.MethodHandles;
@@ -27,6 +28,7 @@ public final class GroupKeys {
     private static final int TEXT = 1;
     private static final int END_OF_TEXT = 0;
     private static final int ZERO = 128;
+    private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
 
     private GroupKeys() {}
 
@@ -49,7 +51,7 @@ public final class GroupKeys {
 
     public static void putText(String text, ByteWriter out) {
         byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
-        shift(bytes, 1);
+        shift(bytes, 0, bytes.length, 1);
         out.putByte(TEXT).putRaw(bytes, 0, bytes.length).putByte(END_OF_TEXT);
     }
 
@@ -60,11 +62,9 @@ public final class GroupKeys {
         if (tag == NULL) {
             into.setNull(row);
         } else if (tag == TEXT) {
-            while (key[at] != END_OF_TEXT) {
-                at++;
-            }
+            at = endOfText(key, at);
             byte[] bytes = Arrays.copyOfRange(key, from + 1, at++);
-            shift(bytes, -1);
+            shift(bytes, 0, bytes.length, -1);
             into.texts[row] = new String(bytes, StandardCharsets.UTF_8);
         } else {
             long ordered = tag < ZERO ? -1 : 0;
@@ -82,20 +82,52 @@ public final class GroupKeys {
         return key.slice(from, skip(key, from, count) - from);
     }
 
+    /** Where the value that starts here ends. The array may end before that, where only zeros would follow. */
+    static int endOfValue(byte[] key, int from) {
+        int tag = key[from] & 0xFF;
+        if (tag == TEXT) {
+            return endOfText(key, from + 1) + 1;
+        }
+        return from + 1 + (tag == NULL ? 0 : tag < ZERO ? ZERO - 1 - tag : tag - ZERO);
+    }
+
+    /** Writes the value at this position, which is text or NULL, as a result has it. The key's array has any zeros that it has lost. */
+    public static void copyText(Bytes key, int position, ByteWriter out) {
+        int from = key.offset();
+        for (int skipped = 0; skipped < position; skipped++) {
+            from = endOfValue(key.array(), from);
+        }
+        if (key.array()[from++] == NULL) {
+            out.putByte(ResultValues.NULL);
+            return;
+        }
+        int length = endOfText(key.array(), from) - from;
+        out.putByte(ResultValues.TEXT).putUnsigned(length).putRaw(key.array(), from, length);
+        shift(out.view().array(), out.size() - length, out.size(), -1);
+    }
+
     private static int skip(Bytes key, int from, int valueCount) {
         int at = from;
         for (int value = 0; value < valueCount && at < key.length(); value++) {
-            int tag = key.array()[key.offset() + at++] & 0xFF;
-            if (tag == TEXT) {
-                while (at < key.length() && key.array()[key.offset() + at] != END_OF_TEXT) {
-                    at++;
-                }
-                at++;
-            } else if (tag != NULL) {
-                at += tag < ZERO ? ZERO - 1 - tag : tag - ZERO;
-            }
+            at = endOfValue(key.array(), key.offset() + at) - key.offset();
         }
         return Math.min(at, key.length());
+    }
+
+    private static int endOfText(byte[] key, int from) {
+        int at = from;
+        for (; at + Long.BYTES <= key.length; at += Long.BYTES) {
+            long word = Long.reverseBytes((long) PREFIX.get(key, at));
+            // The lowest byte that is zero is the lowest to borrow.
+            long zeros = (word - EACH_BYTE) & ~word & (EACH_BYTE << 7);
+            if (zeros != 0) {
+                return at + Long.numberOfTrailingZeros(zeros) / Byte.SIZE;
+            }
+        }
+        while (at < key.length && key[at] != END_OF_TEXT) {
+            at++;
+        }
+        return at;
     }
 
     /** No key is a prefix of another, so this changes neither which keys are equal nor their order. */
@@ -120,20 +152,29 @@ public final class GroupKeys {
 
     /** The first eight bytes, padded with zeros. It sorts as the key does, and is all of a short key. */
     public static long prefixOf(Bytes key) {
-        if (key.length() > 0 && key.offset() + Long.BYTES <= key.array().length) {
-            long kept = -1L << (Math.max(0, Long.BYTES - key.length()) * Byte.SIZE);
-            return (long) PREFIX.get(key.array(), key.offset()) & kept;
+        return prefixOf(key.array(), key.offset(), key.length());
+    }
+
+    static long prefixOf(byte[] key, int from, int length) {
+        if (length > 0 && from + Long.BYTES <= key.length) {
+            long kept = -1L << (Math.max(0, Long.BYTES - length) * Byte.SIZE);
+            return (long) PREFIX.get(key, from) & kept;
         }
         long prefix = 0;
-        for (int i = 0; i < Math.min(key.length(), Long.BYTES); i++) {
-            prefix |= (key.array()[key.offset() + i] & 0xFFL) << ((Long.BYTES - 1 - i) * Byte.SIZE);
+        for (int i = 0; i < Math.min(length, Long.BYTES); i++) {
+            prefix |= (key[from + i] & 0xFFL) << ((Long.BYTES - 1 - i) * Byte.SIZE);
         }
         return prefix;
     }
 
-    private static void shift(byte[] bytes, int by) {
-        for (int i = 0; i < bytes.length; i++) {
-            bytes[i] = (byte) (bytes[i] + by);
+    /** UTF-8 has no byte 0xFF, so none carries into its neighbour. */
+    private static void shift(byte[] bytes, int from, int to, int by) {
+        int at = from;
+        for (; at + Long.BYTES <= to; at += Long.BYTES) {
+            PREFIX.set(bytes, at, (long) PREFIX.get(bytes, at) + by * EACH_BYTE);
+        }
+        for (; at < to; at++) {
+            bytes[at] = (byte) (bytes[at] + by);
         }
     }
 }

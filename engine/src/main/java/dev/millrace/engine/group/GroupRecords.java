@@ -7,29 +7,45 @@ import dev.millrace.records.ColumnVector;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fixed-size records, numbered from 0 and found by key. A record's first word is its key's {@linkplain
- * GroupKeys#prefixOf prefix}, and a key that is longer than that is attached to it.
+ * A record for each group, numbered from 0 and found by key: its key's <em>code</em>, and then a cell. A key of up to eight bytes is its
+ * own code, as its {@linkplain GroupKeys#prefixOf prefix}. Longer ones lie in one array, each behind its length.
+ *
+ * <pre>a long key's code = a byte that starts no key | 24 bits of its hash | where it lies, in 32 bits</pre>
  */
-class GroupRecords extends Cells {
+public class GroupRecords extends Cells {
     static final int ABSENT = -1;
+    static final int CELL = 1;
 
     /** So few records are scanned, and have no table. */
     static final int SCANNED = 8;
 
+    private static final long LONG_KEY = 0xFFL << 56;
+    private static final long PLACE = 0xFFFF_FFFFL;
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+
+    final CellLayout layout;
     final int stride;
     private int size;
 
     /** Open addressing, at most half full: one more than a record's number, or 0. */
     private int[] table = IntArrays.EMPTY_ARRAY;
 
-    GroupRecords(int stride) {
-        super(stride);
-        this.stride = stride;
+    private byte[] longKeys = ByteArrays.EMPTY_ARRAY;
+    private int longKeyBytes;
+
+    GroupRecords(CellLayout layout) {
+        super(CELL + layout.wordCount());
+        this.layout = layout;
+        stride = CELL + layout.wordCount();
     }
 
     public final int size() {
@@ -38,78 +54,124 @@ class GroupRecords extends Cells {
 
     @Override
     public long retainedBytes() {
-        return super.retainedBytes() + (long) Integer.BYTES * table.length;
+        return super.retainedBytes() + (long) Integer.BYTES * table.length + longKeys.length;
+    }
+
+    public final int wordCount() {
+        return stride - CELL;
     }
 
     /** The order of result rows. */
     public final int compareKeys(int one, int other) {
-        int order = Long.compareUnsigned(words[one * stride], words[other * stride]);
-        return order != 0 ? order : Arrays.compareUnsigned(longKey(one), longKey(other));
+        long code = codeOf(one);
+        long otherCode = codeOf(other);
+        int order = Long.compareUnsigned(prefixOf(code), prefixOf(otherCode));
+        if (order != 0 || one == other) {
+            return order;
+        }
+        // No key is a prefix of another, so both are long.
+        return Arrays.compareUnsigned(
+                longKeys,
+                (int) code,
+                (int) code + lengthOf(code),
+                longKeys,
+                (int) otherCode,
+                (int) otherCode + lengthOf(otherCode));
     }
 
     /**
      * The key as {@link GroupKeys} encodes it. A short one is a view of {@code scratch}, which has eight bytes, without
      * the zeros at its end.
      */
-    final Bytes key(int group, byte[] scratch) {
-        byte[] longKey = longKey(group);
-        if (longKey != null) {
-            return Bytes.of(longKey);
+    public final Bytes key(int group, byte[] scratch) {
+        long code = codeOf(group);
+        if (isLong(code)) {
+            return new Bytes(longKeys, (int) code, lengthOf(code));
         }
-        long prefix = words[group * stride];
-        GroupKeys.PREFIX.set(scratch, 0, prefix);
-        return new Bytes(scratch, 0, Long.BYTES - Long.numberOfTrailingZeros(prefix) / Byte.SIZE);
+        GroupKeys.PREFIX.set(scratch, 0, code);
+        return new Bytes(scratch, 0, Long.BYTES - Long.numberOfTrailingZeros(code) / Byte.SIZE);
     }
 
-    /** Writes all the keys, and then the cell that each record has at this word. */
-    final void writeKeysAndCells(CellLayout layout, int cellWord, ByteWriter out) {
+    /** Sets a row of the columns to the group's keys. Those that are null are passed over. */
+    public final void readKeys(int group, @Nullable ColumnVector[] columns, int row, byte[] scratch) {
+        ColumnVector first = columns[0];
+        if (columns.length == 1 && first != null && GroupKeys.startsWithShortNumber(codeOf(group))) {
+            OrderedLongs.set(first, row, GroupKeys.shortNumber(codeOf(group)));
+            return;
+        }
+        Bytes key = key(group, scratch);
+        int at = key.offset();
+        for (ColumnVector column : columns) {
+            at = column == null ? GroupKeys.endOfValue(key.array(), at) : GroupKeys.read(key.array(), at, column, row);
+        }
+    }
+
+    /** A windowed body of a partial, from just after its layout. */
+    public final void writeBody(ByteWriter out) {
         byte[] scratch = new byte[Long.BYTES];
         ByteWriter keys = new ByteWriter();
         int[] cells = new int[size];
         for (int group = 0; group < size; group++) {
             keys.putBytes(key(group, scratch));
-            cells[group] = group * stride + cellWord;
+            cells[group] = cellOf(group);
         }
         layout.write(this, cells, cells.length, out.putBytes(keys.view()));
     }
 
-    /** Sets a row of the columns to the group's keys. */
-    public final void readKeys(int group, ColumnVector[] columns, int row, byte[] scratch) {
-        if (columns.length == 1 && GroupKeys.startsWithShortNumber(prefixOf(group))) {
-            OrderedLongs.set(columns[0], row, GroupKeys.shortNumber(prefixOf(group)));
-            return;
+    /** What a key is looked up by: its code, but for where a long one lies. */
+    static long probeOf(byte[] key, int from, int length) {
+        if (length <= Long.BYTES) {
+            return GroupKeys.prefixOf(key, from, length);
         }
-        byte[] key = key(group, scratch).array();
-        int at = 0;
-        for (ColumnVector column : columns) {
-            at = GroupKeys.read(key, at, column, row);
+        long hash = length;
+        for (int at = from; at < from + length - Long.BYTES; at += Long.BYTES) {
+            hash = HashCommon.mix(hash + (long) GroupKeys.PREFIX.get(key, at));
         }
+        hash = HashCommon.mix(hash + (long) GroupKeys.PREFIX.get(key, from + length - Long.BYTES));
+        return (LONG_KEY | hash) & ~PLACE;
     }
 
-    /** The first record to try for a short key, or {@link #ABSENT}. There are more than {@link #SCANNED}. */
-    final int guess(long prefix) {
-        return table[home(prefix)] - 1;
+    static boolean isLong(long code) {
+        return (code & LONG_KEY) == LONG_KEY;
     }
 
-    final long prefixOf(int group) {
+    /** The first record to try, or {@link #ABSENT}. There are more than {@link #SCANNED}. */
+    final int guess(long probe) {
+        return table[home(probe)] - 1;
+    }
+
+    final long codeOf(int group) {
         return words[group * stride];
     }
 
+    final int cellOf(int group) {
+        return group * stride + CELL;
+    }
+
+    /** The first eight bytes of the key with this code. */
+    final long prefixOf(long code) {
+        return isLong(code) ? (long) GroupKeys.PREFIX.get(longKeys, (int) code) : code;
+    }
+
+    final int find(Bytes key) {
+        return find(probeOf(key.array(), key.offset(), key.length()), key.array(), key.offset(), key.length());
+    }
+
     /** The record with this key, which is added, empty, if need be. */
-    final int find(long prefix, byte[] key, int from, int length) {
+    final int find(long probe, byte[] key, int from, int length) {
         if (table.length == 0) {
             for (int group = 0; group < size; group++) {
-                if (hasKey(group, prefix, key, from, length)) {
+                if (hasKey(codeOf(group), probe, key, from, length)) {
                     return group;
                 }
             }
-            return add(prefix, key, from, length);
+            return add(probe, key, from, length);
         }
-        for (int at = home(hashOf(prefix, key, from, length)); ; at = (at + 1) & (table.length - 1)) {
+        for (int at = home(probe); ; at = (at + 1) & (table.length - 1)) {
             if (table[at] == 0) {
                 table[at] = size + 1;
-                return add(prefix, key, from, length);
-            } else if (hasKey(table[at] - 1, prefix, key, from, length)) {
+                return add(probe, key, from, length);
+            } else if (hasKey(codeOf(table[at] - 1), probe, key, from, length)) {
                 return table[at] - 1;
             }
         }
@@ -117,46 +179,60 @@ class GroupRecords extends Cells {
 
     /** Keeps only these records, numbered anew in this order. */
     void rearrange(int[] groups, int count) {
-        Cells old = replaceWithEmpty(Math.min(capacity(), (2 * count + 1) * stride));
+        Cells old = replaceWithEmpty(Math.min(capacity(), (count + count / 2 + 1) * stride));
+        byte[] oldKeys = longKeys;
+        longKeys = longKeyBytes == 0 ? ByteArrays.EMPTY_ARRAY : new byte[(int) ((long) longKeyBytes * count / size)];
+        longKeyBytes = 0;
         for (int i = 0; i < count; i++) {
             old.copy(groups[i] * stride, this, i * stride, stride);
+            long code = codeOf(i);
+            if (isLong(code)) {
+                words[i * stride] =
+                        keep(code & ~PLACE, oldKeys, (int) code, (int) INTS.get(oldKeys, (int) code - Integer.BYTES));
+            }
         }
         size = count;
         rebuildTable();
     }
 
-    private byte @Nullable [] longKey(int group) {
-        return (byte[]) attachment(group * stride);
+    private int lengthOf(long code) {
+        return (int) INTS.get(longKeys, (int) code - Integer.BYTES);
     }
 
-    private boolean hasKey(int group, long prefix, byte[] key, int from, int length) {
-        if (words[group * stride] != prefix) {
-            return false;
+    private boolean hasKey(long code, long probe, byte[] key, int from, int length) {
+        if (length <= Long.BYTES) {
+            return code == probe;
         }
-        byte[] own = length <= Long.BYTES ? null : longKey(group);
-        return own == null || Arrays.equals(own, 0, own.length, key, from, from + length);
+        return (code & ~PLACE) == probe
+                && Arrays.equals(longKeys, (int) code, (int) code + lengthOf(code), key, from, from + length);
     }
 
-    private int add(long prefix, byte[] key, int from, int length) {
+    private int add(long probe, byte[] key, int from, int length) {
         int at = Math.multiplyExact(size++, stride);
         if (at == capacity()) {
-            resize((size + size / 2) * stride);
+            resize(Math.multiplyExact(size + size / 2, stride));
         }
-        words[at] = prefix;
-        if (length > Long.BYTES) {
-            attach(at, Arrays.copyOfRange(key, from, from + length));
-        }
+        words[at] = length > Long.BYTES ? keep(probe, key, from, length) : probe;
         if (size > SCANNED && 2 * size > table.length) {
             rebuildTable();
         }
         return size - 1;
     }
 
+    /** Stores a long key, and returns its code. */
+    private long keep(long probe, byte[] key, int from, int length) {
+        int at = longKeyBytes + Integer.BYTES;
+        longKeyBytes = Math.addExact(at, length);
+        longKeys = ByteArrays.grow(longKeys, longKeyBytes);
+        INTS.set(longKeys, at - Integer.BYTES, length);
+        System.arraycopy(key, from, longKeys, at, length);
+        return probe | at;
+    }
+
     private void rebuildTable() {
         table = size <= SCANNED ? IntArrays.EMPTY_ARRAY : new int[4 * Integer.highestOneBit(size)];
         for (int group = 0; table.length > 0 && group < size; group++) {
-            byte[] key = longKey(group);
-            int at = home(key == null ? prefixOf(group) : hashOf(prefixOf(group), key, 0, key.length));
+            int at = home(isLong(codeOf(group)) ? codeOf(group) & ~PLACE : codeOf(group));
             while (table[at] != 0) {
                 at = (at + 1) & (table.length - 1);
             }
@@ -164,15 +240,7 @@ class GroupRecords extends Cells {
         }
     }
 
-    private int home(long hash) {
-        return (int) HashCommon.murmurHash3(hash) & (table.length - 1);
-    }
-
-    private static long hashOf(long prefix, byte[] key, int from, int length) {
-        long hash = prefix;
-        for (int i = Long.BYTES; i < length; i++) {
-            hash = hash * 257 + key[from + i];
-        }
-        return hash;
+    private int home(long probe) {
+        return (int) HashCommon.murmurHash3(probe) & (table.length - 1);
     }
 }

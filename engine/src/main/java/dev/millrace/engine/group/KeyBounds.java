@@ -12,11 +12,7 @@ public final class KeyBounds {
     private final List<GroupRecords> sources = new ArrayList<>();
     private int keyCount = Integer.MAX_VALUE;
 
-    public void add(Groups groups) {
-        sources.add(groups);
-    }
-
-    public void add(PaneGroups groups) {
+    public void add(GroupRecords groups) {
         sources.add(groups);
     }
 

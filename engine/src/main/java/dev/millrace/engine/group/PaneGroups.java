@@ -11,22 +11,14 @@ import java.util.function.LongFunction;
 
 /** The groups of one pane of measured time, which takes rows in any order until the watermark passes it. */
 public final class PaneGroups extends GroupRecords {
-    private static final int CELL = 1;
-
-    private final CellLayout layout;
 
     public PaneGroups(CellLayout layout) {
-        super(CELL + layout.wordCount());
-        this.layout = layout;
+        super(layout);
     }
 
     /** A windowed body of a partial, with its layout. */
-    public void writeBody(ByteWriter out) {
-        writeKeysAndCells(layout, CELL, out.putBytes(layout.description()));
-    }
-
-    private int cellOf(Bytes key) {
-        return find(GroupKeys.prefixOf(key), key.array(), key.offset(), key.length()) * stride + CELL;
+    public void writeWholeBody(ByteWriter out) {
+        writeBody(out.putBytes(layout.description()));
     }
 
     /** Merges bodies of one layout into panes, and tells by how many bytes they grow. */
@@ -74,7 +66,9 @@ public final class PaneGroups extends GroupRecords {
                     for (; next < count && (!keyedByPane || paneEndIn(keys[next]) == end); next++) {
                         // A short key may have lost the zeros at its end.
                         int from = Math.min(skip, keys[next].length());
-                        merges.add(run.cells[next], pane.cellOf(keys[next].slice(from, keys[next].length() - from)));
+                        merges.add(
+                                run.cells[next],
+                                pane.cellOf(pane.find(keys[next].slice(from, keys[next].length() - from))));
                     }
                     merges.run(layout, run, pane);
                     added += pane.size();

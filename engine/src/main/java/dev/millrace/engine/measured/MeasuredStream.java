@@ -22,6 +22,7 @@ import dev.millrace.engine.window.Shard;
 import dev.millrace.engine.window.ShardScope;
 import dev.millrace.engine.window.WindowLimits;
 import dev.millrace.records.Watermark;
+import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.QueryPlan;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -194,7 +195,7 @@ final class MeasuredStream {
     /** A fold's cohorts are apart in the inner shard, and together here. */
     void addCosts(List<FoldCost> costs) {
         Long2ObjectMap<FoldCost> innerCosts = new Long2ObjectOpenHashMap<>();
-        inner.costs().forEach(cost -> innerCosts.put(cost.queryIds()[0], cost));
+        inner.costs(0, 0).forEach(cost -> innerCosts.put(cost.queryIds()[0], cost));
         for (List<Cohort> kin : panes.cohorts()) {
             long[] ids = kin.stream()
                     .flatMap(cohort -> cohort.queries.stream())
@@ -314,7 +315,9 @@ final class MeasuredStream {
         stops.keySet().removeIf(queryId -> !queries.containsKey(queryId.longValue()));
         List<Faults> faults = new ArrayList<>();
         foldFaults.forEach((queryId, count) -> faults.add(new Faults(queryId, count)));
-        return new Saved(streamId, watermark, List.copyOf(stops.values()), faults, panes.save(), inner.checkpoint());
+        ByteWriter innerState = new ByteWriter();
+        inner.checkpoint(innerState);
+        return new Saved(streamId, watermark, List.copyOf(stops.values()), faults, panes.save(), innerState.view());
     }
 
     void restore(Saved saved) {
@@ -412,7 +415,7 @@ final class MeasuredStream {
                 continue;
             }
             if (query.countRows(place, block.rowCounts()[window])
-                    > limits.at(place, rules, room).groups()) {
+                    > limits.at(place, rules).groups()) {
                 stop(query, place + 1, limits.tooManyRowsAtOnce());
             } else {
                 placed.add(query.id, place, note, block.rowCounts()[window], block.rowsOf(window));
@@ -425,7 +428,7 @@ final class MeasuredStream {
     }
 
     private boolean isCrowded(Cohort cohort) {
-        return cohort.waitingGroups > limits.at(mergedEpochEnd, rules, room).groupSlides();
+        return cohort.waitingGroups > limits.at(mergedEpochEnd, rules).groupSlides();
     }
 
     private void stopCrowded() {

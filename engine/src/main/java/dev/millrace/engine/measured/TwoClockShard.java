@@ -16,6 +16,7 @@ import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.engine.window.Room;
+import dev.millrace.engine.window.Sections;
 import dev.millrace.engine.window.Shard;
 import dev.millrace.engine.window.ShardScope;
 import dev.millrace.engine.window.WindowLimits;
@@ -59,6 +60,9 @@ public final class TwoClockShard implements WindowShard {
 
     private final List<Outgrowth> outgrown = new ArrayList<>();
     private long measuredThrough = Long.MIN_VALUE;
+
+    /** The last checkpoint's size over the state's, so that the next need not be grown and copied. */
+    private double savedShare = 0.75;
 
     public TwoClockShard(Lane lane, KeyRange keys, WindowLimits limits) {
         this.lane = lane;
@@ -235,26 +239,16 @@ public final class TwoClockShard implements WindowShard {
         return faults;
     }
 
-    /** Queries on measured time cannot change lanes, so their work is not counted. */
-    @Override
-    public void countWorkFrom(long leastUnits) {
-        onArrival.countWorkFrom(leastUnits);
-    }
-
-    @Override
-    public Map<Long, Long> takeWork() {
-        return onArrival.takeWork();
-    }
-
     @Override
     public long retainedBytes() {
         return room.stateBytes();
     }
 
     @Override
-    public List<FoldCost> costs() {
-        List<FoldCost> costs = new ArrayList<>(onArrival.costs());
+    public List<FoldCost> costs(long leastWork, long leastStateBytes) {
+        List<FoldCost> costs = new ArrayList<>(onArrival.costs(leastWork, leastStateBytes));
         streams.values().forEach(stream -> stream.addCosts(costs));
+        costs.removeIf(cost -> cost.work() < leastWork && cost.stateBytes() < leastStateBytes);
         return costs;
     }
 
@@ -294,10 +288,12 @@ public final class TwoClockShard implements WindowShard {
         endedStops.clear();
         Saved saved =
                 new Saved(streams.values().stream().map(MeasuredStream::save).toList());
-        return new ByteWriter()
-                .putBytes(Codec.of(Saved.class).encode(saved))
-                .putRaw(onArrival.checkpoint())
-                .view();
+        long expectedBytes = (long) (savedShare * retainedBytes());
+        ByteWriter out = new ByteWriter((int) Math.min(expectedBytes + expectedBytes / 8, Integer.MAX_VALUE / 2));
+        Sections.write(out, section -> Codec.of(Saved.class).write(saved, section));
+        onArrival.checkpoint(out);
+        savedShare = Math.min(1, out.size() / (1.0 + retainedBytes()));
+        return out.view();
     }
 
     @Override

@@ -97,7 +97,7 @@ final class WaitingPanes {
             charge(cohort, pane == null ? 0 : -BYTES_BESIDE_A_PANE - pane.retainedBytes());
             if (pane != null && reader != null) {
                 body.truncate(0);
-                pane.writeBody(body);
+                pane.writeWholeBody(body);
                 new PartialEntry(reader.id, 0, body.view()).write(partial);
             }
         }
@@ -129,7 +129,7 @@ final class WaitingPanes {
         List<Bytes> bodies = new ArrayList<>(ends.length);
         for (long end : ends) {
             ByteWriter body = new ByteWriter();
-            cohort.panesByEnd.get(end).writeBody(body);
+            cohort.panesByEnd.get(end).writeWholeBody(body);
             bodies.add(body.view());
         }
         return new Saved(cohort.queries.stream().mapToLong(query -> query.id).toArray(), ends, bodies);

@@ -234,12 +234,10 @@ final class Alarms {
     Saved checkpoint(long time) {
         outages.passTime(time);
         ByteWriter out = new ByteWriter(0);
-        ByteWriter state = new ByteWriter(0);
+
         for (StandingAlarm alarm : byId.values()) {
             if (alarm.keys.keyCount() > 0) {
-                state.truncate(0);
-                alarm.keys.write(state);
-                out.putUnsigned(alarm.query.id).putBytes(state.view());
+                Sections.write(out.putUnsigned(alarm.query.id), alarm.keys::write);
             }
         }
         return new Saved(outages.begun(), out.view());
@@ -271,7 +269,7 @@ final class Alarms {
         if (alarm.keys.take(alarm.readings)) {
             closeSoon(alarm);
         }
-        results.work.charge(alarm.query, alarm.readings.count());
+        alarm.query.fold.work += alarm.readings.count();
         results.addFaults(alarm.query, maker().takeFaults());
         charge(alarm, alarm.keys.retainedBytes());
     }

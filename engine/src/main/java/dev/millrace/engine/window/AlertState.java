@@ -4,7 +4,6 @@ import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.sharing.FoldIdentity;
 import dev.millrace.engine.sharing.PartialEntry;
 import dev.millrace.records.Invariants;
-import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
@@ -21,7 +20,7 @@ final class AlertState extends FoldState {
     }
 
     @Override
-    boolean merge(PartialEntry entry, long time) {
+    boolean merge(PartialEntry entry, long time, long epochStart) {
         bodies.add(entry.body());
         bodyBytes += entry.body().length();
         return false;
@@ -31,9 +30,6 @@ final class AlertState extends FoldState {
     long retainedBytes() {
         return bodyBytes;
     }
-
-    @Override
-    void enforceLimits(Results results) {}
 
     /** The first alarm to close feeds them all, so that the rows are decoded once. */
     @Override
@@ -69,5 +65,5 @@ final class AlertState extends FoldState {
     }
 
     @Override
-    void read(ByteReader in, KeyRange keys) {}
+    void read(Bytes state, KeyRange keys) {}
 }

@@ -5,8 +5,8 @@ import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.group.KeyBounds;
 import dev.millrace.engine.sharing.FoldIdentity;
 import dev.millrace.engine.sharing.PartialEntry;
-import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -74,15 +74,15 @@ abstract class FoldState {
     /**
      * Takes in the body of an entry whose rows count from this time.
      *
-     * @return whether a query may now be past a limit
+     * @return whether it needs {@link #endEpoch}
      */
-    abstract boolean merge(PartialEntry entry, long time);
+    abstract boolean merge(PartialEntry entry, long time, long epochStart);
 
-    /** Stops each query whose oldest open window is already past a limit, rather than hold it until its end. */
-    abstract void enforceLimits(Results results);
+    /** Finishes the epoch's merging. Stops each query whose oldest open window is already past a limit, rather than hold it. */
+    void endEpoch(Results results, boolean hasFixedLimits) {}
 
     /** Does now what it can of closing the query's oldest open window. No row before {@code now} is still to come. */
-    void prepareWindow(StandingQuery query, long now) {}
+    void prepareWindow(StandingQuery query, long now, Results results) {}
 
     /**
      * Gives the query's oldest open window, which ends now.
@@ -106,5 +106,5 @@ abstract class FoldState {
     /** Called between epochs. */
     abstract void write(ByteWriter out);
 
-    abstract void read(ByteReader in, KeyRange keys);
+    abstract void read(Bytes state, KeyRange keys);
 }

@@ -3,19 +3,21 @@ package dev.millrace.engine.window;
 import dev.millrace.engine.aggregate.CellLayout;
 import dev.millrace.engine.aggregate.Cells;
 import dev.millrace.engine.aggregate.StateKind;
-import dev.millrace.engine.group.GroupScratch;
-import dev.millrace.engine.group.Groups;
-import dev.millrace.engine.group.Totals;
+import dev.millrace.engine.group.WindowGroups;
+import dev.millrace.engine.sharing.Exprs;
 import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.sql.plan.Aggregate;
+import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.QueryPlan;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A block of group rows: the window's start and end, the keys, then the aggregates. Like queries share one. */
 final class GroupRows {
@@ -50,7 +52,10 @@ final class GroupRows {
     final CellLayout layout;
     private final ColumnVector[] keys;
     private final Finisher[] finishers;
-    private final Totals totals;
+
+    /** Where the states of each row lie. */
+    private final int[] totals = new int[CAPACITY];
+
     private final byte[] keyScratch = new byte[Long.BYTES];
 
     GroupRows(Shape shape) {
@@ -62,7 +67,6 @@ final class GroupRows {
         keys = new ColumnVector[shape.keyTypes.size()];
         Arrays.setAll(keys, key -> batch.column(FIRST_KEY + key));
         finishers = shape.finishers.toArray(Finisher[]::new);
-        totals = new Totals(layout, CAPACITY);
     }
 
     int keyCount() {
@@ -78,25 +82,49 @@ final class GroupRows {
     }
 
     /** Merges the states of each row {@code i} into {@code cells[i]}, whose layout begins as this one does. */
-    void mergeInto(Cells into, int[] cells, int count) {
-        layout.merge(totals, totals.cells, cells, count, into);
+    void mergeInto(WindowGroups window, Cells into, int[] cells, int count) {
+        layout.merge(window.totals(), totals, cells, count, into);
     }
 
-    /** Becomes these groups in the query's oldest open window. Returns how many aggregates overflowed. */
-    int set(Groups groups, int[] chosen, int count, StandingQuery query, GroupScratch scratch) {
+    /** The key columns that these expressions read, with null for the others. It is empty if they read none. */
+    @Nullable
+    ColumnVector[] keysReadBy(List<Expr> exprs) {
+        @Nullable ColumnVector[] read = new ColumnVector[keys.length];
+        exprs.forEach(expr -> Exprs.forEachInput(expr, column -> {
+            if (column >= FIRST_KEY && column < FIRST_KEY + keys.length) {
+                read[column - FIRST_KEY] = keys[column - FIRST_KEY];
+            }
+        }));
+        return Arrays.stream(read).allMatch(Objects::isNull) ? new ColumnVector[0] : read;
+    }
+
+    /** The position among the keys of an expression that is just a text key, or else -1. */
+    int textKeyOf(Expr expr) {
+        return expr instanceof Expr.Input input
+                        && input.type() == ColumnType.VARCHAR
+                        && input.index() < FIRST_KEY + keys.length
+                ? input.index() - FIRST_KEY
+                : -1;
+    }
+
+    /** Becomes these groups in the query's oldest open window, with only some keys. Returns how many aggregates overflowed. */
+    int set(WindowGroups window, int[] chosen, int count, StandingQuery query, @Nullable ColumnVector[] wantedKeys) {
         batch.clear();
-        Arrays.fill(batch.column(0).longs, 0, count, query.nextStart());
-        Arrays.fill(batch.column(1).longs, 0, count, query.nextEnd);
-        for (int row = 0; keys.length > 0 && row < count; row++) {
-            groups.readKeys(chosen[row], keys, row, keyScratch);
+        long start = query.nextStart();
+        long[] starts = batch.column(0).longs;
+        long[] ends = batch.column(1).longs;
+        for (int row = 0; row < count; row++) {
+            starts[row] = start;
+            ends[row] = query.nextEnd;
+            totals[row] = window.cellOf(chosen[row]);
         }
-        if (layout.wordCount() > 0) {
-            groups.totalSince(chosen, count, query.seesFrom(), totals, scratch);
+        for (int row = 0; wantedKeys.length > 0 && row < count; row++) {
+            window.keys().readKeys(chosen[row], wantedKeys, row, keyScratch);
         }
         int faults = 0;
         for (int i = 0; i < finishers.length; i++) {
-
-            faults += layout.finish(finishers[i].state, finishers[i].kind, totals, totals.cells, count, aggregate(i));
+            faults +=
+                    layout.finish(finishers[i].state, finishers[i].kind, window.totals(), totals, count, aggregate(i));
         }
         return faults;
     }

@@ -2,33 +2,51 @@ package dev.millrace.engine.window;
 
 import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.aggregate.CellLayout;
-import dev.millrace.engine.group.Groups;
 import dev.millrace.engine.group.KeyBounds;
+import dev.millrace.engine.group.SavedGroups;
+import dev.millrace.engine.group.Sliding;
+import dev.millrace.engine.group.SlidingGroups;
+import dev.millrace.engine.group.WindowGroups;
 import dev.millrace.engine.sharing.FoldIdentity;
 import dev.millrace.engine.sharing.PartialEntry;
-import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The groups of a windowed fold, each with a pane wherever one of the fold's queries starts a window. */
-final class PaneState extends FoldState {
+/** The groups of a windowed fold, with a pane wherever one of the fold's queries starts a window. */
+final class PaneState extends FoldState implements Sliding {
     private final CellLayout layout;
     private final WindowWriter writer;
     private final WindowLimits limits;
     private final boolean keyless;
-    private @Nullable Groups groups;
+    private @Nullable SlidingGroups groups;
     private int tally = Tallies.NONE;
 
-    /** The parts of a placement, worked out once for all of an epoch's partials. */
+    /** Where rows of this time belong, worked out once for all of an epoch's partials. */
     private long mergedTime = Long.MIN_VALUE;
 
     private long mergedPaneStart;
     private long mergedNeededFrom;
+
+    /** The end of the windows that it was last tidied for, and the earliest start that was open then. */
     private long tidiedAt = Long.MIN_VALUE;
+
+    private long tidiedFrom;
+
+    /** Entries that name a query which started inside the epoch. Earlier rows may yet come, so they wait for its end. */
+    private @Nullable List<Waiting> waiting;
+
+    private long waitingBytes;
 
     /** No query can pass a limit before this many more panes are made, since each adds at most one to any count. */
     private long headroom;
+
+    private record Waiting(PartialEntry entry, long time) {}
 
     PaneState(FoldIdentity identity, GroupRows rows, WindowWriter writer, WindowLimits limits) {
         super(identity);
@@ -40,24 +58,42 @@ final class PaneState extends FoldState {
     }
 
     @Override
-    boolean merge(PartialEntry entry, long time) {
-        settleTally();
-        if (time != mergedTime) {
-            mergedTime = time;
-            mergedPaneStart = paneStart(time);
-            mergedNeededFrom = neededFrom();
+    boolean merge(PartialEntry entry, long time, long epochStart) {
+        if (time == epochStart) {
+            mergeInOrder(entry, time);
+            return headroom < 0;
         }
-        ByteReader in = PartialEntry.afterLayout(entry.body(), layout);
-        headroom -= writer.merger.merge(in, groups(), new Groups.Placement(time, mergedPaneStart, mergedNeededFrom));
-        if (keyless && groups().isLatest(time)) {
-            openTally(entry.queryId(), time);
+        waiting = waiting == null ? new ArrayList<>() : waiting;
+        waiting.add(new Waiting(
+                new PartialEntry(entry.queryId(), 0, Bytes.of(entry.body().toArray())), time));
+        waitingBytes += entry.body().length();
+        return true;
+    }
+
+    @Override
+    void endEpoch(Results results, boolean hasFixedLimits) {
+        if (waiting != null) {
+            waiting.sort(Comparator.comparingLong(Waiting::time));
+            waiting.forEach(next -> mergeInOrder(next.entry, next.time));
+            waiting = null;
+            waitingBytes = 0;
         }
-        return headroom < 0;
+        if (!hasFixedLimits) {
+            headroom = Long.MAX_VALUE;
+        } else if (headroom < 0) {
+            settleTally();
+            headroom = fullHeadroom();
+            for (StandingQuery query : queries) {
+                if (query.isScheduled() && query.nextEnd <= query.endsAt) {
+                    enforceLimits(query, results);
+                }
+            }
+        }
     }
 
     @Override
     long retainedBytes() {
-        return groups == null ? 0 : groups.retainedBytes();
+        return waitingBytes + (groups == null ? 0 : groups.retainedBytes());
     }
 
     @Override
@@ -68,43 +104,49 @@ final class PaneState extends FoldState {
         queries.stream()
                 .filter(query -> !query.shed)
                 .forEach(query -> into.keepTo(
-                        Objects.requireNonNull(query.projection).groupRows().keyCount()));
+                        Objects.requireNonNull(query.projection).groupRows.keyCount()));
     }
 
     @Override
-    void enforceLimits(Results results) {
-        headroom = fullHeadroom();
-        for (StandingQuery query : queries) {
-            if (query.isScheduled() && query.nextEnd <= query.endsAt) {
-                enforceLimits(query, results);
+    void prepareWindow(StandingQuery query, long now, Results results) {
+        if (tidiedAt != query.nextEnd) {
+            settleTally();
+            tidyFor(query, results);
+            groups().moveTo(now, paneStart(now), tidiedFrom, writer.scratch);
+            // A tally wakes no query, and counts towards no limit.
+            if (tally != Tallies.NONE && scheduledCount == queries.size() && !results.hasFixedLimits(now)) {
+                writer.tallies.open(tally, paneEnd(now));
             }
         }
-    }
-
-    @Override
-    void prepareWindow(StandingQuery query, long now) {
-        settleTally();
-        tidyFor(query);
-        groups().retirePanesBefore(paneStart(now), neededFrom());
         groups().prepareSince(query.seesFrom(), writer.scratch);
     }
 
-    /** A window with no rows makes the query idle. Until then its groups are kept, since they are likely to recur. */
+    /** A window with no rows makes the query idle. */
     @Override
     boolean closeWindow(StandingQuery query, Results results) {
         settleTally();
-        tidyFor(query);
+        tidyFor(query, results);
         if (query.isRehearsing()) {
             return true;
         }
-        results.work.charge(query, groups().size());
-        return writer.write(query, groups(), results);
+        SlidingGroups all = groups();
+        work += all.size();
+        int[] order = Objects.requireNonNull(query.projection).readsInOrder() ? all.sort() : null;
+        long seesFrom = query.seesFrom();
+        WindowGroups window = all.since(seesFrom, writer.scratch);
+        boolean anyGroup = writer.write(query, window, order, results);
+        if (seesFrom <= tidiedFrom && !keyless) {
+            all.keepOnly(window, writer.scratch);
+        }
+        return anyGroup;
     }
 
     @Override
     void clear() {
         destroyTally();
         groups = null;
+        waiting = null;
+        waitingBytes = 0;
         headroom = fullHeadroom();
     }
 
@@ -114,9 +156,8 @@ final class PaneState extends FoldState {
             return wokenFor + headroom;
         }
         // Where one window ends, another usually starts, and so does a pane. Preparing has moved the old one already.
-        boolean beginsPanes = time != mergedTime && time == tidiedAt;
-        return (time != mergedTime ? warmQueries(step) : 0)
-                + groups.warm(step - 1, beginsPanes ? Long.MIN_VALUE : Groups.NO_PANES);
+        boolean beginsPane = time != mergedTime && time == tidiedAt;
+        return (time != mergedTime ? warmQueries(step) : 0) + groups.warm(step - 1, beginsPane);
     }
 
     @Override
@@ -128,30 +169,53 @@ final class PaneState extends FoldState {
             writer.warmed = writer.tallies.queryOf(tally);
         }
         boolean prepared = tidiedAt == query.nextEnd;
-        return (prepared ? 0 : warmQueries(step)) + groups.warm(step - 1, query.seesFrom());
+        return (prepared ? 0 : warmQueries(step)) + groups.warm(step - 1, !prepared);
     }
 
     @Override
     void write(ByteWriter out) {
         settleTally();
-        groups().write(out, writer.scratch);
+        SavedGroups.write(groups(), out, writer.scratch);
     }
 
     @Override
-    void read(ByteReader in, KeyRange keys) {
-        headroom -= groups().read(in, keys, writer.scratch);
+    void read(Bytes state, KeyRange keys) {
+        SavedGroups.read(state, keys, groups(), writer.scratch);
+        headroom = 0;
     }
 
-    private void openTally(long queryId, long time) {
-        if (tally == Tallies.NONE || writer.tallies.queryOf(tally) != queryId) {
-            destroyTally();
-            tally = writer.tallies.create(queryId, layout);
+    @Override
+    public long paneStart(long time) {
+        long latest = Long.MIN_VALUE;
+        for (int i = 0; i < queries.size(); i++) {
+            latest = Math.max(latest, queries.get(i).paneStart(time));
         }
-        long paneEnd = Long.MAX_VALUE;
-        for (StandingQuery query : queries) {
-            paneEnd = Math.min(paneEnd, query.paneEnd(time));
+        return latest;
+    }
+
+    @Override
+    public int firstSegment(int tile, int most) {
+        StandingQuery query = queries.get(0);
+        long slides = Math.max(1, Math.min(most, query.grid.sizeMs() / query.grid.slideMs()));
+        return 1 + (int) Math.floorMod(HashCommon.mix(query.id) + tile, slides);
+    }
+
+    private void mergeInOrder(PartialEntry entry, long time) {
+        settleTally();
+        if (time != mergedTime) {
+            mergedTime = time;
+            mergedPaneStart = paneStart(time);
+            mergedNeededFrom = neededFrom();
         }
-        writer.tallies.open(tally, paneEnd);
+        groups().moveTo(time, mergedPaneStart, mergedNeededFrom, writer.scratch);
+        headroom -= writer.merger.merge(PartialEntry.afterLayout(entry.body(), layout), groups());
+        if (keyless) {
+            if (tally == Tallies.NONE || writer.tallies.queryOf(tally) != entry.queryId()) {
+                destroyTally();
+                tally = writer.tallies.create(entry.queryId(), layout);
+            }
+            writer.tallies.open(tally, paneEnd(time));
+        }
     }
 
     private void settleTally() {
@@ -168,10 +232,11 @@ final class PaneState extends FoldState {
         }
     }
 
-    private void tidyFor(StandingQuery query) {
+    private void tidyFor(StandingQuery query, Results results) {
         if (tidiedAt != query.nextEnd) {
             tidiedAt = query.nextEnd;
-            groups().tidy(neededFrom(), this::paneStart, writer.scratch);
+            tidiedFrom = neededFrom();
+            groups().tidy(tidiedFrom, !results.hasFixedLimits(tidiedAt), writer.scratch);
         }
     }
 
@@ -184,45 +249,39 @@ final class PaneState extends FoldState {
         };
     }
 
-    private Groups groups() {
+    private SlidingGroups groups() {
         if (groups == null) {
-            groups = new Groups(layout);
+            groups = new SlidingGroups(layout, this);
         }
         return groups;
     }
 
-    private long paneStart(long time) {
-        long latest = Long.MIN_VALUE;
-        for (StandingQuery query : queries) {
-            latest = Math.max(latest, query.paneStart(time));
+    private long paneEnd(long time) {
+        long earliest = Long.MAX_VALUE;
+        for (int i = 0; i < queries.size(); i++) {
+            earliest = Math.min(earliest, queries.get(i).paneEnd(time));
         }
-        return latest;
+        return earliest;
     }
 
     private long neededFrom() {
         long needed = Long.MAX_VALUE;
-        for (StandingQuery query : queries) {
-            if (query.isScheduled()) {
-                needed = Math.min(needed, query.seesFrom());
-            }
+        for (int i = 0; i < queries.size(); i++) {
+            StandingQuery query = queries.get(i);
+            needed = query.isScheduled() ? Math.min(needed, query.seesFrom()) : needed;
         }
         return needed;
     }
 
     private void enforceLimits(StandingQuery query, Results results) {
-        long groupCount = 0;
-        long groupSlides = 0;
-        for (int group = 0; group < groups().size(); group++) {
-            int slides = groups().slidesWithRows(group, query.seesFrom(), query.nextStart(), query.grid.slideMs());
-            groupCount += Integer.signum(slides);
-            groupSlides += slides;
-        }
-        if (groupCount > limits.groups()) {
+        SlidingGroups.Counts counts = groups().countSince(query.seesFrom(), query.nextStart(), query.grid.slideMs());
+        if (counts.groups() > limits.groups()) {
             results.stop(query, query.nextEnd, limits.tooManyGroups());
-        } else if (groupSlides > limits.groupSlides()) {
+        } else if (counts.groupSlides() > limits.groupSlides()) {
             results.stop(query, query.nextEnd, limits.tooManyGroupSlides());
         } else {
-            headroom = Math.min(headroom, Math.min(limits.groups() - groupCount, limits.groupSlides() - groupSlides));
+            headroom = Math.min(
+                    headroom, Math.min(limits.groups() - counts.groups(), limits.groupSlides() - counts.groupSlides()));
         }
     }
 

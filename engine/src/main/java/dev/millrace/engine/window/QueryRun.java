@@ -1,6 +1,6 @@
 package dev.millrace.engine.window;
 
-import dev.millrace.engine.group.Groups;
+import dev.millrace.engine.group.SlidingGroups;
 import dev.millrace.engine.sharing.PartialEntry;
 import dev.millrace.records.wire.ByteReader;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 final class QueryRun {
     private static final int CAPACITY = 64;
     private static final int MERGE_STEPS = 4;
-    private static final int CLOSE_STEPS = 1 + Groups.WARMING_STEPS;
+    private static final int CLOSE_STEPS = 1 + SlidingGroups.WARMING_STEPS;
 
     final PartialEntry[] entries = new PartialEntry[CAPACITY];
     final StandingQuery[] queries = new StandingQuery[CAPACITY];

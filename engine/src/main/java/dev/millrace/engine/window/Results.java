@@ -22,7 +22,7 @@ final class Results {
     final RuleChange rules = new RuleChange();
     final WindowLimits limits;
     final Room room;
-    final WorkMeter work = new WorkMeter();
+
     final TickRows tickRows = new TickRows();
     final Gaps gaps = new Gaps();
     final CloseTimes closeTimes = new CloseTimes();
@@ -39,7 +39,11 @@ final class Results {
 
     /** What a result that closes at this time may hold. */
     WindowLimits limitsAt(long end) {
-        return limits.at(end, rules, room);
+        return limits.at(end, rules);
+    }
+
+    boolean hasFixedLimits(long end) {
+        return !limitsAt(end).equals(WindowLimits.NONE);
     }
 
     /** Where a window's rows are written before {@link #endWindow}. */
@@ -49,12 +53,17 @@ final class Results {
 
     /** Whether the window in hand alone is more than an advance may write. Its fold will be given up, so it need not be finished. */
     boolean isOverflowing() {
-        return rows().size() - windowStart() > room.mostOutputBytes();
+        return rows().size() > overflowsAt();
+    }
+
+    /** The size of {@link #rows} past which that is so. */
+    long overflowsAt() {
+        return windowStart() + Math.min(room.mostOutputBytes(), Integer.MAX_VALUE);
     }
 
     /** Ends the query's oldest open window. With too many rows it is withheld, and the query stops. */
     void endWindow(StandingQuery query, int rowCount) {
-        work.charge(query, rowCount);
+        query.fold.work += rowCount;
         if (isOverflowing()) {
             list(query, query.nextEnd, rowCount);
         } else if (query.alarm != null) {

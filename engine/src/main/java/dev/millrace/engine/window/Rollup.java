@@ -3,16 +3,21 @@ package dev.millrace.engine.window;
 import dev.millrace.engine.aggregate.Arguments;
 import dev.millrace.engine.aggregate.CellLayout;
 import dev.millrace.engine.aggregate.ValueCounts;
-import dev.millrace.engine.group.GroupScratch;
+import dev.millrace.engine.group.GroupKeys;
+import dev.millrace.engine.group.GroupRecords;
 import dev.millrace.engine.group.Groups;
+import dev.millrace.engine.group.WindowGroups;
 import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
+import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.Aggregate;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.QueryPlan;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives COUNT(DISTINCT) and the percentiles. Their fold keeps <em>fine</em> groups, whose keys are the query's and then
@@ -53,35 +58,30 @@ final class Rollup {
 
     final GroupRows fine;
     private final Shape shape;
-    private final int[] rowGroups = new int[GroupRows.CAPACITY];
+    private final GroupBlock block = new GroupBlock();
+    private final @Nullable ColumnVector[] keptValues;
     private final int[] rowCells = new int[GroupRows.CAPACITY];
 
     Rollup(Shape shape) {
         this.shape = shape;
         fine = new GroupRows(shape.fine);
+        keptValues = new ColumnVector[fine.keyCount()];
+        Arrays.setAll(keptValues, key -> key < shape.keyCount ? null : fine.key(key));
     }
 
     /** The query's own groups in its oldest open window. The layout is the fold's, and then a MAX for each summary. */
-    Groups of(Groups groups, CellLayout layout, StandingQuery query, GroupScratch scratch) {
-        groups.sort();
+    WindowGroups of(WindowGroups window, int @Nullable [] order, CellLayout layout, StandingQuery query) {
         Gathering gathering = new Gathering(layout);
-        long seesFrom = query.seesFrom();
-        for (int next = 0; next < groups.size(); ) {
-            int count = 0;
-            for (; next < groups.size() && count < GroupRows.CAPACITY; next++) {
-                if (groups.hasRowsSince(next, seesFrom)) {
-                    rowGroups[count++] = next;
-                }
+        for (int next = 0; next < window.size(); ) {
+            next = block.fill(window, order, next, window.size());
+            fine.set(window, block.groups, block.count, query, keptValues);
+            for (int row = 0; row < block.count; row++) {
+                rowCells[row] = gathering.add(window.keys(), block.groups[row], row);
             }
-            fine.set(groups, rowGroups, count, query, scratch);
-            for (int row = 0; row < count; row++) {
-                rowCells[row] = gathering.coarse.cellOfLeadingKeys(groups, rowGroups[row], shape.keyCount, seesFrom);
-                gathering.add(row, rowCells[row]);
-            }
-            fine.mergeInto(gathering.coarse, rowCells, count);
+            fine.mergeInto(window, gathering.coarse, rowCells, block.count);
         }
         gathering.finishGroup();
-        return gathering.coarse;
+        return gathering.coarse.asWindow();
     }
 
     /** One window's work. The fine groups come in order, so those of one coarse group are together. */
@@ -93,6 +93,8 @@ final class Rollup {
         private final List<ValueCounts> values;
         private final List<Arguments> results;
         private final int[] cell = {NO_CELL};
+        private final byte[] keyScratch = new byte[Long.BYTES];
+        private Bytes coarseKey = Bytes.EMPTY;
 
         Gathering(CellLayout layout) {
             this.layout = layout;
@@ -107,15 +109,24 @@ final class Rollup {
                     .toList();
         }
 
-        void add(int row, int coarseCell) {
-            if (coarseCell != cell[0]) {
-                finishGroup();
-                cell[0] = coarseCell;
+        /** Returns the cell of the row's coarse group. */
+        int add(GroupRecords keys, int group, int row) {
+            if (cell[0] == NO_CELL || shape.keyCount > 0) {
+                Bytes whole = keys.key(group, keyScratch);
+                // A short key needs its last zeros again, to compare with a long one's.
+                Bytes key =
+                        GroupKeys.values(whole.length() < Long.BYTES ? Bytes.of(keyScratch) : whole, 0, shape.keyCount);
+                if (cell[0] == NO_CELL || !key.equals(coarseKey)) {
+                    finishGroup();
+                    cell[0] = coarse.fill(key);
+                    coarseKey = Bytes.of(key.toArray());
+                }
             }
             long records = shape.fine.finishers().isEmpty() ? 1 : fine.aggregate(0).longs[row];
             for (int i = 0; i < values.size(); i++) {
                 values.get(i).add(fine.key(shape.keyCount + i), row, records);
             }
+            return cell[0];
         }
 
         void finishGroup() {

@@ -31,10 +31,6 @@ public final class Room {
         mostOutputBytes = newOutputBytes;
     }
 
-    boolean hasLimits() {
-        return mostOutputBytes != Long.MAX_VALUE;
-    }
-
     long mostStateBytes() {
         return mostStateBytes;
     }

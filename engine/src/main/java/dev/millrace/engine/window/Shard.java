@@ -19,6 +19,7 @@ import dev.millrace.engine.time.Holds;
 import dev.millrace.engine.time.WindowGrid;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.QueryPlan;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -49,8 +50,8 @@ public final class Shard {
     private final PriorityQueue<StandingQuery> ending =
             new PriorityQueue<>(Comparator.comparingLong(query -> query.endsAt));
 
-    /** The folds whose limits must be checked at the end of this epoch. */
-    private final Set<FoldState> crowded = new LinkedHashSet<>();
+    /** The folds that have more to do at the end of this epoch. */
+    private final Set<FoldState> unsettled = new LinkedHashSet<>();
 
     /** Those of the queries that have been freed since the last checkpoint. */
     private final List<QueryStop> endedStops = new ArrayList<>();
@@ -62,8 +63,6 @@ public final class Shard {
     private boolean merging;
 
     private long mergedEpochEnd;
-
-    private int lastCheckpointBytes;
 
     public Shard(Lane lane, ShardScope scope) {
         this.lane = lane;
@@ -183,7 +182,11 @@ public final class Shard {
         for (ByteReader in = new ByteReader(partial); in.remaining() > 0; ) {
             int count = run.read(in, queries, writer.tallies, epochStart);
             for (int i = 0; i < count; i++) {
-                merge(run.entries[i].within(keys), run.queries[i].fold, Math.max(epochStart, run.queries[i].startsAt));
+                merge(
+                        run.entries[i].within(keys),
+                        run.queries[i].fold,
+                        Math.max(epochStart, run.queries[i].startsAt),
+                        epochStart);
             }
         }
     }
@@ -191,11 +194,8 @@ public final class Shard {
     public void prepare(long epochEnd) {
         if (!merging && schedule.firstEnd() == epochEnd) {
             long epochStart = lane.epochStart(epochEnd - 1);
-            List<StandingQuery> sliding = schedule.first().stream()
-                    .filter(query -> query.grid.sizeMs() > query.grid.slideMs())
-                    .toList();
-            QueryRun.forEachWarmed(sliding, query -> {
-                query.fold.prepareWindow(query, epochStart);
+            QueryRun.forEachWarmed(schedule.first(), query -> {
+                query.fold.prepareWindow(query, epochStart, results);
                 query.fold.recount(room);
             });
         }
@@ -203,11 +203,12 @@ public final class Shard {
 
     /** The windows wait for {@link #takeWindows}. */
     public void advanceTo(long time) {
-        for (FoldState fold : hasFixedLimits() ? crowded : Set.<FoldState>of()) {
-            fold.enforceLimits(results);
+        for (FoldState fold : unsettled) {
+            fold.endEpoch(results, results.hasFixedLimits(mergedEpochEnd));
+            fold.recount(room);
             fold.queries.stream().filter(query -> query.stopped).forEach(this::unschedule);
         }
-        crowded.clear();
+        unsettled.clear();
         closeThrough(time);
         merging = false;
         results.gaps.passTime(time);
@@ -218,7 +219,7 @@ public final class Shard {
     }
 
     public long nextWindowEnd() {
-        if (results.hasWindows() || !crowded.isEmpty()) {
+        if (results.hasWindows() || !unsettled.isEmpty()) {
             return closedThrough;
         }
         return Math.min(
@@ -240,17 +241,9 @@ public final class Shard {
         return results.faults();
     }
 
-    public void countWorkFrom(long leastUnits) {
-        results.work.countFrom(leastUnits);
-    }
-
-    public Map<Long, Long> takeWork() {
-        return results.work.take();
-    }
-
-    public List<FoldCost> costs() {
+    public List<FoldCost> costs(long leastWork, long leastStateBytes) {
         return folds.values().stream()
-                .filter(FoldState::hasCost)
+                .filter(fold -> fold.hasCost() && (fold.work >= leastWork || fold.stateBytes >= leastStateBytes))
                 .map(FoldState::cost)
                 .filter(cost -> cost.queryIds().length > 0)
                 .toList();
@@ -273,14 +266,10 @@ public final class Shard {
         }
     }
 
-    public Bytes checkpoint() {
+    public void checkpoint(ByteWriter out) {
         Invariants.check(!results.hasWindows(), "a checkpoint follows an advance");
         endedStops.clear();
-
-        Bytes states = ShardCheckpoint.writeFolds(
-                folds.values(), results.losses, lastCheckpointBytes + lastCheckpointBytes / 8);
-        lastCheckpointBytes = states.length();
-        return ShardCheckpoint.CODEC.encode(ShardCheckpoint.of(closedThrough, results, states));
+        ShardCheckpoint.write(closedThrough, results, folds.values(), out);
     }
 
     public void restore(Bytes bytes) {
@@ -288,7 +277,7 @@ public final class Shard {
         checkpoint.restoreMishaps(results, queries, keys);
         checkpoint.forEachFold(queries, results.losses, (fold, state) -> {
             if (wake(fold, checkpoint.time())) {
-                fold.read(new ByteReader(state), keys);
+                fold.read(state, keys);
                 fold.recount(room);
             }
         });
@@ -296,7 +285,7 @@ public final class Shard {
         closeThrough(checkpoint.time());
     }
 
-    private void merge(PartialEntry entry, FoldState fold, long time) {
+    private void merge(PartialEntry entry, FoldState fold, long time, long epochStart) {
         if (entry.faults() > 0 && keys.isFirst()) {
             for (StandingQuery query : fold.queries) {
                 results.addFaults(query, query.startsAt <= time ? entry.faults() : 0);
@@ -305,13 +294,13 @@ public final class Shard {
         if (entry.body().length() == 0) {
             return;
         }
-        results.work.share(fold, entry.body().length() / WindowShard.MERGED_BYTES_PER_UNIT);
+        fold.work += entry.body().length() / WindowShard.MERGED_BYTES_PER_UNIT;
         if (fold.wokenFor != time) {
             fold.wokenFor = time;
             wake(fold, time);
         }
-        if (fold.scheduledCount > 0 && fold.merge(entry, time) && hasFixedLimits()) {
-            crowded.add(fold);
+        if (fold.scheduledCount > 0 && fold.merge(entry, time, epochStart)) {
+            unsettled.add(fold);
         }
         fold.recount(room);
         room.check();
@@ -327,10 +316,6 @@ public final class Shard {
             }
         }
         return fold.scheduledCount > 0;
-    }
-
-    private boolean hasFixedLimits() {
-        return !results.limitsAt(mergedEpochEnd).equals(WindowLimits.NONE);
     }
 
     private long nextDue() {

@@ -29,35 +29,34 @@ record ShardCheckpoint(
         Bytes folds) {
     static final Codec<ShardCheckpoint> CODEC = Codec.of(ShardCheckpoint.class);
 
-    static ShardCheckpoint of(long time, Results results, Bytes folds) {
+    static void write(long time, Results results, Collection<FoldState> folds, ByteWriter out) {
         Map<Long, Long> faults = results.faults();
-        return new ShardCheckpoint(
-                time,
-                results.gaps.before(time),
-                results.stops(),
-                unbox(faults.keySet()),
-                unbox(faults.values()),
-                results.alarms.checkpoint(time),
-                folds);
+        CODEC.write(
+                new ShardCheckpoint(
+                        time,
+                        results.gaps.before(time),
+                        results.stops(),
+                        unbox(faults.keySet()),
+                        unbox(faults.values()),
+                        results.alarms.checkpoint(time),
+                        Bytes.EMPTY),
+                out);
+        // The folds come last, and take the place of that empty value's one byte.
+        out.truncate(out.size() - 1);
+        Sections.write(out, section -> writeFolds(folds, results.losses, section));
     }
 
-    static Bytes writeFolds(Collection<FoldState> folds, LossNotices losses, int expectedBytes) {
-        ByteWriter out = new ByteWriter(expectedBytes);
-        ByteWriter state = new ByteWriter();
-        losses.write(state);
-        if (state.size() > 0) {
-            out.putUnsigned(0).putBytes(state.view());
+    private static void writeFolds(Collection<FoldState> folds, LossNotices losses, ByteWriter out) {
+        if (losses.nextEnd() != StandingQuery.IDLE) {
+            Sections.write(out.putUnsigned(0), losses::write);
         }
         for (FoldState fold : folds) {
             if (fold.scheduledCount > 0) {
                 out.putUnsigned(fold.queries.size());
                 fold.queries.forEach(query -> out.putUnsigned(query.id));
-                state.truncate(0);
-                fold.write(state);
-                out.putBytes(state.view());
+                Sections.write(out, fold::write);
             }
         }
-        return out.view();
     }
 
     /** Restores the gaps, and the stops and faults of the queries that the shard still has. */

@@ -2,7 +2,7 @@ package dev.millrace.engine.window;
 
 import dev.millrace.engine.aggregate.CellLayout;
 import dev.millrace.engine.aggregate.Cells;
-import dev.millrace.engine.group.Groups;
+import dev.millrace.engine.group.SlidingGroups;
 import dev.millrace.engine.sharing.PartialEntry;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
@@ -28,7 +28,8 @@ final class Tallies extends Cells {
     private static final int UNTIL = 1;
 
     private static final int LAYOUT = 2;
-    private static final int CELL = 3;
+    private static final int HAS_ROWS = 3;
+    private static final int CELL = 4;
 
     private final Long2IntOpenHashMap byQuery = new Long2IntOpenHashMap(0, 0.5f);
     private final List<CellLayout> layouts = new ArrayList<>();
@@ -38,6 +39,7 @@ final class Tallies extends Cells {
 
     private final Map<Bytes, Integer> layoutNumbers = new HashMap<>();
     private final int[] cell = new int[1];
+    private final int[] scratch = new int[1];
     private int top;
 
     Tallies() {
@@ -90,19 +92,18 @@ final class Tallies extends Cells {
         CellLayout layout = layouts.get((int) words[tally + LAYOUT]);
         ByteReader in = PartialEntry.afterLayout(body, layout);
         in.getBytes();
+        words[tally + HAS_ROWS] = 1;
         cell[0] = tally + CELL;
         layout.mergeWritten(in, cell, 1, this);
     }
 
     /** Moves what it has taken to the newest pane of the only group, and takes no more. */
-    void settle(int tally, Groups groups) {
-        if (words[tally + UNTIL] != Long.MIN_VALUE) {
-            words[tally + UNTIL] = Long.MIN_VALUE;
+    void settle(int tally, SlidingGroups groups) {
+        words[tally + UNTIL] = Long.MIN_VALUE;
+        if (words[tally + HAS_ROWS] != 0) {
             cell[0] = tally + CELL;
-            groups.addToNewestPane(0, this, cell);
-            clear(
-                    tally + CELL,
-                    tally + CELL + layouts.get((int) words[tally + LAYOUT]).wordCount());
+            groups.addToOnlyGroup(this, cell, scratch);
+            clear(tally + HAS_ROWS, tally + CELL + groups.wordCount());
         }
     }
 }

@@ -25,8 +25,8 @@ public record WindowLimits(int rows, int groups, int groupSlides, int alarmBytes
     }
 
     /** Those that hold for what closes at this time. */
-    public WindowLimits at(long closedAt, RuleChange rules, Room room) {
-        return rules.appliesToClose(closedAt) && room.hasLimits() ? NONE : this;
+    public WindowLimits at(long closedAt, RuleChange rules) {
+        return rules.appliesToClose(closedAt) ? NONE : this;
     }
 
     String tooManyRows() {

@@ -2,18 +2,18 @@ package dev.millrace.engine.window;
 
 import dev.millrace.engine.expression.Evaluator;
 import dev.millrace.engine.group.BodyMerger;
+import dev.millrace.engine.group.GroupKeys;
 import dev.millrace.engine.group.GroupScratch;
-import dev.millrace.engine.group.Groups;
+import dev.millrace.engine.group.WindowGroups;
 import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.sql.plan.Expr;
-import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.QueryPlan;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -39,10 +39,11 @@ final class WindowWriter {
     private final int[] everyRow = IntStream.range(0, GroupRows.CAPACITY).toArray();
     private final int[] passed = new int[GroupRows.CAPACITY];
 
-    /** The block in hand: each row's group, and how many aggregates overflowed. */
-    private final int[] rowGroups = new int[GroupRows.CAPACITY];
+    private final byte[] keyScratch = new byte[Long.BYTES];
+    private final GroupBlock block = new GroupBlock();
+    private ColumnVector[] columns = {};
 
-    private int rowCount;
+    /** How many aggregates of the window in hand overflowed. */
     private long overflows;
 
     Projection projectionOf(QueryPlan.Windowed plan, FoldShape shape) {
@@ -51,88 +52,88 @@ final class WindowWriter {
                         ? null
                         : rollupsByShape.computeIfAbsent(Rollup.Shape.of(plan, shape), Rollup::new),
                 groupRowsByShape.computeIfAbsent(GroupRows.Shape.of(plan, shape), GroupRows::new),
-                plan.having().equals(Literals.TRUE) ? null : plan.having(),
-                plan.ranking(),
-                plan.outputs());
+                plan);
         return projections.share(projection);
     }
 
-    /** Gives the query's oldest open window. Returns whether it had any group, before HAVING. */
-    boolean write(StandingQuery query, Groups kept, Results results) {
+    /**
+     * Gives the query's oldest open window. Returns whether it had any group, before HAVING.
+     *
+     * @param order of the groups by key, if the query {@link Projection#readsInOrder} and that is not their own
+     */
+    boolean write(StandingQuery query, WindowGroups kept, int @Nullable [] order, Results results) {
         Projection projection = Objects.requireNonNull(query.projection);
-        Rollup rollup = projection.rollup();
-        Groups groups = rollup == null ? kept : rollup.of(kept, projection.groupRows().layout, query, scratch);
+        Rollup rollup = projection.rollup;
+        WindowGroups window = rollup == null ? kept : rollup.of(kept, order, projection.groupRows.layout, query);
         boolean anyGroup;
-        if (projection.having() == null && projection.ranking() == null) {
-            groups.sort();
-            anyGroup = writeRows(query, projection, groups, null, results) > 0;
+        if (projection.selects()) {
+            Standings passing = new Standings(projection.ranking);
+            anyGroup = select(query, projection, window, passing);
             results.addFaults(query, overflows);
+            IntArrayList best = passing.best(window.keys()::compareKeys);
+            writeRows(query, projection, window, best.elements(), best.size(), results);
         } else {
-            Standings passing = new Standings(projection.ranking());
-            anyGroup = select(query, projection, groups, passing);
+            anyGroup = writeRows(query, projection, window, rollup == null ? order : null, window.size(), results) > 0;
             results.addFaults(query, overflows);
-            writeRows(query, projection, groups, passing.best(groups::compareKeys), results);
         }
         results.addFaults(query, evaluator.takeFaults());
         overflows = 0;
         return anyGroup;
     }
 
-    private boolean select(StandingQuery query, Projection projection, Groups groups, Standings passing) {
-        GroupRows rows = projection.groupRows();
-        Expr having = projection.having();
+    private boolean select(StandingQuery query, Projection projection, WindowGroups window, Standings passing) {
+        GroupRows rows = projection.groupRows;
+        Expr having = projection.having;
         boolean anyGroup = false;
-        for (int next = 0; next < groups.size(); ) {
-            next = fill(rows, query, groups, null, next);
-            anyGroup |= rowCount > 0;
+        for (int next = 0; next < window.size(); ) {
+            next = block.fill(window, null, next, window.size());
+            overflows += rows.set(window, block.groups, block.count, query, projection.keysToSelect);
+            anyGroup |= block.count > 0;
             if (having == null) {
-                passing.add(rows.batch, rowGroups, everyRow, rowCount, evaluator);
+                passing.add(rows.batch, block.groups, everyRow, block.count, evaluator);
             } else {
-                int passedCount = evaluator.filter(having, rows.batch, everyRow, rowCount, passed);
-                passing.add(rows.batch, rowGroups, passed, passedCount, evaluator);
+                int passedCount = evaluator.filter(having, rows.batch, everyRow, block.count, passed);
+                passing.add(rows.batch, block.groups, passed, passedCount, evaluator);
             }
         }
         return anyGroup;
     }
 
     private int writeRows(
-            StandingQuery query, Projection projection, Groups groups, @Nullable IntArrayList chosen, Results results) {
-        List<Expr> outputs = projection.outputs();
-        ColumnVector[] columns = new ColumnVector[outputs.size()];
-        ByteWriter out = results.rows();
+            StandingQuery query,
+            Projection projection,
+            WindowGroups window,
+            int @Nullable [] order,
+            int count,
+            Results results) {
+        int outputCount = projection.textKeys.length;
+        columns = ObjectArrays.grow(columns, outputCount);
         int written = 0;
-        for (int next = 0; next < countOf(groups, chosen) && !results.isOverflowing(); written += rowCount) {
-            next = fill(projection.groupRows(), query, groups, chosen, next);
-            for (int i = 0; i < columns.length; i++) {
-                columns[i] = evaluator.evaluate(outputs.get(i), projection.groupRows().batch, everyRow, rowCount);
+        for (int next = 0; next < count && !results.isOverflowing(); written += block.count) {
+            next = block.fill(window, order, next, count);
+            overflows += projection.groupRows.set(window, block.groups, block.count, query, projection.keysToWrite);
+            for (int i = 0; i < outputCount; i++) {
+                columns[i] = evaluator.evaluate(
+                        projection.outputs.get(i), projection.groupRows.batch, everyRow, block.count);
             }
-            for (int row = 0; row < rowCount && !results.isOverflowing(); row++) {
-                for (ColumnVector column : columns) {
-                    ResultValues.write(column, row, out);
-                }
-            }
+            writeBlock(window, projection.textKeys, results);
             evaluator.release();
         }
         results.endWindow(query, written);
         return written;
     }
 
-    /** Fills a block with the next of the chosen groups, or of all, that have rows. Returns where to go on from. */
-    private int fill(GroupRows rows, StandingQuery query, Groups groups, @Nullable IntArrayList chosen, int from) {
-        rowCount = 0;
-        long seesFrom = query.seesFrom();
-        int next = from;
-        for (; next < countOf(groups, chosen) && rowCount < GroupRows.CAPACITY; next++) {
-            int group = chosen == null ? next : chosen.getInt(next);
-            if (groups.hasRowsSince(group, seesFrom)) {
-                rowGroups[rowCount++] = group;
+    private void writeBlock(WindowGroups window, int[] textKeys, Results results) {
+        ByteWriter out = results.rows();
+        long overflowsAt = results.overflowsAt();
+        for (int row = 0; row < block.count && out.size() <= overflowsAt; row++) {
+            for (int i = 0; i < textKeys.length; i++) {
+                if (textKeys[i] < 0) {
+                    ResultValues.write(columns[i], row, out);
+                } else {
+                    GroupKeys.copyText(window.keys().key(block.groups[row], keyScratch), textKeys[i], out);
+                }
             }
         }
-        overflows += rows.set(groups, rowGroups, rowCount, query, scratch);
-        return next;
-    }
-
-    private static int countOf(Groups groups, @Nullable IntArrayList chosen) {
-        return chosen == null ? groups.size() : chosen.size();
     }
 }

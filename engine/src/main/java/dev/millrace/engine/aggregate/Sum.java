@@ -1,0 +1,67 @@
+package dev.millrace.engine.aggregate;
+
+import dev.millrace.records.ColumnVector;
+import dev.millrace.sql.plan.Aggregate;
+
+/** A count, and an exact total in two words. SUM and AVG both come from it. */
+abstract class Sum implements AggregateState {
+    static final int WORDS = 3;
+
+    @Override
+    public final int wordCount() {
+        return WORDS;
+    }
+
+    @Override
+    public final void accumulate(Arguments arguments, int[] rows, int[] cells, int count, Cells into, int offset) {
+        long[] words = into.words;
+        for (int i = 0; i < count; i++) {
+            words[cells[i] + offset]++;
+        }
+        // That short loop has fetched the cells, many at a time.
+        addValues(arguments.values(), rows, cells, count, into, offset);
+    }
+
+    @Override
+    public final void merge(Cells from, int[] fromCells, int[] cells, int count, Cells into, int offset) {
+        for (int i = 0; i < count; i++) {
+            into.words[cells[i] + offset] += from.words[fromCells[i] + offset];
+            addTotal(from, fromCells[i] + offset, into, cells[i] + offset);
+        }
+    }
+
+    @Override
+    public final int finish(
+            Aggregate.Kind aggregate, Cells from, int[] cells, int count, int offset, ColumnVector result) {
+        int overflows = 0;
+        for (int row = 0; row < count; row++) {
+            int at = cells[row] + offset;
+            long valueCount = from.words[at];
+            boolean fits = valueCount > 0
+                    && (aggregate == Aggregate.Kind.AVG
+                            ? setDouble(rounded(from, at), valueCount, result, row)
+                            : setTotal(from, at, result, row));
+            if (!fits) {
+                result.setNull(row);
+                overflows += valueCount > 0 ? 1 : 0;
+            }
+        }
+        return overflows;
+    }
+
+    abstract void addValues(ColumnVector values, int[] rows, int[] cells, int count, Cells into, int offset);
+
+    abstract void addTotal(Cells from, int fromAt, Cells into, int at);
+
+    /** The total, rounded once. */
+    abstract double rounded(Cells cells, int at);
+
+    /** Returns false if the total does not fit its type. */
+    abstract boolean setTotal(Cells cells, int at, ColumnVector result, int row);
+
+    static boolean setDouble(double total, long divisor, ColumnVector result, int row) {
+        // Adding zero turns -0.0 into 0.0.
+        result.doubles[row] = total / (double) divisor + 0.0;
+        return Double.isFinite(total);
+    }
+}
