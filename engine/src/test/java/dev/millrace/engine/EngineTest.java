@@ -66,15 +66,11 @@ class EngineTest {
     }
 
     @Test
-    void aQuotientKeepsBothItsBoundsExceptInTheRowsOfTheFirstRelease() {
-        graph.changeRulesAt(START + 1000);
+    void aQuotientKeepsBothItsBounds() {
         long query = add("SELECT COUNT(*)" + SECOND + "WHERE x / n BETWEEN 1 AND 2 GROUP BY window_end");
-        for (long time = START; time <= START + 1000; time += 1000) {
-            send(time, row(1, 2, 1), row(1, 2, 3), row(1, 2, 5));
-            advanceTo(time + 1000);
-        }
-        assertThat(windows.get(query).stream().map(Window::rows))
-                .containsExactly(List.of(List.of(2L)), List.of(List.of(1L)));
+        send(START, row(1, 2, 1), row(1, 2, 3), row(1, 2, 5));
+        advanceTo(START + 1000);
+        assertThat(windows.get(query).get(0).rows()).containsExactly(List.of(1L));
     }
 
     @Test

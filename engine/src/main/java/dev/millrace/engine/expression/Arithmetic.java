@@ -73,7 +73,7 @@ final class Arithmetic {
                 case CEIL -> Math.ceil(value);
                 case SQRT -> Math.sqrt(value);
                 // Math.pow may differ in the last bit from one processor to another.
-                case POWER -> StrictMath.pow(value, right.doubles[row]);
+                case POWER -> right.doubles[row] == 2 ? value * value : StrictMath.pow(value, right.doubles[row]);
                 default -> throw new IllegalArgumentException(function + " of doubles");
             };
             faults.putDouble(mapped, result, row);

@@ -1,6 +1,6 @@
 package dev.millrace.engine.expression;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 
 /**
  * Matches LIKE patterns, in time near the sum of the text's length and the pattern's.
@@ -41,7 +41,8 @@ public final class Like {
 
     /** The pattern's code points and wildcards. An escape at its very end stands for itself. */
     public static int[] symbols(String pattern, int escape) {
-        IntArrayList symbols = new IntArrayList(pattern.length());
+        int[] symbols = new int[pattern.length()];
+        int count = 0;
         for (int at = 0; at < pattern.length(); ) {
             int symbol = pattern.codePointAt(at);
             at += Character.charCount(symbol);
@@ -51,9 +52,9 @@ public final class Like {
                 symbol = pattern.codePointAt(at);
                 at += Character.charCount(symbol);
             }
-            symbols.add(symbol);
+            symbols[count++] = symbol;
         }
-        return symbols.size() == pattern.length() ? symbols.elements() : symbols.toIntArray();
+        return IntArrays.trim(symbols, count);
     }
 
     public boolean matches(String text) {

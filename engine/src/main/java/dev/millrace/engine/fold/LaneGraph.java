@@ -1,7 +1,6 @@
 package dev.millrace.engine.fold;
 
 import dev.millrace.engine.Lane;
-import dev.millrace.engine.match.LostBounds;
 import dev.millrace.engine.match.MatchSink;
 import dev.millrace.engine.match.PredicateIndex;
 import dev.millrace.engine.match.Slots;
@@ -9,7 +8,6 @@ import dev.millrace.engine.sharing.Exprs;
 import dev.millrace.engine.sharing.FoldIdentity;
 import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.engine.table.Joins;
-import dev.millrace.engine.time.RuleChange;
 import dev.millrace.records.Limits;
 import dev.millrace.sql.plan.Expr;
 import java.util.HashMap;
@@ -19,7 +17,6 @@ import java.util.Objects;
 /** The folds of one stream and lane. */
 final class LaneGraph {
     private final Lane lane;
-    private final RuleChange rules;
     private final PredicateIndex index;
     private final Slots<Template> templates = new Slots<>();
     private final Map<FoldShape, Template> templatesByShape = new HashMap<>();
@@ -30,8 +27,7 @@ final class LaneGraph {
     private int statesThatNeedOrder;
     private int matchingCount;
 
-    LaneGraph(Lane lane, RuleChange rules) {
-        this.rules = rules;
+    LaneGraph(Lane lane) {
         this.lane = lane;
         // An alert writes each of its rows anyway, so a ladder would save it nothing.
         index = new PredicateIndex(lane.hasWindows());
@@ -69,8 +65,7 @@ final class LaneGraph {
     }
 
     void resume(SharedFold fold, Expr filter) {
-        boolean isNew = rules.appliesToRecord(fold.identity.example().startsAt());
-        fold.terms = index.add(isNew ? filter : LostBounds.asInOldRows(filter), fold.template.id, fold.slot);
+        fold.terms = index.add(filter, fold.template.id, fold.slot);
         fold.isMatching = true;
         matchingCount++;
     }

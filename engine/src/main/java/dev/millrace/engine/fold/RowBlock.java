@@ -2,7 +2,6 @@ package dev.millrace.engine.fold;
 
 import dev.millrace.engine.LoggedRows;
 import dev.millrace.engine.aggregate.Arguments;
-import dev.millrace.engine.match.LostBounds;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
@@ -28,7 +27,6 @@ final class RowBlock {
     int count;
     long acceptedAt;
 
-    private final ColumnVector isOld = new ColumnVector(ColumnType.BOOLEAN, ColumnBatch.MAX_ROWS);
     private final RowsReader reader;
     private final RuleChange rules;
     private final @Nullable Watermark rule;
@@ -52,7 +50,6 @@ final class RowBlock {
         rule = schema.watermark();
         types.add(ColumnType.TIMESTAMP);
         batch = new ColumnBatch(types);
-        batch.attach(LostBounds.IS_OLD.index(), isOld);
     }
 
     long offsetOf(int row) {
@@ -71,9 +68,6 @@ final class RowBlock {
     /** Its blocks will have the wanted columns of the record row. */
     void begin(LoggedRows logged, boolean[] wantedColumns) {
         acceptedAt = logged.acceptedAt();
-        if (rules.appliesToRecord(acceptedAt) == (isOld.longs[0] == 1)) {
-            Arrays.fill(isOld.longs, 1 - isOld.longs[0]);
-        }
         firstOffset = logged.firstOffset();
         watermark = logged.watermark();
         reader.reset(logged.rows());

@@ -38,7 +38,7 @@ final class StreamGraph {
     SharedFold add(FoldIdentity identity, Expr filter, FoldShape shape) {
         Lane lane = identity.example().lane();
         return lanes.computeIfAbsent(lane, absent -> new EnumMap<>(RowScope.class))
-                .computeIfAbsent(RowScope.of(filter), absent -> new LaneGraph(lane, rules))
+                .computeIfAbsent(RowScope.of(filter), absent -> new LaneGraph(lane))
                 .add(identity, joins.acquire(RowScope.unwrap(filter)), shape.map(joins::acquire));
     }
 

@@ -29,7 +29,14 @@ final class BlockKeys {
     private int[][][] parts = new int[0][][];
     private Dimensions dimensions = new Dimensions();
     private ColumnBatch batch = new ColumnBatch(List.of(), 0);
+    private int[] blockRows = IntArrays.EMPTY_ARRAY;
+    private int blockCount;
+    private final DistinctTexts distinct = new DistinctTexts();
+    private int distinctColumn;
+
+    /** The rows for which the dimension in hand is worked out. The others repeat their texts. */
     private int[] rows = IntArrays.EMPTY_ARRAY;
+
     private int count;
     private long[] works = LongArrays.EMPTY_ARRAY;
     private long work;
@@ -55,8 +62,9 @@ final class BlockKeys {
         }
         dimensions = ofIndex;
         batch = block;
-        rows = selected;
-        count = selectedCount;
+        blockRows = selected;
+        blockCount = selectedCount;
+        distinctColumn = Dimension.NO_COLUMN;
     }
 
     /** What the dimensions have cost in this block, in the units of {@link dev.millrace.engine.expression.Effort}. */
@@ -73,11 +81,11 @@ final class BlockKeys {
     }
 
     int rowCount() {
-        return count;
+        return blockCount;
     }
 
     int row(int position) {
-        return rows[position];
+        return blockRows[position];
     }
 
     long[] keys(int dimension) {
@@ -91,8 +99,9 @@ final class BlockKeys {
         return found != null ? found : findParts(dimensions.get(dimension));
     }
 
-    boolean isInside(long[] box, int row) {
-        for (int at = 0; at < box.length; at = Box.next(box, at)) {
+    /** Whether it satisfies the constraints from some place on. */
+    boolean isInside(long[] box, int from, int row) {
+        for (int at = from; at < box.length; at = Box.next(box, at)) {
             if (!satisfies(box, at, row)) {
                 return false;
             }
@@ -125,6 +134,9 @@ final class BlockKeys {
             } else {
                 convert(dimension, values, found);
                 markNulls(values, found);
+                for (int i = 0; count < blockCount && i < blockCount; i++) {
+                    found[blockRows[i]] = found[distinct.firsts[blockRows[i]]];
+                }
             }
             evaluator.release();
         }
@@ -175,6 +187,9 @@ final class BlockKeys {
             for (int i = 0; i < count; i++) {
                 found[rows[i]] = values.isNull(rows[i]) ? null : texts.partsOf(values.texts[rows[i]]);
             }
+            for (int i = 0; count < blockCount && i < blockCount; i++) {
+                found[blockRows[i]] = found[distinct.firsts[blockRows[i]]];
+            }
             evaluator.release();
         }
         known.add(dimension.id);
@@ -185,6 +200,13 @@ final class BlockKeys {
     /** Its faults are nobody's yet: a term meets them only if the row gets that far in its filter. */
     private ColumnVector evaluate(Dimension dimension) {
         faults.clear();
+        boolean followsText = dimension.textColumn != Dimension.NO_COLUMN;
+        if (followsText && distinctColumn != dimension.textColumn) {
+            distinctColumn = dimension.textColumn;
+            distinct.find(batch.column(distinctColumn), blockRows, blockCount);
+        }
+        rows = followsText ? distinct.rows : blockRows;
+        count = followsText ? distinct.count : blockCount;
         evaluator.effort.takeUncharged();
         ColumnVector values = evaluator.evaluate(dimension.source.value(), batch, rows, count, faultListener);
         works[dimension.id] = evaluator.effort.takeUncharged();

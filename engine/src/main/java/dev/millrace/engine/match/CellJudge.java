@@ -16,18 +16,26 @@ final class CellJudge {
         intervals = new Intervals(dimensions, cell);
     }
 
-    Verdict judge(int term) {
+    /** The term's entry for a leaf with this cell, which may be {@link Entries#NONE}. */
+    int entryOf(int term) {
         long[] box = terms.boxes[term];
-        boolean inside = true;
+        int flags = 0;
         for (int at = 0; at < box.length; at = Box.next(box, at)) {
             Verdict verdict = judge(box, at);
             if (verdict == Verdict.NEVER) {
-                return verdict;
+                return Entries.NONE;
+            } else if (verdict == Verdict.MAYBE) {
+                flags |= at < terms.listStarts[term] ? Entries.BOUNDS : Entries.LISTS;
             }
-            inside &= verdict == Verdict.ALWAYS;
         }
         Verdict verdict = judgeFormula(term);
-        return verdict == Verdict.NEVER || (inside && terms.isConclusive(term)) ? verdict : Verdict.MAYBE;
+        if (verdict == Verdict.NEVER) {
+            return Entries.NONE;
+        } else if (verdict == Verdict.FAULTS && flags == 0 && terms.isConclusive(term)) {
+            return Entries.of(term, Entries.FAULT);
+        }
+        return Entries.of(
+                term, verdict == Verdict.ALWAYS && terms.isConclusive(term) ? flags : flags | Entries.RESIDUAL);
     }
 
     Verdict judgeFormula(int term) {

@@ -1,12 +1,17 @@
 package dev.millrace.engine.match;
 
+import dev.millrace.engine.sharing.Exprs;
 import dev.millrace.records.ColumnType;
 import dev.millrace.sql.plan.Expr;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Something that is worked out once for each row, for all the terms that ask about it. */
 final class Dimension {
+    static final int NO_COLUMN = -1;
+
     enum Kind {
         /** A number's ordered long, or the id of a text. */
         VALUE,
@@ -27,6 +32,9 @@ final class Dimension {
     final boolean mayFault;
     final boolean hasParts;
 
+    /** The column, if it follows from one column of text alone. */
+    final int textColumn;
+
     /** Bounds on its keys, apart from NULL and the faults. */
     final long lowest;
 
@@ -45,6 +53,11 @@ final class Dimension {
         mayFault = Filters.mayFault(source.value);
         hasParts = source.kind != Kind.VALUE && source.kind != Kind.WORD;
         texts = type == ColumnType.VARCHAR && source.kind != Kind.WORD ? new TextIds(source.kind) : null;
+        IntSet read = new IntOpenHashSet(2);
+        Exprs.forEachInput(source.value, read::add);
+        boolean readsText =
+                Exprs.hasLeaf(source.value, leaf -> leaf instanceof Expr.Input && leaf.type() == ColumnType.VARCHAR);
+        textColumn = readsText && read.size() == 1 ? read.iterator().nextInt() : NO_COLUMN;
         boolean narrow = type == ColumnType.INT && source.value instanceof Expr.Input;
         lowest = type == ColumnType.BOOLEAN ? 0 : narrow ? Integer.MIN_VALUE : Keys.LOWEST;
         highest = type == ColumnType.BOOLEAN ? 1 : narrow ? Integer.MAX_VALUE : Keys.HIGHEST;

@@ -65,11 +65,20 @@ final class Dispatcher {
     }
 
     void flush() {
-        testBoxes();
+        int flags = 0;
+        for (int i = 0; i < pairs.count; i++) {
+            flags |= pairs.ids[i];
+        }
+        if ((flags & Entries.BOUNDS) != 0) {
+            testBounds();
+        }
+        if ((flags & Entries.LISTS) != 0) {
+            testLists();
+        }
         if (terms.ownedCount > 0) {
             dropRepeats();
         }
-        if (terms.residualCount > 0) {
+        if ((flags & Entries.RESIDUAL) != 0) {
             testResiduals();
         }
         deliver();
@@ -80,41 +89,59 @@ final class Dispatcher {
     void reportFaults() {
         faultingLeaves.forEach((leaf, rows) -> {
             for (int at = Leaves.HEADER; at < leaf[Leaves.FAULTS_END]; at++) {
-                faulted(leaf[at] >>> Leaves.FLAG_BITS, rows);
+                faulted(Entries.term(leaf[at]), rows);
             }
         });
         faultingLeaves.clear();
     }
 
-    private void testBoxes() {
+    private void testBounds() {
+        int[] positions = work.positions;
+        int[] entries = pairs.ids;
+        int count = select(Entries.BOUNDS);
+        // In a loop of its own, so that the cache misses overlap.
+        for (int i = 0; i < count; i++) {
+            work.uses[i] = terms.bounds.touch(Entries.term(entries[positions[i]]));
+        }
+        for (int i = 0; i < count; i++) {
+            int at = positions[i];
+            entries[at] |= terms.bounds.test(Entries.term(entries[at]), pairs.rows[at], work.block);
+        }
+        pairs.selectFound(pairs.rows, pairs.count);
+    }
+
+    private void testLists() {
+        int[] positions = work.positions;
+        int[] entries = pairs.ids;
+        int count = select(Entries.LISTS);
+        for (int i = 0; i < count; i++) {
+            int term = Entries.term(entries[positions[i]]);
+            work.uses[i] = Math.min(terms.listStarts[term], terms.boxes[term].length);
+        }
+        for (int i = 0; i < count; i++) {
+            int at = positions[i];
+            if (!work.block.isInside(terms.boxes[Entries.term(entries[at])], work.uses[i], pairs.rows[at])) {
+                entries[at] = FAILED;
+            }
+        }
+        pairs.selectFound(pairs.rows, pairs.count);
+    }
+
+    /** Leaves the positions of the pairs that have a flag in the workspace. */
+    private int select(int flag) {
         int[] positions = work.positions;
         int[] entries = pairs.ids;
         int count = 0;
         for (int i = 0; i < pairs.count; i++) {
             positions[count] = i;
-            count += entries[i] & Leaves.TEST;
+            count += -(entries[i] & flag) >>> 31;
         }
-        if (count == 0) {
-            return;
-        }
-        // Fetched in a loop of their own, so that the cache misses overlap.
-        long[][] boxes = terms.boxes;
-        int[] lengths = work.uses;
-        for (int i = 0; i < count; i++) {
-            lengths[i] = boxes[entries[positions[i]] >>> Leaves.FLAG_BITS].length;
-        }
-        for (int i = 0; i < count; i++) {
-            int at = positions[i];
-            int term = entries[at] >>> Leaves.FLAG_BITS;
-            boolean inside = lengths[i] == 0 ? !terms.isDead(term) : work.block.isInside(boxes[term], pairs.rows[at]);
-            entries[at] = inside ? entries[at] : FAILED;
-        }
-        pairs.selectFound(pairs.rows, pairs.count);
+        return count;
     }
 
     private void dropRepeats() {
         for (int i = 0; i < pairs.count; i++) {
-            int owner = terms.owners[pairs.ids[i] >>> Leaves.FLAG_BITS];
+            int owner = terms.owners[Entries.term(pairs.ids[i])];
             if (owner != Terms.NONE && !work.seen.add(owner, pairs.rows[i])) {
                 pairs.ids[i] = FAILED;
             }
@@ -126,11 +153,11 @@ final class Dispatcher {
         Runs runs = work.runs;
         int[] entries = pairs.ids;
         runs.clear();
-        for (int i = 0; i < pairs.count; i++) {
-            long residual =
-                    (entries[i] & Leaves.TEST) == 0 ? Terms.NONE : terms.residuals[entries[i] >>> Leaves.FLAG_BITS];
-            work.uses[i] = (int) residual;
-            runs.offer(i, (int) (residual >> Integer.SIZE));
+        for (int i = 0, count = select(Entries.RESIDUAL); i < count; i++) {
+            int at = work.positions[i];
+            long residual = terms.residuals[Entries.term(entries[at])];
+            work.uses[at] = (int) residual;
+            runs.offer(at, (int) (residual >> Integer.SIZE));
         }
         int runCount = runs.gather();
         for (int run = 0; run < runCount; run++) {
@@ -151,12 +178,12 @@ final class Dispatcher {
                 work.everyRow,
                 to - from,
                 passed,
-                (row, faults) -> faulted(entries[positions[from + row]] >>> Leaves.FLAG_BITS, faults));
+                (row, faults) -> faulted(Entries.term(entries[positions[from + row]]), faults));
         effort.add((long) (to - from) * residual.shape.types().size() * TEST_WORK);
         long workForEach = effort.isTraced() ? effort.takeUncharged() / (to - from) : 0;
         for (int i = from; i < to; i++) {
             if (workForEach > 0) {
-                int term = entries[positions[i]] >>> Leaves.FLAG_BITS;
+                int term = Entries.term(entries[positions[i]]);
                 sink.charge(terms.template(term), terms.slot(term), workForEach);
             }
             entries[positions[i]] ^= -1;
@@ -172,7 +199,7 @@ final class Dispatcher {
         long[] targets = terms.targets;
         runs.clear();
         for (int i = 0; i < pairs.count; i++) {
-            long target = targets[slots[i] >>> Leaves.FLAG_BITS];
+            long target = targets[Entries.term(slots[i])];
             slots[i] = (int) target;
             runs.offer(i, (int) (target >> Integer.SIZE));
         }

@@ -55,13 +55,15 @@ final class Draft {
     /** Null if no row can be in it. */
     long @Nullable [] box() {
         LongArrayList box = new LongArrayList(setWords + parts.size());
+        LongArrayList lists = new LongArrayList();
         for (int dimension : sets.keySet().toIntArray()) {
             long[] keys = keysOn(dimension);
             if (keys.length == 0) {
                 return null;
             }
-            Box.append(dimension, keys, box);
+            Box.append(dimension, keys, Bounds.isSimple(dimension, keys) ? box : lists);
         }
+        box.addAll(lists);
         box.addAll(parts);
         return box.toLongArray();
     }

@@ -45,12 +45,12 @@ public final class MatchWorkspace {
         block = new BlockKeys(evaluator);
     }
 
-    /** Room for the rows at one depth of a tree. */
-    int[] selection(int depth) {
-        if (depth == selections.size()) {
+    /** Room for some rows. They are first asked for in order. */
+    int[] selection(int number) {
+        if (number == selections.size()) {
             selections.add(new int[Pairs.CAPACITY]);
         }
-        return selections.get(depth);
+        return selections.get(number);
     }
 
     /** Valid until the next call. */

@@ -48,7 +48,7 @@ public final class PredicateIndex {
                 added.place = place;
                 return added;
             }
-            ids.add(terms.add(box, draft.formula.toLongArray(), template, slot));
+            ids.add(terms.add(box, draft.formula.toLongArray(), template, slot, dimensions));
         }
         if (!ids.isEmpty()) {
             addToTree(ids, plan.residual());

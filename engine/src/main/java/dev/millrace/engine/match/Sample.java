@@ -13,14 +13,14 @@ record Sample(int[] terms, int[] rows, int openCount) {
     static final int MANY_ROWS = 16;
 
     static Sample of(int[] leaf, int[] rows, int rowCount) {
-        int openCount = leaf[Leaves.TESTS];
+        int openCount = leaf[Leaves.OPEN];
         int[] terms = new int[Math.min(openCount, Math.min(MOST_TERMS, FEWEST_TERMS + openCount / 64))];
         int taken = 0;
         int seen = 0;
         int next = pick(0, terms.length, openCount);
         for (int at = Leaves.HEADER; taken < terms.length; at++) {
-            if ((leaf[at] & Leaves.TEST) != 0 && seen++ == next) {
-                terms[taken++] = leaf[at] >>> Leaves.FLAG_BITS;
+            if (Entries.isOpen(leaf[at]) && seen++ == next) {
+                terms[taken++] = Entries.term(leaf[at]);
                 next = pick(taken, terms.length, openCount);
             }
         }

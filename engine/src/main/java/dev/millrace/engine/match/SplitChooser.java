@@ -177,7 +177,7 @@ final class SplitChooser {
                 for (int dimension : read) {
                     cell.narrowTo(dimensions.get(dimension), block.keys(dimension)[row]);
                 }
-                if (block.isInside(terms.boxes[term], row) && judge.judgeFormula(term) != Verdict.MAYBE) {
+                if (block.isInside(terms.boxes[term], 0, row) && judge.judgeFormula(term) != Verdict.MAYBE) {
                     Arrays.sort(read);
                     settledByDimensions
                             .computeIfAbsent(IntList.of(read), absent -> new IntArrayList())

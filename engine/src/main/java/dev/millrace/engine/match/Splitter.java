@@ -41,7 +41,7 @@ final class Splitter {
         tree.dropDead(node);
         int[] leaf = tree.leaf(node);
         Leaves.defer(leaf, PRICES_AFTER_A_FAILURE);
-        boolean isBad = leaf[Leaves.TESTS] > TESTS_OF_A_BAD_LEAF;
+        boolean isBad = leaf[Leaves.OPEN] > TESTS_OF_A_BAD_LEAF;
         if (tooDeep || tree.fullness() > (isBad ? 2 : 1)) {
             wantsRestart |= isBad;
             return false;
@@ -68,16 +68,16 @@ final class Splitter {
         int mark = cell.mark();
         boolean anyFollows = false;
         for (int at = Leaves.HEADER; at < leaf[Leaves.END]; at++) {
-            int term = leaf[at] >>> Leaves.FLAG_BITS;
+            int term = Entries.term(leaf[at]);
             long[] keys = judge.lookupKeys(term, split.dimension().id);
             if (keys.length == 0 || (anyFollows && hasBetterWay(term, split, sample, block))) {
-                tree.add(tree.restFor(node), term, Leaves.verdictOf(leaf[at]));
+                tree.add(tree.restFor(node), leaf[at]);
                 continue;
             }
             anyFollows = true;
             for (long key : keys) {
                 cell.narrowTo(split.dimension(), key);
-                tree.add(tree.childFor(node, key), term, judge.judge(term));
+                tree.add(tree.childFor(node, key), judge.entryOf(term));
                 cell.undoTo(mark);
             }
         }
@@ -89,13 +89,13 @@ final class Splitter {
         int[] following = Leaves.empty(Leaves.size(leaf));
         int[] others = Leaves.empty(0);
         for (int at = Leaves.HEADER; at < leaf[Leaves.END]; at++) {
-            int term = leaf[at] >>> Leaves.FLAG_BITS;
-            if ((leaf[at] & Leaves.TEST) != 0
+            int term = Entries.term(leaf[at]);
+            if (Entries.isOpen(leaf[at])
                     && judge.dependsOn(term, dimension)
                     && !(Leaves.size(following) > 0 && hasBetterWay(term, split, sample, block))) {
-                following = Leaves.add(following, term, Verdict.MAYBE);
+                following = Leaves.add(following, leaf[at]);
             } else {
-                others = Leaves.add(others, term, Leaves.verdictOf(leaf[at]));
+                others = Leaves.add(others, leaf[at]);
             }
         }
         tree.makeCut(node, dimension, split.cut());
@@ -112,14 +112,13 @@ final class Splitter {
             }
         }
         for (int at = Leaves.HEADER; at < others[Leaves.END] && !copiesOthers; at++) {
-            tree.add(tree.restFor(node), others[at] >>> Leaves.FLAG_BITS, Leaves.verdictOf(others[at]));
+            tree.add(tree.restFor(node), others[at]);
         }
     }
 
     private void fill(int node, int[] from, boolean judgesAgain) {
         for (int at = Leaves.HEADER; at < from[Leaves.END]; at++) {
-            int term = from[at] >>> Leaves.FLAG_BITS;
-            tree.add(node, term, judgesAgain ? judge.judge(term) : Leaves.verdictOf(from[at]));
+            tree.add(node, judgesAgain ? judge.entryOf(Entries.term(from[at])) : from[at]);
         }
     }
 
@@ -131,7 +130,7 @@ final class Splitter {
     private int settledCount(Sample sample) {
         int settled = 0;
         for (int term : sample.terms()) {
-            settled += judge.judge(term) == Verdict.MAYBE ? 0 : 1;
+            settled += Entries.isOpen(judge.entryOf(term)) ? 0 : 1;
         }
         return settled;
     }

@@ -16,6 +16,10 @@ final class Terms {
 
     long[][] boxes = {};
     long[][] formulas = {};
+    final Bounds bounds = new Bounds();
+
+    /** Where its box goes on after its bounds. */
+    int[] listStarts = IntArrays.EMPTY_ARRAY;
 
     /** The template (high half) and slot of its fold, or {@link #DEAD}. */
     long[] targets = LongArrays.EMPTY_ARRAY;
@@ -27,7 +31,6 @@ final class Terms {
     long[] residuals = LongArrays.EMPTY_ARRAY;
 
     int ownedCount;
-    int residualCount;
 
     /** Those whose filter may meet faults in its other terms, so that no cell settles it. */
     private final BitSet inconclusive = new BitSet();
@@ -37,16 +40,18 @@ final class Terms {
     private int limit;
     private long words;
 
-    int add(long[] box, long[] formula, int template, int slot) {
+    int add(long[] box, long[] formula, int template, int slot, Dimensions dimensions) {
         int id = free.isEmpty() ? limit++ : free.popInt();
         if (id == targets.length) {
             targets = LongArrays.grow(targets, id + 1);
             boxes = Arrays.copyOf(boxes, targets.length);
             formulas = Arrays.copyOf(formulas, targets.length);
+            listStarts = Arrays.copyOf(listStarts, targets.length);
             owners = Arrays.copyOf(owners, targets.length);
             residuals = Arrays.copyOf(residuals, targets.length);
         }
         boxes[id] = box;
+        listStarts[id] = bounds.set(id, box, dimensions);
         formulas[id] = formula.length == 0 ? LongArrays.EMPTY_ARRAY : formula;
         targets[id] = (long) template << Integer.SIZE | slot;
         owners[id] = NONE;
@@ -64,14 +69,13 @@ final class Terms {
 
     void setResidual(int id, long residual) {
         residuals[id] = residual;
-        residualCount++;
     }
 
     void remove(int id) {
         words -= wordsOf(id);
         ownedCount -= owners[id] == NONE ? 0 : 1;
-        residualCount -= residuals[id] == NONE ? 0 : 1;
         targets[id] = DEAD;
+        residuals[id] = NONE;
         boxes[id] = LongArrays.EMPTY_ARRAY;
         formulas[id] = LongArrays.EMPTY_ARRAY;
         dead.add(id);

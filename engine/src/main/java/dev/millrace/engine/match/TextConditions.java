@@ -42,7 +42,8 @@ final class TextConditions {
             return requireWhole(value, new String(symbols, 0, symbols.length), negated, into);
         }
         List<Part> parts = partsOf(symbols);
-        boolean exact = parts.size() == 1 && Arrays.stream(symbols).noneMatch(symbol -> symbol == Like.ANY_ONE);
+        boolean exact = (parts.size() == 1 || (!negated && keepApart(parts)))
+                && Arrays.stream(symbols).noneMatch(symbol -> symbol == Like.ANY_ONE);
         int innerParts = 0;
         parts.sort(Comparator.comparingInt(part -> -part.text.length()));
         for (Part part : parts) {
@@ -139,6 +140,22 @@ final class TextConditions {
             }
         }
         return parts;
+    }
+
+    /** Whether there are two parts, which any text that has both has in order and without overlap. */
+    private static boolean keepApart(List<Part> parts) {
+        if (parts.size() != 2 || parts.stream().allMatch(part -> part.kind == Dimension.Kind.INSIDE)) {
+            return false;
+        }
+        String first = parts.get(0).text;
+        String second = parts.get(1).text;
+        boolean apart = Math.min(first.length(), second.length()) <= LONGEST_INNER_PART
+                && !first.contains(second)
+                && !second.contains(first);
+        for (int shared = 1; apart && shared < Math.min(first.length(), second.length()); shared++) {
+            apart = !first.regionMatches(first.length() - shared, second, 0, shared);
+        }
+        return apart;
     }
 
     private static String boundOf(Expr.Call comparison) {

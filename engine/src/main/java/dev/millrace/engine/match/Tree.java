@@ -166,9 +166,9 @@ final class Tree {
         return leaf;
     }
 
-    void add(int node, int term, Verdict verdict) {
-        if (verdict != Verdict.NEVER) {
-            leaves[node] = Leaves.add(leaves[node], term, verdict);
+    void add(int node, int entry) {
+        if (entry != Entries.NONE) {
+            leaves[node] = Leaves.add(leaves[node], entry);
             entryCount++;
         }
     }
@@ -210,7 +210,7 @@ final class Tree {
     private void insert(int node, int term, int copies) {
         int kind = kind(node);
         if (kind == LEAF) {
-            add(node, term, judge.judge(term));
+            add(node, judge.entryOf(term));
         } else if (!(kind == CUT ? insertBeside(node, term, copies) : insertUnderKeys(node, term, copies))) {
             int rest = rest(node);
             if (rest == NO_NODE || kind(rest) == LEAF) {
@@ -232,7 +232,7 @@ final class Tree {
         boolean[] reaches = new boolean[2];
         for (int side = 0; side < 2; side++) {
             cell.narrowToSide(dimension, cut(node), side == 1);
-            reaches[side] = judge.judge(term) != Verdict.NEVER;
+            reaches[side] = judge.entryOf(term) != Entries.NONE;
             cell.undoTo(mark);
         }
         int copiesEach = reaches[0] && reaches[1] ? copies / 2 : copies;
@@ -267,7 +267,7 @@ final class Tree {
         takeApart(rest, members);
         leaves[rest] = Leaves.empty(members.size());
         labels[rest] = members.size();
-        members.forEach((int term) -> add(rest, term, judge.judge(term)));
+        members.forEach((int term) -> add(rest, judge.entryOf(term)));
     }
 
     private void takeApart(int node, IntSet members) {
@@ -276,7 +276,7 @@ final class Tree {
             dropDead(node);
             int[] leaf = empty(node);
             for (int at = Leaves.HEADER; at < leaf[Leaves.END]; at++) {
-                members.add(leaf[at] >>> Leaves.FLAG_BITS);
+                members.add(Entries.term(leaf[at]));
             }
         } else {
             children.addElements(

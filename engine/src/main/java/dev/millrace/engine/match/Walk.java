@@ -39,6 +39,9 @@ final class Walk {
 
     private void descend(int first, int[] rows, int count, int depth) {
         int node = first;
+        if (tree.kind(node) == Tree.LEAF && Leaves.size(tree.leaf(node)) == 0) {
+            return;
+        }
         do {
             boolean changed = count >= VECTOR_ROWS;
             while (changed && tree.kind(node) == Tree.LEAF && Leaves.charge(tree.leaf(node), count)) {
@@ -66,20 +69,17 @@ final class Walk {
     private void part(int node, int[] rows, int count, int depth) {
         long[] keys = block.keys(tree.dimension(node));
         long cut = tree.cut(node);
-        for (int upper = 0; upper < 2; upper++) {
-            int side = tree.side(node, upper == 1);
-            if (tree.kind(side) == Tree.LEAF && Leaves.size(tree.leaf(side)) == 0) {
-                continue;
-            }
-            int[] taken = work.selection(depth);
-            int takenCount = 0;
-            for (int i = 0; i < count; i++) {
-                int row = rows[i];
-                taken[takenCount] = row;
-                takenCount += (OrderedLongs.maskIfLess(keys[row], cut) & 1) ^ upper;
-            }
-            descend(side, taken, takenCount, depth + 1);
+        int[] lower = work.selection(2 * depth);
+        int[] upper = work.selection(2 * depth + 1);
+        int lowerCount = 0;
+        for (int i = 0; i < count; i++) {
+            int row = rows[i];
+            lower[lowerCount] = row;
+            upper[i - lowerCount] = row;
+            lowerCount -= OrderedLongs.maskIfLess(keys[row], cut);
         }
+        descend(tree.side(node, false), lower, lowerCount, depth + 1);
+        descend(tree.side(node, true), upper, count - lowerCount, depth + 1);
     }
 
     private void lookUp(int node, int[] rows, int count) {

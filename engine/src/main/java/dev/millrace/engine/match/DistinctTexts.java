@@ -1,0 +1,45 @@
+package dev.millrace.engine.match;
+
+import dev.millrace.records.ColumnBatch;
+import dev.millrace.records.ColumnVector;
+import it.unimi.dsi.fastutil.HashCommon;
+
+/** Finds the first row of a block that has each text, so that what follows from a text is worked out once. */
+final class DistinctTexts {
+    private static final int PLACES = 2 * ColumnBatch.MAX_ROWS;
+
+    /** Those rows, rising. */
+    final int[] rows = new int[ColumnBatch.MAX_ROWS];
+
+    int count;
+
+    /** By row. */
+    final int[] firsts = new int[ColumnBatch.MAX_ROWS];
+
+    /** By hash, the latest first row, plus the block's number times {@link ColumnBatch#MAX_ROWS}. A collision only costs time. */
+    private final long[] places = new long[PLACES];
+
+    private long blockStart;
+
+    void find(ColumnVector column, int[] selected, int selectedCount) {
+        blockStart += ColumnBatch.MAX_ROWS;
+        count = 0;
+        String[] texts = column.texts;
+        for (int i = 0; i < selectedCount; i++) {
+            int row = selected[i];
+            int first = row;
+            if (!column.isNull(row)) {
+                int place = HashCommon.mix(texts[row].hashCode()) & (PLACES - 1);
+                int earlier = (int) Math.max(-1, places[place] - blockStart);
+                if (earlier >= 0 && texts[row].equals(texts[earlier])) {
+                    first = earlier;
+                } else {
+                    places[place] = blockStart + row;
+                }
+            }
+            firsts[row] = first;
+            rows[count] = row;
+            count += first == row ? 1 : 0;
+        }
+    }
+}
