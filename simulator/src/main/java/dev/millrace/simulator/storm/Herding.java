@@ -4,6 +4,7 @@ import dev.millrace.bench.measure.Plot;
 import dev.millrace.cluster.NodeApi;
 import dev.millrace.cluster.routing.Ingest;
 import dev.millrace.cluster.routing.Routers;
+import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.world.World;
@@ -62,7 +63,9 @@ public final class Herding implements Callable<Integer> {
     @Option(names = "--plot", description = "Where to draw the run, as SVG.")
     private Path plot = Path.of("herding.svg");
 
-    private final Bytes body = CountingCluster.body(RecordFormat.BINARY, ROWS);
+    @Option(names = "--shuffle", description = "Give all requests the same home, where each hot node's have their own.")
+    private boolean shuffle;
+
     private long offered;
     private long refused;
 
@@ -117,8 +120,10 @@ public final class Herding implements Callable<Integer> {
         for (int index = 0; index < 2 * hot; index++) {
             boolean inStorm = timeMs >= CALM_MS && (timeMs - CALM_MS) / STORM_MOVES_EVERY_MS % 2 == index % 2;
             int node = size - 1 - index;
+            Bytes body = CountingCluster.rowsOf(shuffle ? 0 : index, ROWS);
             for (int stream = 0; stream < (inStorm ? STREAMS : 1); stream++) {
-                Ingest request = new Ingest(CountingCluster.streamName(stream), RecordFormat.BINARY, body, null);
+                ProducerNumber number = new ProducerNumber(index + "/" + stream, timeMs / SEND_GAP_MS);
+                Ingest request = new Ingest(CountingCluster.streamName(stream), RecordFormat.BINARY, body, number);
                 offered++;
                 cluster.world()
                         .after(

@@ -1,0 +1,86 @@
+package dev.millrace.cluster.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CreditTest {
+    private static final double PACE_MS = 10;
+
+    private record UnderWay(Credit.Loan loan, double startMs, double endMs) {}
+
+    private record Steady(double shareOfCapacity, double tookMs) {}
+
+    private final Credit credit = new Credit(1L << 30);
+    private final Deque<UnderWay> underWay = new ArrayDeque<>();
+    private double nowMs;
+    private double freeAtMs;
+
+    @ParameterizedTest
+    @CsvSource({"1000, 200000, 5", "20000, 4000, 10", "30000, 1000, 10", "1000000, 200000, 10", "20000, 50000, 100"})
+    void keepsAStageBusyWithAShortQueue(long bytes, double bytesPerMs, double travelMs) {
+        flood(bytes, bytesPerMs, travelMs, 3000, false);
+        Steady steady = flood(bytes, bytesPerMs, travelMs, 60_000, false);
+
+        assertThat(steady.shareOfCapacity()).isGreaterThan(0.95);
+        assertThat(steady.tookMs()).isLessThan(1.5 * (travelMs + 2 * bytes / bytesPerMs) + 80);
+    }
+
+    @Test
+    void followsAStageThatTurnsAHundredTimesSlower() {
+        flood(5000, 100_000, 10, 2000, false);
+        flood(5000, 1000, 10, 20_000, false);
+
+        assertThat(flood(5000, 1000, 10, 2000, false).tookMs()).isLessThan(100);
+    }
+
+    @Test
+    void comesToAcceptALongerWayOnceTheClusterIsSlack() {
+        flood(20_000, 50_000, 5, 2000, false);
+
+        assertThat(flood(20_000, 50_000, 200, 5000, false).shareOfCapacity()).isLessThan(0.5);
+        flood(20_000, 50_000, 200, 10_000, true);
+        assertThat(flood(20_000, 50_000, 200, 10_000, false).shareOfCapacity()).isGreaterThan(0.95);
+    }
+
+    @Test
+    void aLargeRequestHoldsUpOnlyOtherLargeOnes() {
+        assertThat(credit.covers(16 << 20, 0)).isTrue();
+        credit.lend(16 << 20);
+
+        assertThat(credit.covers(1 << 20, 0)).isFalse();
+        assertThat(credit.covers(1000, 0)).isTrue();
+    }
+
+    @Test
+    void lateShardsLeaveLessOfIt() {
+        credit.lend(Credit.FIRST_BYTES / 3);
+
+        assertThat(credit.covers(Credit.FIRST_BYTES, 50)).isTrue();
+        assertThat(credit.covers(Credit.FIRST_BYTES, 150)).isFalse();
+    }
+
+    /** Offers all that credit allows to one stage, with a fixed way to travel besides. */
+    private Steady flood(long bytes, double bytesPerMs, double travelMs, double forMs, boolean slack) {
+        double fromMs = nowMs;
+        double tookMs = 0;
+        int finished = 0;
+        while (nowMs < fromMs + forMs) {
+            while (credit.covers(bytes, 0)) {
+                freeAtMs = Math.max(freeAtMs, nowMs) + bytes / bytesPerMs;
+                underWay.add(new UnderWay(credit.lend(bytes), nowMs, freeAtMs + travelMs));
+            }
+            UnderWay first = underWay.remove();
+            nowMs = first.endMs();
+            credit.learn(first.loan(), nowMs - first.startMs(), PACE_MS, slack);
+            credit.takeBack(first.loan());
+            tookMs += nowMs - first.startMs();
+            finished++;
+        }
+        return new Steady(finished * bytes / bytesPerMs / (nowMs - fromMs), tookMs / finished);
+    }
+}

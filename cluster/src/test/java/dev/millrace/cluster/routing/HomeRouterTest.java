@@ -1,0 +1,111 @@
+package dev.millrace.cluster.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.cluster.view.Member;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HomeRouterTest {
+    private static final int TAG = 7;
+
+    private final List<Member> nodes = members(24);
+    private final Map<Member, Double> delaysMs = new HashMap<>();
+    private final Member first = Homes.placeIn(TAG, nodes, "n0").first();
+    private final List<Member> children =
+            Homes.placeIn(TAG, nodes, first.address()).children();
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 24, 300})
+    void spillsReachEveryNodeInFewStepsAndParentsLeadBack(int size) {
+        List<Member> all = members(size);
+        Set<Member> reached = new HashSet<>(Set.of(Homes.placeIn(TAG, all, "n0").first()));
+        for (int steps = 0; 2 << steps <= size; steps++) {
+            List.copyOf(reached)
+                    .forEach(node -> reached.addAll(
+                            Homes.placeIn(TAG, all, node.address()).children()));
+        }
+
+        assertThat(reached).hasSize(size);
+        assertThat(all).allSatisfy(node -> {
+            Homes.Place place = Homes.placeIn(TAG, all, node.address());
+            assertThat(place.children()).hasSize(Math.min(2, size - 1)).doesNotContain(node);
+            if (place.rank() > 0) {
+                assertThat(Homes.placeIn(TAG, all, place.parent().address()).children())
+                        .contains(node);
+            }
+        });
+    }
+
+    @Test
+    void firstHomesAreSpreadAndOnlyALostNodesTagsMove() {
+        Map<Integer, Member> before = firstHomes(nodes);
+        Map<Integer, Member> after = firstHomes(nodes.subList(1, nodes.size()));
+
+        assertThat(new HashSet<>(before.values())).hasSize(nodes.size());
+        assertThat(before)
+                .allSatisfy(
+                        (tag, home) -> assertThat(after.get(tag).equals(home)).isEqualTo(home.id() != 0));
+    }
+
+    @Test
+    void aQuickNodeTakesARequestThoughOthersAreIdle() {
+        assertThat(routerOf(first).choose(job(HomeRouter.QUICK_MS))).isNull();
+    }
+
+    @Test
+    void aBusyNodeSpillsToTheChildWithLessDelay() {
+        delaysMs.put(children.get(0), 9.0);
+        delaysMs.put(children.get(1), 4.0);
+
+        assertThat(routerOf(first).choose(job(30))).isEqualTo(children.get(1));
+    }
+
+    @Test
+    void busyNodesDoNotTradeRequests() {
+        children.forEach(child -> delaysMs.put(child, 60.0));
+
+        assertThat(routerOf(first).choose(job(80))).isNull();
+        assertThat(routerOf(first).choose(job(200))).isIn(children);
+    }
+
+    @Test
+    void aProducerTriesTheParentUnlessThatIsKnownToBeSlow() {
+        Router child = routerOf(children.get(0));
+
+        assertThat(child.betterHome(TAG)).isEqualTo(first);
+        assertThat(routerOf(first).betterHome(TAG)).isNull();
+        delaysMs.put(first, 150.0);
+        assertThat(child.betterHome(TAG)).isNull();
+    }
+
+    private Router routerOf(Member self) {
+        return new HomeRouter(
+                tag -> Homes.placeIn(tag, nodes, self.address()), peer -> delaysMs.getOrDefault(peer, 0.0));
+    }
+
+    private static Router.Job job(double ownDelayMs) {
+        return new Router.Job(TAG, 0, ownDelayMs);
+    }
+
+    private static Map<Integer, Member> firstHomes(List<Member> sound) {
+        return IntStream.range(0, 500)
+                .boxed()
+                .collect(Collectors.toMap(
+                        tag -> tag, tag -> Homes.placeIn(tag, sound, "n1").first()));
+    }
+
+    private static List<Member> members(int count) {
+        return IntStream.range(0, count)
+                .mapToObj(id -> new Member(id, "n" + id, "r" + id, id, id, Member.Standing.ACTIVE, true, false))
+                .toList();
+    }
+}
