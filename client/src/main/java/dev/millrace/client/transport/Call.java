@@ -30,6 +30,7 @@ final class Call {
     private final Set<Node> tried = new HashSet<>(4);
     private @Nullable Future<?> timer;
     private int failures;
+    private boolean hasTurn;
     private boolean mayBeApplied;
     private String lastProblem = "no node replied";
 
@@ -49,18 +50,42 @@ final class Call {
 
     private void onTimer() {
         if (reply.isDone()) {
+            endTurn();
             return;
         }
         if (remainingMs() <= 0) {
             giveUp("gave up after " + policy.timeoutMs() + " ms: " + lastProblem);
         } else if (mayBeApplied && !request.isRepeatable()) {
             giveUp("it may have been applied, and has no number to be sent again under: " + lastProblem);
+        } else if (open.isEmpty() && !hasTurn) {
+            awaitTurn();
         } else if (open.isEmpty()) {
             sendTo(route.next(tried));
         } else if (request.isRepeatable()) {
             considerHedge();
         } else {
             wakeIn(remainingMs());
+        }
+    }
+
+    private void awaitTurn() {
+        route.turns().await(() -> {
+            hasTurn = true;
+            if (reply.isDone()) {
+                endTurn();
+            } else {
+                onTimer();
+            }
+        });
+        if (!hasTurn && !reply.isDone()) {
+            wakeIn(remainingMs());
+        }
+    }
+
+    private void endTurn() {
+        if (hasTurn) {
+            hasTurn = false;
+            route.turns().giveBack();
         }
     }
 
@@ -123,6 +148,9 @@ final class Call {
         if (!policy.spreads()) {
             tried.clear();
         }
+        if (open.isEmpty() && route.turns().onRefused()) {
+            endTurn();
+        }
         wakeIn(waitMs);
     }
 
@@ -149,6 +177,7 @@ final class Call {
     private void fail(MillraceException error) {
         cancelTimer();
         reply.completeExceptionally(error);
+        endTurn();
     }
 
     /** One that loses the race is left to finish, which saves its connection and shows when its node is back. */
@@ -191,6 +220,8 @@ final class Call {
             }
             cancelTimer();
             reply.complete(replyBody);
+            route.turns().onServed();
+            endTurn();
         }
 
         @Override

@@ -16,6 +16,7 @@ public final class Route {
     private final List<Node> nodes;
     private final int standIn;
     private final long returnDelayMs;
+    private final Turns turns = new Turns();
     private Node home;
     private boolean knowsNamedNodes = true;
 
@@ -31,6 +32,10 @@ public final class Route {
     /** The thread on which this route is used. */
     public Dispatcher dispatcher() {
         return dispatcher;
+    }
+
+    Turns turns() {
+        return turns;
     }
 
     /** The healthiest node that is not excluded, or null if all are. Unwell nodes that it passes get probed. */

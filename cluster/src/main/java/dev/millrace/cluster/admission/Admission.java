@@ -44,6 +44,12 @@ public final class Admission implements Ticks.Listener {
     /** The rest of the requests' memory is for those that wait, and for parsing. */
     private static final int CREDIT_SHARE = 4;
 
+    /**
+     * A wait for CPU counts against the credit only as far as the requests' own work explains it. The rest is the compiler's or
+     * the shards', or another process's, and taking fewer records would not shorten it.
+     */
+    private static final double CPU_WAIT_PER_CPU_MS = 2;
+
     private static final int BATCHES_IN_CREDIT = 5;
 
     private static final double RATE_MEMORY_MS = 500;
@@ -247,11 +253,18 @@ public final class Admission implements Ticks.Listener {
             loan = credit.lend(bytes);
         }
 
-        /** The request has been acknowledged and folded. */
-        public void finish() {
+        /**
+         * The request has been acknowledged and folded.
+         *
+         * @param copyMs about how long it took to become durable
+         * @param cpuMs about how much CPU time its parsing and folding took
+         */
+        public void finish(double copyMs, double cpuMs) {
             long nowMs = clock.steadyMs();
             boolean clusterIsSlack = clusterRows.at(nowMs) < peakClusterRows.at(nowMs) / 2;
-            credit.learn(loan, (clock.steadyNanos() - startedNanos) / 1e6, (double) paceMs(), clusterIsSlack);
+            double tookMs = (clock.steadyNanos() - startedNanos) / 1e6;
+            double explainedMs = copyMs + paceMs() + CPU_WAIT_PER_CPU_MS * cpuMs * loan.loadBytes() / loan.bytes();
+            credit.learn(loan, Math.min(tookMs, explainedMs), (double) paceMs(), clusterIsSlack);
             progressMs = progressNowMs();
             finishedAtMs = nowMs;
             abandon();

@@ -8,7 +8,8 @@ final class Credit {
     /** Small, so that a node whose code is cold takes little. Each round of prompt requests multiplies it. */
     static final long FIRST_BYTES = 256 << 10;
 
-    static final long LEAST_BYTES = 8 << 10;
+    /** Refusing a small request costs about as much as taking it, so a node that refused nearly all would not recover. */
+    static final long LEAST_BYTES = 64 << 10;
 
     /** The queue that is allowed. It must cover the scatter of finishing times, or the stages would run dry. */
     static final double QUEUE_MS = 40;
@@ -21,8 +22,8 @@ final class Credit {
     /** A large request gets this much longer, since its own work is no sign of a queue. */
     private static final double BYTES_PER_EXTRA_MS = 50_000;
 
-    /** The shards' lateness that halves the credit. */
-    private static final double HALVING_MS = 60;
+    /** The shards' lateness that halves the credit. It is lenient, since cold code makes them late too, whatever the input. */
+    private static final double HALVING_MS = 200;
 
     /** @param loadBytes what it met on its way, itself included */
     record Loan(long bytes, long loadBytes) {}
@@ -75,7 +76,7 @@ final class Credit {
         double netMs = Math.max(0, tookMs - ownMs);
         if (netMs < floorMs) {
             floorMs = netMs;
-        } else if (clusterIsSlack && loan.loadBytes() <= Math.max(LEAST_BYTES, loan.bytes())) {
+        } else if (clusterIsSlack && loan.loadBytes() - loan.bytes() < LEAST_BYTES) {
             floorMs += (netMs - floorMs) / 2;
         }
         double spare = (targetMs(paceMs) + ownMs) / Math.max(1, tookMs);

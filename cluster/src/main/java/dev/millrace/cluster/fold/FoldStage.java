@@ -85,8 +85,8 @@ public final class FoldStage {
     private void prepare() {
         if (folders.isEmpty()) {
             Consumer<MegaGraph> standingQueries = FoundingQueries.in(view);
-            // A lone folder is not timed, which spares a small node the classes that do it.
-            LongSupplier cpuNanos = folderCount > 1 ? environment.clock()::threadCpuNanos : () -> 0;
+
+            LongSupplier cpuNanos = environment.clock()::threadCpuNanos;
             while (folders.size() < folderCount) {
                 Folder folder =
                         new Folder(environment.newCpuQueue(), ClusterView.PARTITIONS, cpuNanos, environment.memory());
@@ -126,6 +126,11 @@ public final class FoldStage {
                 start(null, folder);
             }
         }
+    }
+
+    /** The CPU time that folding has lately taken. */
+    public double cpuMsPerRow() {
+        return demand.cpuMsPerRow();
     }
 
     private void startJobs() {

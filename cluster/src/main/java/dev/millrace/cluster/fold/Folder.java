@@ -14,7 +14,6 @@ final class Folder {
     /** What any graph takes, for its scratch space. */
     private static final long WORKSPACE_BYTES = 256 << 10;
 
-    /** {@code cpuNanos} is 0 unless the folder is timed. */
     record Step(boolean done, long cpuNanos, long heldBytes) {}
 
     private final WorkQueue queue;

@@ -36,6 +36,10 @@ final class FolderDemand {
         cpuMsPerRow = spentCpuMs.at(nowMs) / doneWork.at(nowMs);
     }
 
+    double cpuMsPerRow() {
+        return cpuMsPerRow;
+    }
+
     int foldersFor(long unfinishedWork) {
         double share = offeredWork.perMsAt(clock.steadyMs()) * cpuMsPerRow;
         return 1 + (int) Math.max(share / SHARE_PER_FOLDER, unfinishedWork * cpuMsPerRow / BACKLOG_PER_FOLDER_MS);

@@ -72,6 +72,10 @@ final class Intake {
         packer.setFullBytes(bytes);
     }
 
+    double parseCpuMsPerByte() {
+        return parsing.cpuMsPerByte();
+    }
+
     double parseDelayMs() {
         return parsing.delayMs();
     }

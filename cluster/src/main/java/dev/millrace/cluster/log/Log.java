@@ -93,6 +93,10 @@ public final class Log {
         intake.setFullBatchBytes(bytes);
     }
 
+    public double parseCpuMsPerByte() {
+        return intake.parseCpuMsPerByte();
+    }
+
     public double parseDelayMs() {
         return intake.parseDelayMs();
     }

@@ -47,7 +47,7 @@ public final class HomeRouter implements Router {
     /** Nodes that are all busy would only trade requests, and pay for the hops. */
     @Override
     public boolean keepsTaker(Job job, double takerDelayMs) {
-        return takerDelayMs <= Math.max(QUICK_MS, job.ownDelayMs() / 2);
+        return takerDelayMs <= Math.max(QUICK_MS, job.ownDelayMs() / 3);
     }
 
     @Override

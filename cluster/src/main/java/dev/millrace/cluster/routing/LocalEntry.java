@@ -47,14 +47,20 @@ public final class LocalEntry {
             return;
         }
         ProducerNumber number = request.number();
+        int bodyBytes = request.body().length();
         admission.admit(
                 number == null ? "" : number.producerId(),
                 priority,
-                request.body().length(),
+                bodyBytes,
                 pass -> {
                     reply.whenComplete((ack, failure) -> {
                         if (failure == null) {
-                            folds.afterFolding(ack.acceptedAt(), pass::finish);
+                            folds.afterFolding(
+                                    ack.acceptedAt(),
+                                    () -> pass.finish(
+                                            log.copyDelayMs(),
+                                            bodyBytes * log.parseCpuMsPerByte()
+                                                    + ack.accepted() * folds.cpuMsPerRow()));
                         } else {
                             pass.abandon();
                         }

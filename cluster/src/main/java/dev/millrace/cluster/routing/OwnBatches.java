@@ -62,6 +62,10 @@ public final class OwnBatches implements Ticks.Listener {
         return new ClusterStatus.StepCounts("fold", rowsFolded, 0, 0);
     }
 
+    double cpuMsPerRow() {
+        return stage.cpuMsPerRow();
+    }
+
     double delayMs() {
         return delay.expectedMs();
     }

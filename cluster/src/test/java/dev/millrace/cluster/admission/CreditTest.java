@@ -60,8 +60,8 @@ class CreditTest {
     void lateShardsLeaveLessOfIt() {
         credit.lend(Credit.FIRST_BYTES / 3);
 
-        assertThat(credit.covers(Credit.FIRST_BYTES, 50)).isTrue();
-        assertThat(credit.covers(Credit.FIRST_BYTES, 150)).isFalse();
+        assertThat(credit.covers(Credit.FIRST_BYTES, 200)).isTrue();
+        assertThat(credit.covers(Credit.FIRST_BYTES, 400)).isFalse();
     }
 
     /** Offers all that credit allows to one stage, with a fixed way to travel besides. */

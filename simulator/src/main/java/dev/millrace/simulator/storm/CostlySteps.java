@@ -1,13 +1,15 @@
 package dev.millrace.simulator.storm;
 
+import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** A machine's CPU pool, on which folding and parsing cost many times what other tasks do, as they would with real rows. */
-final class CostlySteps implements Executor {
+final class CostlySteps implements Executor, Clock {
     private final Environment plain;
     private final Map<String, IntSupplier> timesByClass;
 
@@ -15,6 +17,7 @@ final class CostlySteps implements Executor {
     private final IdentityHashMap<Runnable, Runnable> billedByQueue = new IdentityHashMap<>();
 
     private int tasksPerParse = 1;
+    private @Nullable Long billedFromNanos;
 
     CostlySteps(Environment plain, int tasksPerFold) {
         this.plain = plain;
@@ -30,7 +33,7 @@ final class CostlySteps implements Executor {
     Environment environment() {
         return new Environment(
                 plain.address(),
-                plain.clock(),
+                this,
                 plain.loop(),
                 plain.random(),
                 plain.network(),
@@ -47,6 +50,24 @@ final class CostlySteps implements Executor {
         plain.cpu().execute(billedByQueue.computeIfAbsent(task, this::billed));
     }
 
+    @Override
+    public long wallMs() {
+        return plain.clock().wallMs();
+    }
+
+    @Override
+    public long steadyNanos() {
+        return plain.clock().steadyNanos();
+    }
+
+    /** A costly task that times itself is shown what it was billed beforehand. */
+    @Override
+    public long threadCpuNanos() {
+        Long billedFrom = billedFromNanos;
+        billedFromNanos = null;
+        return billedFrom != null ? billedFrom : steadyNanos();
+    }
+
     private Runnable billed(Runnable task) {
         IntSupplier times = StackWalker.getInstance()
                 .walk(frames -> frames.map(StackWalker.StackFrame::getClassName)
@@ -55,11 +76,15 @@ final class CostlySteps implements Executor {
                 .map(timesByClass::get)
                 .orElse(() -> 1);
         return () -> {
-            // A task pays its cost again each time that it reads the clock.
-            for (int paid = 1; paid < times.getAsInt(); paid++) {
-                plain.clock().steadyNanos();
+            // A task pays its cost again each time that it reads the clock, as it does at its end if it times itself.
+            for (int paid = 2; paid < times.getAsInt(); paid++) {
+                long nowNanos = steadyNanos();
+                if (billedFromNanos == null) {
+                    billedFromNanos = nowNanos;
+                }
             }
             task.run();
+            billedFromNanos = null;
         };
     }
 }

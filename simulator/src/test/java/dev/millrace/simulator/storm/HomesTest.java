@@ -60,7 +60,8 @@ class HomesTest {
         offer(2000, true, producer -> 7);
         cluster.machine(home).setCpuTaskMicros(20);
         long[] after = folded();
-        offer(3000, true, producer -> 7);
+        // The leader holds a slow node on probation for 10 s.
+        offer(15_000, true, producer -> 7);
 
         assertThat(after[home] - before[home]).isLessThan(2000 / 100 * PRODUCERS * ROWS / 4);
         assertThat(entries).containsOnly(home);
