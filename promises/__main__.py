@@ -10,8 +10,8 @@ from contextlib import closing
 from pathlib import Path
 from random import Random
 
-from . import checks, faults, history, limits, soak
-from .local import LocalCluster
+from . import checks, faults, history, limits, soak, upgrade
+from .local import MILLRACE, LocalCluster
 from .recording import session
 
 
@@ -44,10 +44,19 @@ def run_limits(options):
         return checks.report((check.__name__, _cases(check, limits.Target(cluster.urls))) for check in chosen)
 
 
-def run_soak(options):
+def _with_small_heaps(options, launcher):
     heap = f"-Xms{options.heap}m -Xmx{options.heap}m -Xmn{options.heap // 4}m"
     os.environ["MILLRACE_NODE_OPTS"] = f"{heap} {os.environ.get('MILLRACE_NODE_OPTS', '')}"
-    with LocalCluster(options.out / "cluster", options.nodes, options.port, secure=False) as cluster:
+    return LocalCluster(options.out / "cluster", options.nodes, options.port, False, launcher)
+
+
+def run_upgrade(options):
+    with _with_small_heaps(options, options.release.resolve() / "millrace") as cluster:
+        return upgrade.run(cluster, options.ending)
+
+
+def run_soak(options):
+    with _with_small_heaps(options, MILLRACE) as cluster:
         return soak.run(cluster, options.seed, options.seconds, options.users, options.only)
 
 
@@ -67,6 +76,8 @@ def parse_arguments():
     own.add_argument("--port", type=int, default=7600, help="the first of the nodes' ports")
     tls = argparse.ArgumentParser(add_help=False)
     tls.add_argument("--secure", action="store_true", help="with TLS and tokens")
+    small = argparse.ArgumentParser(add_help=False, parents=[output, own])
+    small.add_argument("--heap", type=int, default=1024, help="each node's, in MiB")
     load = argparse.ArgumentParser(add_help=False)
     load.add_argument("--seconds", type=float, default=90)
     load.add_argument("--seed", type=int, default=1, help="draws the records and the faults")
@@ -87,11 +98,14 @@ def parse_arguments():
     )
     edges.add_argument("--only", nargs="+", choices=[check.__name__ for check in limits.CHECKS], metavar="CHECK")
     edges.set_defaults(run=run_limits)
-    greedy = commands.add_parser("soak", parents=[output, own, load], help="set greedy users beside a bystander")
-    greedy.add_argument("--heap", type=int, default=1024, help="each node's, in MiB")
+    greedy = commands.add_parser("soak", parents=[small, load], help="set greedy users beside a bystander")
     greedy.add_argument("--users", type=int, default=2, help="how many act at once")
     greedy.add_argument("--only", nargs="+", choices=soak.EPISODES, default=list(soak.EPISODES), metavar="EPISODE")
     greedy.set_defaults(run=run_soak)
+    older = commands.add_parser("upgrade", parents=[small], help="start this release on an older one's folders")
+    older.add_argument("release", type=Path, help="the older release, unpacked")
+    older.add_argument("--ending", choices=upgrade.ENDINGS, default="stop", help="how its cluster ends")
+    older.set_defaults(run=run_upgrade)
     return parser.parse_args()
 
 

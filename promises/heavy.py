@@ -40,10 +40,10 @@ class Heavy:
         window = f"HOP({stream}, accepted_at, INTERVAL '{self.slide} ms', INTERVAL '{self.size} ms')"
         return f"SELECT meter, SUM(meter) AS n FROM {window} {where} GROUP BY window_end, meter"
 
-    def windows(self, times):
-        """Each window's end and digest, given each body's `accepted_at`."""
+    def windows(self, times, first=0):
+        """Each window's end and digest, given each body's `accepted_at`, and the first body that the query saw."""
         seen = defaultdict(list)
-        for body, time in enumerate(times):
+        for body, time in enumerate(times[first:], first):
             slide = self.slide or 1
             for end in range(time - time % slide + slide, time + (self.size or 1) + 1, slide):
                 seen[end] += (meter for meter in meters(body) if meter % 100 != self.skipped)

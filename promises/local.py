@@ -47,7 +47,8 @@ class Node:
 
 
 class LocalCluster:
-    def __init__(self, folder, size, port, secure):
+    def __init__(self, folder, size, port, secure, launcher=MILLRACE):
+        self.launcher = launcher
         self.folder = folder
         self.nodes = []
         self._options = ["--nodes", size, "--port", port] + (["--secure"] if secure else [])
@@ -62,7 +63,10 @@ class LocalCluster:
         return self
 
     def __exit__(self, *_):
-        _millrace("cluster", "stop", "--dir", self.folder)
+        self.stop()
+
+    def stop(self):
+        _millrace(self.launcher, "cluster", "stop", "--dir", self.folder)
 
     @property
     def urls(self):
@@ -70,7 +74,7 @@ class LocalCluster:
 
     def start(self):
         """Starts each node that is not running, and waits until no data is short of copies."""
-        _millrace("cluster", "start", "--dir", self.folder, *self._options)
+        _millrace(self.launcher, "cluster", "start", "--dir", self.folder, *self._options)
         if self._secure:
             keys = self.folder / "security"
             os.environ.update(MILLRACE_CA=str(keys / "ca.pem"), MILLRACE_TOKEN_FILE=str(keys / "admin.token"))
@@ -78,7 +82,8 @@ class LocalCluster:
         self.nodes = [Node(node["url"], node["pid"], Path(node["data_dir"])) for node in described]
 
     def operate(self, command, node):
-        _millrace(command, node.address, "--url", ",".join(url for url in self.urls if url != node.url))
+        others = ",".join(url for url in self.urls if url != node.url)
+        _millrace(self.launcher, command, node.address, "--url", others)
 
     def await_status(self, what, holds, seconds=120):
         deadline = time.monotonic() + seconds
@@ -96,7 +101,7 @@ class LocalCluster:
 
 
 def _millrace(*arguments):
-    command = [str(MILLRACE), *map(str, arguments)]
+    command = list(map(str, arguments))
     done = subprocess.run(command, capture_output=True, text=True)
     if done.returncode:
         raise ClusterError(f"{' '.join(command)} exited with {done.returncode}: {done.stderr}")

@@ -21,7 +21,7 @@ def use_heavily(run, random):
     times = [_send(run, random, stream, body) for body in range(_BODIES)]
     heard = {name: [] for name in names[: len(heavy.HEAVY)]}
     until = times[-1] + max(query.size for query in heavy.HEAVY)
-    run.insist(f"the results of {stream}", lambda: _read(random.choice(run.urls), heard, until, random))
+    run.insist(f"the results of {stream}", lambda: read_windows(random.choice(run.urls), heard, until, random))
     status = run.final_reply("status", random, lambda url: api.call(url, "GET", "/v1/status"))
     split = [entry["query"] for entry in status.body["heavy_queries"]]
     run.recorder.write("heavy", times=times, heard=heard, split=split)
@@ -34,7 +34,7 @@ def _send(run, random, stream, body):
     return run.final_reply(stream, random, lambda url: api.call(url, "POST", *request)).body["accepted_at"]
 
 
-def _read(url, heard, until, random):
+def read_windows(url, heard, until, random):
     """Leaves after any window. Says whether it got to the end, or to an error of a query's own."""
     cursors = {name: windows[-1][0] if windows else 0 for name, windows in heard.items()}
     with api.subscribe(url, cursors, _TIMEOUT_S) as lines:

@@ -2,9 +2,11 @@
 
 import multiprocessing
 import time
+from contextlib import suppress
 from random import Random
 
 from .. import api
+from ..local import ClusterError
 from . import verdict
 from .bystander import Bystander
 from .episodes import EPISODES
@@ -51,5 +53,6 @@ def _restart_the_dead(cluster):
             exits.append((api.now(), f"{node.address} exited after {words}"))
             print(*exits[-1], flush=True)
     if exits:
-        cluster.start()
+        with suppress(ClusterError):  # The next look finds the node that exited meanwhile.
+            cluster.start()
     return exits
