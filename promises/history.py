@@ -20,7 +20,7 @@
 | `subscription` | Cursors, and each line with the time at which it came |
 | `log` | A stretch of a stream's log, as one node gave it |
 | `pulse` | Whether a node answered at all |
-| `clock` | The time of the newest tick, from a status call |
+| `clock` | The time of the newest tick, and the leader, from a status call |
 | `fault` | What the checker did to its own cluster |
 | `failure` | Something that never finished, or a node that exited by itself |
 """

@@ -77,7 +77,7 @@ def sound_history():
 def _add_alarm(add):
     """Requests a and b keep alarm h's condition true, so it is raised in the first tick after its hold."""
     add("life", name="h", template="held", stream="s", starts_at=1000, sent=990, got=1001)
-    add("clock", sent=1261, got=1262, time=1260)
+    add("clock", sent=1261, got=1262, time=1260, leader="n")
     add("line", content={"query": "h", "window_start": 1259, "window_end": 1260, "rows": [_RAISE]})
     add("raised", name="h", sent=1300, body={"lines": [{"query": "h", "as_of": 1300, "raised": [_RAISE]}]})
     add("audit", node="n", entries=[{"number": number, "subjects": [name]} for number, name in enumerate("qhq")])
@@ -122,6 +122,10 @@ def _tail_gives_up(printed):
 def _replaced(handover):
     """Query q may hand over at 2000, and then every 500 ms."""
     return _adding("replacement", name="q", template="ranked", stream="s", starts_at=1600, done=6000, handover=handover)
+
+
+def _ticked_at(time, leader="n"):
+    return _adding("clock", sent=time - 1, got=time + 1, time=time, leader=leader)
 
 
 def _held(start, until):
@@ -216,7 +220,8 @@ FORGERIES = [
     ("tail_keeps_trying", _all(_outage(1000, 2000), _tail_gives_up(printed=1))),
     ("progress_comes_about_every_100_ms", _progress_at(20 * beat + 5000 * (beat > 30) for beat in range(60))),
     ("handovers_come_when_due", _replaced(handover=1000)),
-    ("handovers_come_when_due", _all(_adding("clock", sent=2004, got=2006, time=2005), _replaced(handover=2500))),
+    ("handovers_come_when_due", _all(_ticked_at(2005), _replaced(handover=2500))),
+    ("only_gaps_mark_windows", _all(_ticked_at(1500), _set_line(1, gap=True, window_start=1300, window_end=1400))),
     ("handovers_come_when_due", _all(_outage(1300, 5000), _replaced(handover=3000))),
     ("progress_comes_about_every_100_ms", _set("subscription", 0, lines=[[20 * beat, 3] for beat in range(60)])),
     ("everything_finishes", _set("run", 0, urls=["n", "silent"])),
@@ -244,13 +249,20 @@ class ChecksTest(unittest.TestCase):
             events = sound_history()
             dict(FORGERIES)["a_cut_off_node_says_so"](events)
             vars(events["attempt"][4]).update(status=429, sent=2999, got=3000)
-            events["clock"] = [SimpleNamespace(sent=3000 + n, got=3001 + n, time=time) for n, time in enumerate(times)]
+            events["clock"].clear()
+            for n, time in enumerate(times):
+                _add(events, "clock", sent=3000 + n, got=3001 + n, time=time, leader="n")
             self.assertEqual("a_cut_off_node_says_so" not in violated(events), excused)
 
     def test_an_outage_excuses_tail_and_a_later_handover(self):
         events = sound_history()
         _all(_outage(1000, 5000), _tail_gives_up(printed=0), _replaced(handover=5000))(events)
         self.assertFalse({"tail_keeps_trying", "handovers_come_when_due"} & violated(events))
+
+    def test_a_change_of_leader_excuses_a_mark(self):
+        events = sound_history()
+        _all(_ticked_at(1500, "other"), _set_line(1, gap=True, window_start=1300, window_end=1400))(events)
+        self.assertNotIn("only_gaps_mark_windows", violated(events))
 
     def test_every_check_has_a_forgery(self):
         self.assertEqual({check for check, _ in FORGERIES}, {check.__name__ for check in CHECKS})

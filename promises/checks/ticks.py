@@ -5,13 +5,17 @@ from bisect import bisect_right
 from itertools import groupby, pairwise
 
 GAP_MS = 1000
+_STEP_MS = 100
 
 # A node may vote a little before it answers clients, and its clock may differ from ours.
 _MARGIN_MS = 500
 
 
 class Ticks:
-    """`quiet` lists the stretches in which a gap may lie, and `stopped` those that must be inside one."""
+    """`quiet` lists the stretches in which a gap may lie, and `stopped` those that must be inside one.
+
+    In one of `elections`, a new leader may have been unable to account for the time, which marks windows too.
+    """
 
     def __init__(self, events, logs):
         times = {entry[1] + 1 for log in logs.values() for entry in log}
@@ -19,6 +23,13 @@ class Ticks:
         times |= {clock.time for clock in events["clock"]} | {life.starts_at for life in events["life"]}
         self._times = [*sorted(times), math.inf]
         self.quiet = [(start, end) for start, end in pairwise(self._times) if end - start > GAP_MS]
+        clocks = pairwise(sorted(events["clock"], key=lambda clock: clock.time))
+        changes = [(old.time, new.time) for old, new in clocks if old.leader != new.leader]
+        self.elections = [
+            (start, end)
+            for start, end in pairwise(self._times)
+            if _STEP_MS < end - start <= GAP_MS and overlapping(changes, start, end)
+        ]
         self.stopped = [
             (start, end)
             for outage in _outages(events)

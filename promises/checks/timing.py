@@ -52,7 +52,7 @@ def _extent(evidence, line):
 
 
 def _quiet_stretches(evidence, line):
-    return overlapping(evidence.ticks.quiet, *_extent(evidence, line))
+    return overlapping(evidence.ticks.quiet + evidence.ticks.elections, *_extent(evidence, line))
 
 
 def only_gaps_mark_windows(evidence):
