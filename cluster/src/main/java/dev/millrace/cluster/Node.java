@@ -23,6 +23,7 @@ import dev.millrace.cluster.status.Vitals;
 import dev.millrace.cluster.tables.TableVersion;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.cluster.view.StreamInfo;
@@ -208,6 +209,11 @@ public final class Node implements Backend {
     /** Use it on the loop. */
     public Ticks ticks() {
         return parts.ticks;
+    }
+
+    /** Use it on the loop. */
+    public ClusterView view() {
+        return parts.ticks.view();
     }
 
     /** This node's copy of the log's ticks. Use it on the loop. */

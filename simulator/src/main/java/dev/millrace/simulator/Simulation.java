@@ -2,6 +2,7 @@ package dev.millrace.simulator;
 
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.simulator.check.Accounted;
 import dev.millrace.simulator.check.Promise;
 import dev.millrace.simulator.check.Violation;
 import dev.millrace.simulator.fault.Nemesis;
@@ -31,7 +32,7 @@ public final class Simulation {
     private static final long POLL_MS = 100;
 
     /** What a run that passed amounted to. Two runs of one seed give equal summaries. */
-    public record Summary(long virtualMs, long acknowledged, long windows, long fingerprint) {}
+    public record Summary(long virtualMs, long acknowledged, long windows, long forks, long stops, long fingerprint) {}
 
     private final World world;
     private final History history = new History();
@@ -39,6 +40,7 @@ public final class Simulation {
     private final Operator operator;
     private final Workload workload;
     private final Nemesis nemesis;
+    private final Accounted accounts;
 
     private Simulation(long seed, Consumer<String> trace) {
         world = new World(seed);
@@ -48,6 +50,7 @@ public final class Simulation {
         operator = new Operator(fleet);
         workload = new Workload(fleet, history);
         nemesis = new Nemesis(fleet, operator, history);
+        accounts = new Accounted(fleet);
     }
 
     /** Throws an {@link AssertionError} if a promise or one of a node's own invariants is broken. */
@@ -76,6 +79,7 @@ public final class Simulation {
         workload.readEverythingBack();
         long end = world.wallMs();
         await("everything is read back", () -> workload.behind(end));
+        await("the partials are given back", accounts::holdingPartials);
         Promise.checkAll(history);
         return summary();
     }
@@ -126,6 +130,7 @@ public final class Simulation {
                 .flatMap(session -> session.lines.stream())
                 .filter(heard -> heard.line() instanceof ResultLine.Window)
                 .count();
-        return new Summary(world.nowMs(), acknowledged, windows, world.fingerprint());
+        return new Summary(
+                world.nowMs(), acknowledged, windows, history.forks.size(), history.stops.size(), world.fingerprint());
     }
 }

@@ -113,19 +113,12 @@ public final class PlacementController {
             return 0;
         }
         long parts = Math.max(stateWeight / SLICE_WEIGHT + 1, Math.min(weight / SLICE_WEIGHT + 1, spareForks + 1));
-        List<Bytes> bounds = folds.size() == 1 ? everyNth(usage.keyBounds(), parts) : List.of();
+        List<Bytes> bounds = folds.size() == 1 ? SplitRule.fewer(usage.keyBounds(), parts) : List.of();
         List<Submission.Load> loads = folds.stream()
                 .map(fold -> new Submission.Load(fold.queryIds(), budget.weigh(fold)))
                 .toList();
         orders.split(new Submission.Outgrown(shard, shard.lane().epochEnd(floor), ShardBudget.WHOLE, loads, bounds));
         return Math.max(bounds.size(), folds.size() - 1);
-    }
-
-    private static List<Bytes> everyNth(List<Bytes> bounds, long wantedParts) {
-        int parts = (int) Math.min(wantedParts, bounds.size() + 1);
-        return IntStream.range(1, parts)
-                .mapToObj(part -> bounds.get(part * (bounds.size() + 1) / parts - 1))
-                .toList();
     }
 
     private void reviewQueries(NodeReport.ShardProgress progress, Orders orders) {

@@ -120,6 +120,7 @@ final class Rooms {
 
     private List<QueryStop> makeRoom(Room room) {
         long usedBytes = room.usedBytes;
+        boolean holdsUpAShard = false;
         Map<Long, Tenant> tenants = new TreeMap<>();
         for (NodeReport.ShardProgress progress : room.shards) {
             for (FoldCost fold : progress.usage().folds()) {
@@ -130,7 +131,8 @@ final class Rooms {
                                 progress.usage().through());
                 if (queries.isEmpty()) {
                     usedBytes -= fold.stateBytes();
-                } else if (!goesOnElsewhere(progress.shard())) {
+                } else {
+                    holdsUpAShard |= !goesOnElsewhere(progress.shard());
                     tenants.merge(
                             queries.get(0).id(),
                             new Tenant(queries, fold.stateBytes()),
@@ -138,7 +140,7 @@ final class Rooms {
                 }
             }
         }
-        if (!room.budget().isFullWith(usedBytes)) {
+        if (!holdsUpAShard || !room.budget().isFullWith(usedBytes)) {
             return List.of();
         }
         List<QueryStop> stops = new ArrayList<>();

@@ -151,14 +151,23 @@ public final class SplitRule {
         }
         List<Child> slices = new ArrayList<>();
         KeyRange rest = map.keysOf(parent);
-        for (Bytes bound : request.keyBounds()) {
-            if (slices.size() + 1 < room && rest.contains(bound) && !bound.equals(rest.from())) {
+        int most = Math.min(room, 1 + map.spareSlices(queries.get(0), request.atLimit()));
+        for (Bytes bound : fewer(request.keyBounds(), most)) {
+            if (rest.contains(bound) && !bound.equals(rest.from())) {
                 slices.add(new Child(queries, new KeyRange(rest.from(), bound)));
                 rest = new KeyRange(bound, rest.until());
             }
         }
         slices.add(new Child(queries, rest));
         return slices;
+    }
+
+    /** Of keys that cut something into equal parts, those that cut it into at most so many. */
+    static List<Bytes> fewer(List<Bytes> bounds, long mostParts) {
+        int parts = (int) Math.min(mostParts, bounds.size() + 1);
+        return IntStream.range(1, parts)
+                .mapToObj(part -> bounds.get(part * (bounds.size() + 1) / parts - 1))
+                .toList();
     }
 
     /** Parts share a fork while it stays under half of its budget, since each fork is another pass over its stream. */

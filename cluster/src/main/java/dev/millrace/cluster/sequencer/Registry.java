@@ -117,10 +117,11 @@ final class Registry {
         if (!query.isDropped() && understudy != null && !understudy.isReplacement()) {
             enact(new Change.QueryDropped(understudy.id(), understudy.shard(), time), "", make);
         } else if (query.ending() == QueryInfo.Ending.MOVED) {
-            QueryInfo heir = newestLife(query.name());
-            if (heir.startsAt() == query.startsAt()) {
-                stop(new QueryStop(heir.id(), time + 1, stop.message()), make);
-            }
+            List.copyOf(view.catalog().lives(query.name())).stream()
+                    .filter(life -> life.id() > query.id() && life.startsAt() == query.startsAt())
+                    .findFirst()
+                    .ifPresent(heir ->
+                            stop(new QueryStop(heir.id(), Math.min(time + 1, heir.endsAt()), stop.message()), make));
         }
     }
 

@@ -64,7 +64,8 @@ final class StepLimits {
     /** For a fork. */
     void onQueriesChanged(List<QueryInfo> live) {
         divisible = live.size() != 1
-                || Engine.splitsByKey(live.get(0).registration().wholePlan());
+                || (map.spareSlices(live.get(0), false) > 0
+                        && Engine.splitsByKey(live.get(0).registration().wholePlan()));
     }
 
     Limits limitsAfter(long from) {

@@ -23,7 +23,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardMap {
     /** A cluster has at most this many forks that are not retired. */
-    public static final int MOST_FORKS = 0;
+    public static final int MOST_FORKS = 2048;
+
+    private static final int LEAST_SLICES = 8;
+    private static final int SLICES_PER_NODE = 2;
+    private static final int MORE_SLICES_AT_LIMIT = 4;
 
     private final ClusterView view;
     private final TreeMap<Integer, Fork> forks = new TreeMap<>();
@@ -201,6 +205,17 @@ public final class ShardMap {
     /** An epoch at or before the floor has been closed by some replica, so it is known to fit. */
     public boolean canSplit(ShardId shard, long epochEnd) {
         return epochEnd > floorOf(shard) && unretired.size() < MOST_FORKS;
+    }
+
+    /**
+     * How many more slices the query may be cut into. Keys that keep rising would split its last slice for ever, so past a few for each
+     * node that is done only to save it from a stop.
+     */
+    public int spareSlices(QueryInfo query, boolean atLimit) {
+        int most =
+                Math.max(LEAST_SLICES, SLICES_PER_NODE * view.roles().active().size())
+                        * (atLimit ? MORE_SLICES_AT_LIMIT : 1);
+        return most - at(query, Stay.STILL_THERE).size();
     }
 
     /** A number that no shard has ever had. */

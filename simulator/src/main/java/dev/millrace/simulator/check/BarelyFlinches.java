@@ -15,7 +15,7 @@ final class BarelyFlinches implements Promise {
             history.requests.forEach(request -> checkReplies(request, fault));
             history.sessions.stream()
                     .filter(session -> !session.slow && !session.node.equals(fault.node()))
-                    .forEach(session -> checkWindows(session, fault));
+                    .forEach(session -> checkWindows(session, fault, history));
         }
     }
 
@@ -29,11 +29,12 @@ final class BarelyFlinches implements Promise {
         }
     }
 
-    private void checkWindows(Session session, History.LoneFault fault) {
+    private void checkWindows(Session session, History.LoneFault fault, History history) {
         for (Session.Heard heard : session.lines) {
             if (heard.line() instanceof ResultLine.Window window
                     && window.end() > session.askedAt
-                    && fault.covers(window.end())) {
+                    && fault.covers(window.end())
+                    && !history.excusesDelay(window, heard.at())) {
                 require(
                         heard.at() - window.end() < LONGEST_STALL_MS,
                         () -> "after " + fault + ", " + session + " got the window of "

@@ -51,6 +51,7 @@ final class Final implements Promise {
         due.removeIf(result -> result.end() <= after);
         List<Life> lives = history.livesOf(cursor.name());
         List<Life> unended = new ArrayList<>(lives);
+        List<Life> stoppedLives = new ArrayList<>();
         for (Session.Heard heard : session.lines) {
             Reference.Result next = due.peek();
             ResultLine line = heard.line();
@@ -64,11 +65,42 @@ final class Final implements Promise {
                         unended.removeIf(life -> life.endsAt() == endsAt),
                         () -> where + ": a false or repeated end at " + endsAt);
                 require(next == null || next.end() > endsAt, () -> where + ": the end at " + endsAt + " skips " + next);
-            } else if (line instanceof ResultLine.Stopped stopped) {
-                throw new Violation("Final", where + ": " + stopped.message());
+            } else if (line instanceof ResultLine.Stopped stopped && isOf(stopped.query(), cursor)) {
+                Life life = checkStop(stopped, next, lives, history, where);
+                due.removeIf(result -> result.life().equals(life));
+                stoppedLives.add(life);
+                // Work that was given up never ends in the usual way.
+                if (stopped.message().contains("dropped")) {
+                    unended.remove(life);
+                }
             }
         }
+        unended.removeAll(stoppedLives);
         checkEndsWereTold(session, after, unended, where);
+    }
+
+    /** Only a greedy query, or one that was dropped while it was behind, may stop, and it gives every window before its stop. */
+    private Life checkStop(
+            ResultLine.Stopped stopped,
+            Reference.@Nullable Result next,
+            List<Life> lives,
+            History history,
+            String where) {
+        Life life = lives.stream()
+                .filter(each -> each.startsAt() == stopped.query().startsAt())
+                .findAny()
+                .orElseThrow();
+        require(
+                life.spec().isGreedy() || (life.isDropped() && stopped.message().contains("dropped")),
+                () -> where + ": " + stopped.message());
+        require(
+                history.stops.stream()
+                        .anyMatch(stop -> stop.queryId() == stopped.query().id()
+                                && (next == null
+                                        || !next.life().equals(life)
+                                        || next.end() >= stop.stop().at())),
+                () -> where + ": the stop skips " + next);
+        return life;
     }
 
     /** Progress may run a little ahead of the line that says so, but not for good. */

@@ -22,7 +22,8 @@ final class Prompt implements Promise {
         for (Session session : history.sessions) {
             for (Session.Heard heard : session.lines) {
                 if (heard.line() instanceof ResultLine.Window window
-                        && window.end() > Math.max(history.calmFrom, session.askedAt)) {
+                        && window.end() > Math.max(history.calmFrom, session.askedAt)
+                        && !history.excusesDelay(window, heard.at())) {
                     delays.add(
                             new Delay(heard.at() - window.end(), window.query().shard(), window.end(), session));
                 }

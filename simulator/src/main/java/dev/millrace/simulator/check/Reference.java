@@ -149,6 +149,7 @@ public final class Reference {
         switch (grouping) {
             case BY_K -> key.add(row.k());
             case BY_TAG -> key.add(row.tag());
+            case BY_ID -> key.add(row.id());
             case NONE -> {}
         }
         return key;
@@ -178,6 +179,7 @@ public final class Reference {
         return switch (grouping) {
             case NONE -> 0;
             case BY_K -> row.k();
+            case BY_ID -> row.id();
             case BY_TAG -> row.tag() == null ? -1 : Row.TAGS.indexOf(row.tag());
         };
     }

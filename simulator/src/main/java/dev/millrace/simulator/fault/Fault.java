@@ -26,5 +26,6 @@ public enum Fault {
     DRAIN,
     DEATH,
     RETURN_FROM_LOST,
-    CANCELLED_DRAIN
+    CANCELLED_DRAIN,
+    CRASH_MID_SPLIT
 }

@@ -116,8 +116,8 @@ final class MachineFaults {
                 () -> victim.machine().setCpuTaskMicros(20));
     }
 
-    /** The heavy lanes get little or no idle time anywhere, so they must drop live work and catch up from the log. */
-    void starveHeavyLanes() {
+    /** The forks get little or no idle time anywhere, so they must drop live work and catch up from the log. */
+    void starveForks() {
         long micros = dice.anyScale(5000, 1_000_000);
         List<Host> hosts = List.copyOf(fleet.hosts());
         spells.cast(

@@ -20,6 +20,7 @@ public final class Nemesis {
     private final NetworkFaults network;
     private final Losses losses;
     private final LoneFaults loneFaults;
+    private final SplitFaults splits;
     private final List<Fault> kinds;
     private final long meanGapMs;
     private final boolean onlyLoneFaults;
@@ -34,6 +35,8 @@ public final class Nemesis {
         machines = new MachineFaults(fleet, spells, history);
         network = new NetworkFaults(fleet, spells);
         losses = new Losses(fleet, spells, operator);
+        splits = new SplitFaults(
+                fleet, victim -> strike(dice.oneOf(List.of(Fault.CRASH, Fault.POWER_CUT, Fault.PAUSE)), victim));
         kinds = dice.someOf(List.of(Fault.values()), dice.anyScale(15, 90) / 100.0);
         meanGapMs = dice.anyScale(600, 5000);
         loneFaults = new LoneFaults(fleet, operator, history, this::chooseVictim);
@@ -53,6 +56,7 @@ public final class Nemesis {
         }
         stopped = true;
         losses.stop();
+        splits.stop();
         loneFaults.stop();
         spells.endAll();
         fleet.note("all faults end");
@@ -108,7 +112,7 @@ public final class Nemesis {
             case SLOW_LINKS -> network.slowDown(victim);
             case CLOCK_JUMP -> machines.jumpClock(victim);
             case CLOCK_JUMP_EVERYWHERE -> machines.jumpEveryClock();
-            case NO_IDLE_TIME -> machines.starveHeavyLanes();
+            case NO_IDLE_TIME -> machines.starveForks();
             case SLOW_CPU -> machines.slowCpu(victim);
             case SLOW_DISK -> machines.slowDisk(victim);
             case FULL_DISK -> machines.fillDisk(victim);
@@ -117,6 +121,7 @@ public final class Nemesis {
             case EMPTY_DISK -> losses.emptyDisk(victim);
             case OLD_DISK -> losses.oldDisk(victim);
             case SOURCE_LOST_MID_COPY -> losses.emptyDiskMidCopy(victim);
+            case CRASH_MID_SPLIT -> splits.strikeAtNextStep(victim);
             case JOIN -> losses.join();
             case DRAIN -> losses.drain(victim);
             case DEATH -> losses.kill(victim);

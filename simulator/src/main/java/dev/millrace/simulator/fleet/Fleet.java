@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The hosts of one run. Calls to them behave as over a connection: they take time, and break when the node dies. */
 public final class Fleet {
-    private static final long LEAST_HEAP_BYTES = 64 << 20;
 
     private static final long RESTART_GAP_MS = 300;
 
@@ -63,6 +62,10 @@ public final class Fleet {
         return world;
     }
 
+    public Shape shape() {
+        return shape;
+    }
+
     public Dice dice() {
         return dice;
     }
@@ -80,7 +83,7 @@ public final class Fleet {
         int number = hostsMade++;
         Machine machine = world.machine(addresses.apply(number));
         machine.setCpuCount(dice.between(1, shape.mostCpus()));
-        machine.setMemory(shape.memoryBytes(), Math.max(LEAST_HEAP_BYTES, shape.memoryBytes()));
+        machine.setMemory(shape.memoryBytes(), shape.heapBytes());
         String rack = shape.racks() == 0 ? null : "rack" + number % shape.racks();
         boolean reserve = number >= shape.nodes() && number < shape.nodes() + shape.reserves();
         Predicate<String> mayJoin = seed -> !reserve || !seed.equals(machine.address());

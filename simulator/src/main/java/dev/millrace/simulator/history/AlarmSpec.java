@@ -14,6 +14,7 @@ public record AlarmSpec(QuerySpec.Grouping key, boolean silence, boolean expects
             case NONE -> "";
             case BY_K -> " PER k";
             case BY_TAG -> " PER tag";
+            case BY_ID -> " PER id";
         };
         String rule = silence
                 ? "SILENT FOR %d MILLISECONDS"

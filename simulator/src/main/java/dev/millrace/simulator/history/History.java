@@ -2,6 +2,8 @@ package dev.millrace.simulator.history;
 
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.Fork;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.records.MillraceException;
 import dev.millrace.simulator.world.World;
@@ -15,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Everything that the clients of one run saw. */
 public final class History {
+    private static final long CATCH_UP_MS = 1500;
+
     /** A page of the log. */
     public record Read(String node, StreamSpec stream, long from, long askedAt, List<Logged> records, long endOffset) {}
 
@@ -53,6 +57,10 @@ public final class History {
     /** The gaps, and the spans between ticks in which the log says that its time jumped or ran slow. */
     public final NavigableMap<Long, Long> marks = new TreeMap<>();
 
+    /** As the ticks tell them, as are the stops. */
+    public final List<Fork> forks = new ArrayList<>();
+
+    public final List<Change.QueryStopped> stops = new ArrayList<>();
     public final List<LoneFault> loneFaults = new ArrayList<>();
     public final List<StreamSpec> streams = new ArrayList<>();
     public final List<Request> requests = new ArrayList<>();
@@ -91,6 +99,16 @@ public final class History {
         if (error != null && !error.code().retryable()) {
             refusals.add(new Refusal(node, asked, error, heardAt));
         }
+    }
+
+    /** A fork begins by working the log again, so a query may be late from its split until a moment after. So may a greedy one, always. */
+    public boolean excusesDelay(ResultLine.Window window, long heardAt) {
+        String name = window.query().name().written();
+        return livesOf(name).stream().anyMatch(life -> life.spec().isGreedy())
+                || forks.stream()
+                        .anyMatch(fork -> fork.has(window.query().id())
+                                && fork.splitAt() <= heardAt
+                                && fork.splitAt() > window.end() - CATCH_UP_MS);
     }
 
     public boolean hasGapIn(long from, long to) {

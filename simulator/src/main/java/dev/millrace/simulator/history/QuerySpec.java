@@ -1,6 +1,7 @@
 package dev.millrace.simulator.history;
 
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,11 @@ public record QuerySpec(
     public enum Grouping {
         NONE(""),
         BY_K("k, "),
-        BY_TAG("tag, ");
+        BY_TAG("tag, "),
+        /** A group for every row. */
+        BY_ID("id, ");
+
+        public static final List<Grouping> MODEST = List.of(NONE, BY_K, BY_TAG);
 
         private final String keys;
 
@@ -55,6 +60,11 @@ public record QuerySpec(
                 + interval(window.slideMs()) + ", " + interval(window.sizeMs()) + "))" + join.sql(filter.sql())
                 + " GROUP BY " + keys + "window_start, window_end"
                 + (window.leastCount() > 1 ? " HAVING COUNT(*) >= " + window.leastCount() : "") + window.extras().tail;
+    }
+
+    /** Only such a query may be stopped for want of room. */
+    public boolean isGreedy() {
+        return stream.equals(StreamSpec.GREEDY);
     }
 
     public boolean expires() {

@@ -3,6 +3,9 @@ package dev.millrace.simulator.history;
 public record StreamSpec(String name, long retentionMs) {
     public static final long DEFAULT_RETENTION_MS = 24 * 3_600_000;
 
+    /** Its requests are large, and its queries keep or give something for every row. */
+    public static final StreamSpec GREEDY = new StreamSpec("greedy", DEFAULT_RETENTION_MS);
+
     public String sql() {
         return "CREATE STREAM " + name + " " + Row.COLUMNS + optionsFor(retentionMs);
     }

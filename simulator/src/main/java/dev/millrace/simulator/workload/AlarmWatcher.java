@@ -8,6 +8,7 @@ import dev.millrace.records.Invariants;
 import dev.millrace.simulator.fleet.Fleet;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.history.History;
+import java.util.Arrays;
 import java.util.List;
 
 /** Asks what is raised from time to time. It also reads the ticks' times, from which the reference learns of gaps. */
@@ -37,8 +38,12 @@ final class AlarmWatcher {
                 "raised",
                 host,
                 node -> node.raised(List.of()),
-                lines -> lines.forEach(
-                        line -> history.raisedReads.add(new History.RaisedRead((ResultLine.Raised) line, askedAt))),
+                lines -> lines.stream()
+                        // One that was dropped meanwhile may have been given up.
+                        .filter(line -> !(line instanceof ResultLine.Stopped stopped
+                                && stopped.message().contains("dropped")))
+                        .forEach(line ->
+                                history.raisedReads.add(new History.RaisedRead((ResultLine.Raised) line, askedAt))),
                 error -> Invariants.check(
                         error == null || error.code().retryable(), "asking what is raised can be retried"));
     }
@@ -63,6 +68,18 @@ final class AlarmWatcher {
                 history.marks.put(lastTickTime, tick.time());
             }
             lastTickTime = tick.time();
+            for (Change change : tick.changes()) {
+                if (change instanceof Change.ShardSplit split) {
+                    history.forks.add(split.child());
+                    fleet.note(split.child().shard() + " is split off "
+                            + split.child().parent() + " with "
+                            + Arrays.toString(split.child().queryIds()) + " at " + History.sinceStart(tick.time())
+                            + ", as of " + History.sinceStart(split.child().edge()));
+                } else if (change instanceof Change.QueryStopped stopped) {
+                    history.stops.add(stopped);
+                    fleet.note(stopped.toString());
+                }
+            }
         }
     }
 }

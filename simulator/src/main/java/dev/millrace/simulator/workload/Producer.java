@@ -73,7 +73,11 @@ final class Producer {
 
     private List<Row> drawRows() {
         long firstId = history.requests.size() * 1000L;
-        return LongStream.range(0, dice.anyScale(1, dice.chance(0.02) ? 200 : 6))
+        return LongStream.range(
+                        0,
+                        stream.equals(StreamSpec.GREEDY)
+                                ? Gluttons.drawRowCount(dice)
+                                : dice.anyScale(1, dice.chance(0.02) ? 200 : 6))
                 .mapToObj(i -> new Row(
                         firstId + i,
                         dice.between(0, Row.KEYS - 1),

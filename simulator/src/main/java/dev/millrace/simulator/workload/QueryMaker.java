@@ -34,7 +34,7 @@ final class QueryMaker {
 
     private QuerySpec drawAlarm(String name, long retentionMs) {
         QuerySpec.Window window = dice.chance(0.3) ? window() : null;
-        QuerySpec.Grouping key = window != null ? window.grouping() : dice.oneOf(List.of(QuerySpec.Grouping.values()));
+        QuerySpec.Grouping key = window != null ? window.grouping() : dice.oneOf(QuerySpec.Grouping.MODEST);
         boolean silence = window == null && dice.chance(0.5);
         boolean expectsTable = silence && hasTable && dice.chance(0.6);
         AlarmSpec alarm = new AlarmSpec(
@@ -72,7 +72,7 @@ final class QueryMaker {
         return new QuerySpec.Window(
                 slideMs,
                 sizeMs,
-                dice.oneOf(List.of(QuerySpec.Grouping.values())),
+                dice.oneOf(QuerySpec.Grouping.MODEST),
                 leastCount,
                 dice.oneOf(List.of(Extras.values())));
     }

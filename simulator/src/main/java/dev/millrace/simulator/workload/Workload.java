@@ -22,6 +22,7 @@ public final class Workload {
     private final Definer definer;
     private final LogReader logReader;
     private final QueryMaker queries;
+    private final List<StreamSpec> modestStreams;
     private final Switcher switcher;
     private final boolean hasTable;
     private final AlarmWatcher alarms;
@@ -52,7 +53,11 @@ public final class Workload {
         }
         hasTable = dice.chance(0.5);
         switcher = new Switcher(fleet, history);
-        queries = new QueryMaker(dice, history.streams, hasTable);
+        modestStreams = List.copyOf(history.streams);
+        queries = new QueryMaker(dice, modestStreams, hasTable);
+        if (fleet.shape().hasSmallHeap()) {
+            history.streams.add(StreamSpec.GREEDY);
+        }
         definer.createStreams(history.streams, hasTable, this::begin);
     }
 
@@ -107,12 +112,15 @@ public final class Workload {
             definer.create(queries.draw(name, StreamSpec.DEFAULT_RETENTION_MS), () -> onNewName(name));
         }
         for (int i = dice.between(2, 4); i > 0; i--) {
-            StreamSpec stream = dice.oneOf(history.streams);
+            StreamSpec stream = dice.oneOf(modestStreams);
             // Whether an unnumbered request was applied can be learnt only from a log that is still there.
             boolean numbered = stream.expires() || dice.chance(0.7);
             Producer producer = new Producer(fleet, history, codec, stream, numbered ? "p" + i : null);
             producers.add(producer);
             repeat(dice.anyScale(60, 1200), () -> producing, () -> sendBurst(producer));
+        }
+        if (fleet.shape().hasSmallHeap()) {
+            beginGluttons();
         }
         repeat(dice.anyScale(1000, 15_000), () -> changingQueries, this::changeQueries);
         repeat(dice.anyScale(50, 5000), () -> hasTable && changingQueries, switcher::switchOne);
@@ -124,6 +132,16 @@ public final class Workload {
                     () -> changingQueries,
                     new Reviser(fleet, history, definer, followers::add)::reviseOne);
         }
+    }
+
+    private void beginGluttons() {
+        for (int i = dice.between(1, 6); i > 0; i--) {
+            String name = "glutton" + i;
+            definer.create(Gluttons.draw(dice, name), () -> onNewName(name));
+        }
+        Producer producer = new Producer(fleet, history, codec, StreamSpec.GREEDY, "flood");
+        producers.add(producer);
+        repeat(dice.anyScale(300, 3000), () -> producing, producer::sendMore);
     }
 
     private void sendBurst(Producer producer) {
@@ -158,7 +176,11 @@ public final class Workload {
         if (!lives.get(lives.size() - 1).isDropped()) {
             definer.drop(name);
         } else if (lastingNames.contains(name)) {
-            definer.create(queries.draw(name, StreamSpec.DEFAULT_RETENTION_MS), () -> {});
+            definer.create(
+                    lives.get(0).spec().isGreedy()
+                            ? Gluttons.draw(dice, name)
+                            : queries.draw(name, StreamSpec.DEFAULT_RETENTION_MS),
+                    () -> {});
         }
     }
 

@@ -20,6 +20,7 @@ public final class Machine {
     private int cpuCount = 2;
     private long plannedBytes = 64 << 20;
     private long heapBytes = 256 << 20;
+    private MemoryAccount memory = new MemoryAccount(plannedBytes, heapBytes);
     private long cpuTaskNanos = 20_000;
     private long backgroundWaitNanos;
     private long clockErrorMs;
@@ -40,6 +41,11 @@ public final class Machine {
         return disk;
     }
 
+    /** Of its newest start. */
+    public MemoryAccount memory() {
+        return memory;
+    }
+
     /** True of a paused node too. */
     public boolean isUp() {
         return process != null;
@@ -53,7 +59,8 @@ public final class Machine {
     public Environment start() {
         Invariants.check(process == null, address + " is down before it starts");
         powered = true;
-        process = new NodeProcess(world, this, random.split(), cpuCount, new MemoryAccount(plannedBytes, heapBytes));
+        memory = new MemoryAccount(plannedBytes, heapBytes);
+        process = new NodeProcess(world, this, random.split(), cpuCount, memory);
         return process.environment();
     }
 

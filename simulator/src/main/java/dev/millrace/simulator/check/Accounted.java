@@ -1,0 +1,52 @@
+package dev.millrace.simulator.check;
+
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.runtime.MemoryUse;
+import dev.millrace.simulator.fleet.Fleet;
+import dev.millrace.simulator.fleet.Host;
+import java.util.List;
+
+/** No node spends more than its memory account allows, and an idle one has given its inboxes back. */
+public final class Accounted {
+    private static final long LOOK_GAP_MS = 20;
+
+    /** Pieces that are at work count where they are, even past the share's limit: this many of the largest kind. */
+    private static final int PIECES_AT_WORK = 4;
+
+    /** A graph has 256 KiB of scratch space whatever the heap. There is one for each processor, and the forks always get one or two. */
+    private static final long WORKSPACES_BYTES = 6 * (256 << 10);
+
+    /** The others set aside room for the largest page or request, which is more than a small heap. */
+    private static final List<MemoryUse> GROW_WITH_QUERIES =
+            List.of(MemoryUse.FOLDS, MemoryUse.INBOXES, MemoryUse.WINDOWS, MemoryUse.RESULTS, MemoryUse.SUBSCRIBERS);
+
+    private final Fleet fleet;
+
+    public Accounted(Fleet fleet) {
+        this.fleet = fleet;
+        fleet.world().every(LOOK_GAP_MS, () -> fleet.hosts().forEach(Accounted::check));
+    }
+
+    /** The nodes that still hold partials. Once the producers have stopped, none should for long. */
+    public List<String> holdingPartials() {
+        return fleet.hosts().stream()
+                .filter(host -> host.machine().memory().share(MemoryUse.INBOXES).usedBytes() != 0)
+                .map(host -> "the inboxes of " + host)
+                .toList();
+    }
+
+    private static void check(Host host) {
+        MemoryAccount memory = host.machine().memory();
+        for (MemoryUse use : GROW_WITH_QUERIES) {
+            MemoryAccount.Share share = memory.share(use);
+            long slackBytes =
+                    PIECES_AT_WORK * memory.indivisiblePieceBytes() + (use == MemoryUse.FOLDS ? WORKSPACES_BYTES : 0);
+            if (host.machine().isUp() && share.usedBytes() > share.limitBytes() + slackBytes) {
+                throw new Violation(
+                        "Accounted",
+                        host + " has " + share.usedBytes() + " bytes of " + share.use() + ", whose limit is "
+                                + share.limitBytes());
+            }
+        }
+    }
+}
