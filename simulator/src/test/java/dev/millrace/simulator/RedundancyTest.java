@@ -47,9 +47,7 @@ class RedundancyTest {
     @Test
     void theLastNodeOfOneOfThreeRacksStays() {
         Shape usual = Shape.ofNodes(4);
-        Scene scene = new Scene(
-                new Shape(4, 3, usual.mostCpus(), usual.memoryBytes(), usual.heapBytes(), usual.shardBudget(), 0),
-                SELECT);
+        Scene scene = new Scene(new Shape(4, 3, usual.mostCpus(), usual.memoryBytes(), usual.shardBudget(), 0), SELECT);
         assertThatThrownBy(() -> scene.await(drain(scene, 0, 1))).hasMessageContaining("3 racks");
         scene.await(drain(scene, 0, 3));
     }

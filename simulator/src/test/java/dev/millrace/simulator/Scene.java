@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 
 /** A small cluster with one stream and one query, for tests that stage a scene of their own. */
 final class Scene {
@@ -54,11 +55,15 @@ final class Scene {
 
     /** Every record has the given id. */
     CompletableFuture<Ack> ingest(int node, long id, int records) {
+        return ingest(node, LongStream.generate(() -> id).limit(records));
+    }
+
+    CompletableFuture<Ack> ingest(int node, LongStream ids) {
         RowsWriter writer = new RowsWriter(Row.TYPES);
-        for (int record = 0; record < records; record++) {
+        ids.forEach(id -> {
             writer.putLong(0, id);
             writer.endRow();
-        }
+        });
         return node(node)
                 .ingest(STREAM.name(), RecordFormat.BINARY, writer.finish().bytes(), null);
     }

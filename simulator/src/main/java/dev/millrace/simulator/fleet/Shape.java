@@ -17,6 +17,10 @@ public record Shape(
     /** No query of a run comes near the limits of a heap this large. */
     private static final long AMPLE_HEAP_BYTES = 64 << 20;
 
+    public Shape(int nodes, int racks, int mostCpus, long memoryBytes, long shardBudget, int reserves) {
+        this(nodes, racks, mostCpus, memoryBytes, Math.max(AMPLE_HEAP_BYTES, memoryBytes), shardBudget, reserves);
+    }
+
     /** Mostly small, since those runs are quick. There is one relay from 18 nodes, and several at 40 and 70. */
     public static Shape draw(Dice dice) {
         int roll = dice.between(1, 100);

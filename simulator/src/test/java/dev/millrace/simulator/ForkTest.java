@@ -1,0 +1,241 @@
+package dev.millrace.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.cluster.Node;
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.ShardMap;
+import dev.millrace.records.Ack;
+import dev.millrace.records.ResultValues;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.simulator.fleet.Shape;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ForkTest {
+    private static final int RECORDS_PER_REQUEST = 100;
+    private static final int SLIDES_IN_WINDOW = 10;
+
+    /** The query reads one group and writes one row in each window, which is 10 units a second. */
+    private static final String COUNT =
+            "SELECT COUNT(*) AS n FROM HOP(s, accepted_at, INTERVAL '0.2' SECOND, INTERVAL '2' SECOND) GROUP BY window_end";
+
+    private static final String PER_ID =
+            "SELECT COUNT(*) AS n FROM HOP(s, accepted_at, INTERVAL '0.2' SECOND, INTERVAL '2' SECOND) GROUP BY window_end, id";
+
+    private final List<CompletableFuture<Ack>> replies = new ArrayList<>();
+
+    @Test
+    void aQueryWithinTheBudgetStays() {
+        Scene scene = subscribedScene(20, COUNT);
+        load(scene, 5000);
+        assertThat(status(scene).heavyQueries()).isEmpty();
+        assertThat(status(scene).shards()).hasSameSizeAs(ShardId.ORDINARY);
+    }
+
+    @Test
+    void aQueryOverTheBudgetLeavesAndRejoinsAndItsSubscriberCannotTell() {
+        Scene scene = subscribedScene(9, COUNT);
+        load(scene, 8000);
+        assertThat(status(scene).heavyQueries())
+                .extracting(ClusterStatus.HeavyQuery::query)
+                .containsExactly("q");
+        assertThat(status(scene).shards()).hasSize(ShardId.ORDINARY.size() + 1);
+
+        scene.world.runFor(12_000);
+
+        assertThat(status(scene).heavyQueries()).isEmpty();
+        assertThat(status(scene).queries()).isEqualTo(1);
+        load(scene, 500);
+        assertEveryRecordCounted(scene);
+        assertThat(scene.lines).noneMatch(ResultLine.Ended.class::isInstance);
+    }
+
+    @Test
+    void aHotQuerySpreadsByKeyOverOtherNodesAndKeepsUp() {
+        Scene scene = new Scene(Shape.ofNodes(12).withShardBudget(40), PER_ID);
+        scene.subscribe(1);
+        load(scene, 8000);
+        List<String> slices = status(scene).heavyQueries().stream()
+                .map(ClusterStatus.HeavyQuery::shard)
+                .toList();
+        assertThat(slices).hasSizeGreaterThan(3);
+        assertThat(status(scene).shards().stream()
+                        .filter(shard -> slices.contains(shard.shard()))
+                        .flatMap(shard -> shard.replicas().stream())
+                        .distinct())
+                .hasSizeGreaterThan(8);
+        assertThat(windows(scene).mapToLong(ResultLine.Window::end).max().orElseThrow())
+                .isGreaterThan(scene.world.wallMs() - 300);
+        assertEveryRecordCounted(scene);
+    }
+
+    /** The delays cover a child's birth, its first checkpoint, its establishment and its parent's next checkpoint. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2, 5, 12, 40, 250, 450})
+    void everyMachineMayLosePowerAtAnyStepOfASplit(int afterMs) {
+        Scene scene = new Scene(Shape.ofNodes(3).withShardBudget(40), PER_ID);
+        ShardMap map = ((Node) scene.node(0)).view().shardMap();
+        while (map.forks().isEmpty()) {
+            scene.await(ingest(scene));
+            scene.world.runUntil(() -> !map.forks().isEmpty(), 90);
+        }
+        scene.world.runFor(afterMs);
+        scene.fleet.hosts().forEach(host -> host.machine().cutPower());
+        scene.world.runFor(500);
+        scene.awaitReady();
+        load(scene, 1000);
+        scene.subscribe(2);
+        assertEveryRecordCounted(scene);
+    }
+
+    @Test
+    void aStarvedForkIsNamedRefusesNothingAndCatchesUp() {
+        Scene scene = subscribedScene(9, COUNT);
+        load(scene, 5000);
+        setBackgroundWait(scene, 2_000_000);
+        load(scene, 20_000);
+        assertThat(status(scene).problems()).singleElement().asString().contains("holding the log back", "queries: q.");
+        setBackgroundWait(scene, 0);
+        load(scene, 10_000);
+        assertThat(status(scene).problems()).isEmpty();
+        assertEveryRecordCounted(scene);
+    }
+
+    @Test
+    void aQueryThatIsDroppedWhileBehindIsGivenUpAndOneThatKeepsUpEndsAsUsual() {
+        Scene scene = subscribedScene(9, COUNT);
+        load(scene, 5000);
+        scene.sql(0, "DROP QUERY q");
+        load(scene, 3000);
+        assertThat(endings(scene)).hasExactlyElementsOfTypes(ResultLine.Ended.class);
+
+        scene.sql(0, "CREATE QUERY q AS " + COUNT);
+        load(scene, 5000);
+        setBackgroundWait(scene, 2_000_000);
+        load(scene, 10_000);
+        scene.sql(0, "DROP QUERY q");
+        load(scene, 3000);
+        assertThat(status(scene).heavyQueries()).isEmpty();
+        setBackgroundWait(scene, 0);
+        load(scene, 5000);
+
+        assertThat(endings(scene)).hasExactlyElementsOfTypes(ResultLine.Ended.class, ResultLine.Stopped.class);
+        assertThat(status(scene).problems()).isEmpty();
+    }
+
+    /** Their results together are more than the heap. */
+    @Test
+    void anOutageGivesAllItsAlertsWholeWhileAnotherQueryStaysPrompt() {
+        int alerts = 100;
+        int meters = 3000;
+        Scene scene = new Scene(Shape.ofNodes(3).withHeap(4 << 20), "SELECT id FROM s WHERE id < 0");
+        scene.sql(
+                0,
+                IntStream.range(0, alerts)
+                        .mapToObj(n -> "CREATE QUERY p" + n + " AS SELECT id, id + 1 AS next FROM s WHERE id > " + n)
+                        .collect(Collectors.joining(";")));
+        scene.subscribe(1);
+        scene.await(scene.ingest(0, Long.MAX_VALUE / 2, meters));
+        for (int probe = 1; probe <= 10; probe++) {
+            scene.await(scene.ingest(2, -1, 1));
+            scene.world.runFor(300);
+            assertThat(scene.results()).hasSize(probe);
+        }
+        scene.lines.clear();
+        IntStream.range(0, alerts).forEach(n -> scene.subscribe(n % 3, "p" + n));
+
+        for (int second = 0; second < 10 && windows(scene).count() < alerts; second++) {
+            scene.world.runFor(1000);
+        }
+        assertThat(windows(scene).count()).isEqualTo(alerts);
+
+        assertThat(windows(scene)).allMatch(window -> window.rowCount() == meters);
+        assertThat(windows(scene).map(ResultLine.Window::rows).distinct()).hasSize(1);
+        assertThat(status(scene).stoppedQueries()).isEmpty();
+    }
+
+    @Test
+    void whenNoNodeHasRoomTheCostliestQueryStopsAndTheRestGoOn() {
+        String hourly = "SELECT COUNT(*) AS n%s FROM TUMBLE(s, accepted_at, INTERVAL '1' HOUR) GROUP BY window_end, id";
+        Scene scene = new Scene(Shape.ofNodes(3).withHeap(4 << 20), COUNT);
+        scene.sql(
+                0,
+                "CREATE QUERY narrow AS " + hourly.formatted("") + "; CREATE QUERY wide AS "
+                        + hourly.formatted(
+                                ", STDDEV(id) AS a, MIN(id) AS b, MAX(id) AS c, AVG(id) AS d, SUM(id * 2) AS e"));
+        scene.subscribe(1);
+        for (long first = 0; status(scene).stoppedQueries().isEmpty(); first += RECORDS_PER_REQUEST) {
+            assertThat(first).isLessThan(100_000);
+            replies.add(scene.ingest(
+                    0, LongStream.range(first, first + RECORDS_PER_REQUEST).map(id -> id * 7919 % 100_003)));
+            scene.world.runFor(100);
+        }
+        assertEveryRecordCounted(scene);
+        assertThat(status(scene).stoppedQueries()).singleElement().satisfies(stop -> {
+            assertThat(stop.query()).isEqualTo("wide");
+            assertThat(stop.reason()).contains("no node has room");
+        });
+        assertThat(status(scene).shards()).allMatch(shard -> shard.lagMs() < 2000);
+    }
+
+    private static Scene subscribedScene(long shardBudget, String select) {
+        Scene scene = new Scene(Shape.ofNodes(5).withShardBudget(shardBudget), select);
+        scene.subscribe(1);
+        return scene;
+    }
+
+    private CompletableFuture<Ack> ingest(Scene scene) {
+        replies.add(scene.ingest(2, LongStream.range(0, RECORDS_PER_REQUEST).map(record -> record % 20)));
+        return replies.get(replies.size() - 1);
+    }
+
+    private void load(Scene scene, long durationMs) {
+        for (long ms = 0; ms < durationMs; ms += 100) {
+            assertThat(ingest(scene)).isNotCompletedExceptionally();
+            scene.world.runFor(100);
+        }
+    }
+
+    private void assertEveryRecordCounted(Scene scene) {
+        scene.world.runFor(5000);
+        assertThat(replies).allSatisfy(reply -> assertThat(reply).isCompleted());
+        assertThat(windows(scene).map(ResultLine.Window::end).toList())
+                .isSorted()
+                .doesNotHaveDuplicates();
+        long counted = 0;
+        for (ResultLine.Window window : windows(scene).toList()) {
+            for (ByteReader in = new ByteReader(window.rows()); in.remaining() > 0; ) {
+                counted += (Long) ResultValues.read(in);
+            }
+        }
+        assertThat(counted).isEqualTo((long) replies.size() * RECORDS_PER_REQUEST * SLIDES_IN_WINDOW);
+    }
+
+    private static Stream<ResultLine.Window> windows(Scene scene) {
+        return scene.lines.stream().filter(ResultLine.Window.class::isInstance).map(ResultLine.Window.class::cast);
+    }
+
+    private static Stream<ResultLine> endings(Scene scene) {
+        return scene.lines.stream()
+                .filter(line -> line instanceof ResultLine.Ended || line instanceof ResultLine.Stopped);
+    }
+
+    private static void setBackgroundWait(Scene scene, long micros) {
+        scene.fleet.hosts().forEach(host -> host.machine().setBackgroundWaitMicros(micros));
+    }
+
+    private static ClusterStatus status(Scene scene) {
+        return scene.await(scene.node(0).status());
+    }
+}
