@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
 
 /** A {@link Workbench}, with the queue that alone may touch it, as the loop sees them. */
 final class Folder {
-    /** What any graph takes, for its scratch space. */
+    /** What any graph takes, for its scratch space. An account that a few of those would use up is charged less. */
     private static final long WORKSPACE_BYTES = 256 << 10;
 
     record Step(boolean done, long cpuNanos, long heldBytes) {}
@@ -24,12 +24,14 @@ final class Folder {
     /** Of the live epochs that it may have partials of. */
     private final LongSet openEnds = new LongOpenHashSet();
 
+    private final long workspaceBytes;
     private boolean retired;
 
     Folder(WorkQueue queue, int partitions, LongSupplier cpuNanos, MemoryAccount memory) {
         this.queue = queue;
         this.cpuNanos = cpuNanos;
         bench = new Workbench(partitions);
+        workspaceBytes = Math.min(WORKSPACE_BYTES, memory.share(MemoryUse.FOLDS).limitBytes() / 32);
         holding = memory.share(MemoryUse.FOLDS).newHolding();
     }
 
@@ -63,7 +65,7 @@ final class Folder {
                     return new Step(done, cpuNanos.getAsLong() - beganNanos, heldBytes);
                 },
                 step -> {
-                    holding.resize(retired ? 0 : WORKSPACE_BYTES + step.heldBytes());
+                    holding.resize(retired ? 0 : workspaceBytes + step.heldBytes());
                     then.accept(step);
                 });
     }

@@ -13,9 +13,6 @@ public final class Accounted {
     /** Pieces that are at work count where they are, even past the share's limit: this many of the largest kind. */
     private static final int PIECES_AT_WORK = 4;
 
-    /** A graph has 256 KiB of scratch space whatever the heap. There is one for each processor, and the forks always get one or two. */
-    private static final long WORKSPACES_BYTES = 6 * (256 << 10);
-
     /** The others set aside room for the largest page or request, which is more than a small heap. */
     private static final List<MemoryUse> GROW_WITH_QUERIES =
             List.of(MemoryUse.FOLDS, MemoryUse.INBOXES, MemoryUse.WINDOWS, MemoryUse.RESULTS, MemoryUse.SUBSCRIBERS);
@@ -39,8 +36,7 @@ public final class Accounted {
         MemoryAccount memory = host.machine().memory();
         for (MemoryUse use : GROW_WITH_QUERIES) {
             MemoryAccount.Share share = memory.share(use);
-            long slackBytes =
-                    PIECES_AT_WORK * memory.indivisiblePieceBytes() + (use == MemoryUse.FOLDS ? WORKSPACES_BYTES : 0);
+            long slackBytes = PIECES_AT_WORK * memory.indivisiblePieceBytes();
             if (host.machine().isUp() && share.usedBytes() > share.limitBytes() + slackBytes) {
                 throw new Violation(
                         "Accounted",

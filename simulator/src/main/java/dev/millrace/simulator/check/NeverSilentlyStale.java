@@ -21,6 +21,9 @@ final class NeverSilentlyStale implements Promise {
             require(
                     session.longestCutOffMs <= LONGEST_CUT_OFF_MS,
                     () -> session + " outlived its node's link by " + session.longestCutOffMs + " ms");
+            require(
+                    session.longestBreakInWindowMs <= LONGEST_CUT_OFF_MS,
+                    () -> session + " stood inside a window for " + session.longestBreakInWindowMs + " ms");
             long reached = 0;
             for (Session.Heard heard : session.lines) {
                 if (heard.line() instanceof ResultLine.Progress progress) {

@@ -14,7 +14,7 @@ final class Prompt implements Promise {
     private static final long P99_DELAY_MS = 300;
     private static final long ACCEPTED_AT_WITHIN_MS = 100;
 
-    private record Delay(long ms, ShardId shard, long windowEnd, Session session) {}
+    private record Delay(long ms, long queryId, ShardId shard, long windowEnd, Session session) {}
 
     @Override
     public void check(History history, Reference reference) {
@@ -24,8 +24,12 @@ final class Prompt implements Promise {
                 if (heard.line() instanceof ResultLine.Window window
                         && window.end() > Math.max(history.calmFrom, session.askedAt)
                         && !history.excusesDelay(window, heard.at())) {
-                    delays.add(
-                            new Delay(heard.at() - window.end(), window.query().shard(), window.end(), session));
+                    delays.add(new Delay(
+                            heard.at() - window.end(),
+                            window.query().id(),
+                            window.query().shard(),
+                            window.end(),
+                            session));
                 }
             }
         }

@@ -21,6 +21,9 @@ public final class Session {
     /** The longest wait for a line while the node was running and the subscriber was reading. */
     public long longestSilenceMs;
 
+    /** The same inside a large window, where no progress can be told. */
+    public long longestBreakInWindowMs;
+
     /** The longest that it stayed open, and was being read, on a node that was cut off from all others. */
     public long longestCutOffMs;
 

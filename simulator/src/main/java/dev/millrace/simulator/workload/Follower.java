@@ -84,13 +84,14 @@ public final class Follower {
                 .toList();
         Connection next = new Connection(host, new Session(host.address(), cursors, world.wallMs(), habits.slow()));
         connection = next;
-        fleet.call("subscribe", host, node -> node.subscribe(cursors, new WholeWindows(next)), next::open, next::fail);
+        fleet.call("subscribe", host, node -> node.subscribe(cursors, next.pieces), next::open, next::fail);
     }
 
     private final class Connection implements Subscriber {
         private final Host host;
         private final @Nullable NodeApi node;
         private final Session session;
+        private final WholeWindows pieces = new WholeWindows(this);
         private @Nullable Subscription subscription;
         private boolean closed;
         private int unread;
@@ -178,7 +179,11 @@ public final class Follower {
             boolean excused = unread > 0 || host.machine().isPaused();
             silenceMs = excused ? 0 : silenceMs + WATCH_GAP_MS;
             cutOffMs = excused || !isCutOff() ? 0 : cutOffMs + WATCH_GAP_MS;
-            session.longestSilenceMs = Math.max(session.longestSilenceMs, silenceMs);
+            if (pieces.isInsideWindow()) {
+                session.longestBreakInWindowMs = Math.max(session.longestBreakInWindowMs, silenceMs);
+            } else {
+                session.longestSilenceMs = Math.max(session.longestSilenceMs, silenceMs);
+            }
             session.longestCutOffMs = Math.max(session.longestCutOffMs, cutOffMs);
             world.after(WATCH_GAP_MS, this::watch);
         }

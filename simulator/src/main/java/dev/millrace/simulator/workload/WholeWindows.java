@@ -19,6 +19,10 @@ public final class WholeWindows implements Subscriber {
         this.subscriber = subscriber;
     }
 
+    public boolean isInsideWindow() {
+        return head != null;
+    }
+
     @Override
     public void deliver(List<ResultLine> lines, Runnable sent) {
         List<ResultLine> whole = new ArrayList<>();
