@@ -46,7 +46,7 @@ The earlier rate of failure was so low that 5,000 seeds cannot rule out another 
   gives up the protection: if the restarted disk is damaged too, commits can be lost.
 - Listening is a timeout. If every founder has lost its log, and none hears from the cluster for 0.5 s after it starts, they begin a
   second history. For a lone founder that takes one wiped disk. The histories cannot mix, since every frame carries the cluster's id and
-  a mismatch is dropped. `Allegiance` decides who stops. Stopping on any stranger would let one wiped node take down a healthy
+  a mismatch is dropped. `ClusterStamp` decides who stops. Stopping on any stranger would let one wiped node take down a healthy
   cluster, so a node stops only if most of its own voters are strangers, or if the other cluster claims them and can go on without
   them. A node that meets neither test gets no ticks from the strangers, and logs them.
 - A lone founder that returns with a disk from when it was alone, and hears nobody for 0.5 s, also goes on alone. It stops when it

@@ -24,6 +24,13 @@ class ArchitectureTest {
             .importPackages("dev.millrace");
     private static final List<String> LAYERS = List.of(
             "records", "sql", "engine", "cluster", "rivals", "server", "client", "kafka", "bench", "cli", "simulator");
+    private static final List<String> CLUSTER_LAYERS = Stream.of(
+                    "runtime storage view consensus ticks placement sequencer control",
+                    "log admission coverage fold tables reruns routing",
+                    "results delivery shards alarms definitions reserve status overview access")
+            .flatMap(line -> Stream.of(line.split(" ")))
+            .map(name -> "cluster." + name)
+            .toList();
     private static final String[] CORE = packagesOf(List.of("engine", "cluster"));
 
     @Test
@@ -31,6 +38,27 @@ class ArchitectureTest {
         for (int index = 0; index < LAYERS.size() - 1; index++) {
             forbid(LAYERS.get(index), LAYERS.subList(index + 1, LAYERS.size()));
         }
+    }
+
+    @Test
+    void eachPackageOfTheClusterUsesOnlyThoseBeforeIt() {
+        for (int index = 0; index < CLUSTER_LAYERS.size() - 1; index++) {
+            forbid(CLUSTER_LAYERS.get(index), CLUSTER_LAYERS.subList(index + 1, CLUSTER_LAYERS.size()));
+        }
+        String[] layers = packagesOf(CLUSTER_LAYERS);
+        noClasses()
+                .that()
+                .resideInAnyPackage(layers)
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("dev.millrace.cluster")
+                .check(PRODUCT);
+        noClasses()
+                .that()
+                .resideInAPackage("dev.millrace.cluster.*..")
+                .should()
+                .resideOutsideOfPackages(layers)
+                .check(PRODUCT);
     }
 
     @Test

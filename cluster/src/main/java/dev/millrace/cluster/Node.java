@@ -2,11 +2,9 @@ package dev.millrace.cluster;
 
 import dev.millrace.cluster.access.Administration;
 import dev.millrace.cluster.access.Backend;
-import dev.millrace.cluster.access.Caller;
 import dev.millrace.cluster.access.Gate;
-import dev.millrace.cluster.access.Token;
 import dev.millrace.cluster.access.TokenGate;
-import dev.millrace.cluster.consensus.Abdication;
+import dev.millrace.cluster.consensus.LeadershipTransfer;
 import dev.millrace.cluster.definitions.KeptResults;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
@@ -23,10 +21,12 @@ import dev.millrace.cluster.status.Vitals;
 import dev.millrace.cluster.tables.TableVersion;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.cluster.view.Token;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.records.Ack;
 import dev.millrace.records.MillraceException;
@@ -74,7 +74,7 @@ public final class Node implements Backend {
 
     /** Completes when this node can be stopped with no election to follow. Safe from any thread. */
     public CompletableFuture<Void> prepareToStop() {
-        return evenDozing(ready -> Abdication.begin(environment, parts.consensus, () -> ready.complete(null)));
+        return evenDozing(ready -> LeadershipTransfer.begin(environment, parts.consensus, () -> ready.complete(null)));
     }
 
     /** The way in for a node that needs tokens. Call it once, on the loop. */

@@ -28,8 +28,8 @@ import dev.millrace.cluster.sequencer.DefinitionTexts;
 import dev.millrace.cluster.sequencer.Sequencer;
 import dev.millrace.cluster.sequencer.SequencerState;
 import dev.millrace.cluster.shards.ShardHost;
-import dev.millrace.cluster.status.Chronicle;
 import dev.millrace.cluster.status.DelayMeter;
+import dev.millrace.cluster.status.EventLog;
 import dev.millrace.cluster.status.StandingChanges;
 import dev.millrace.cluster.status.StatusService;
 import dev.millrace.cluster.tables.TableHost;
@@ -69,7 +69,7 @@ final class Parts {
     final SlownessMeter slowness;
     final TimedProducers timedProducers;
     final DelayMeter delays;
-    final Chronicle chronicle;
+    final EventLog eventLog;
 
     Parts(Environment environment, NodeOptions options) {
         messenger = new Messenger(environment);
@@ -103,9 +103,9 @@ final class Parts {
                 environment, ticks, tables::memoryRefusal, new DefinitionTexts(messenger, ticks, sequencer));
         administration = new Administration(environment.loop(), messenger, ticks, sequencer);
         delays = new DelayMeter(environment.clock());
-        chronicle = new Chronicle(ticks);
+        eventLog = new EventLog(ticks);
         // They hear each tick in this order.
-        Stream.of(tables, chronicle, admission, ownBatches, combiner, shards).forEach(ticks::addListener);
+        Stream.of(tables, eventLog, admission, ownBatches, combiner, shards).forEach(ticks::addListener);
 
         consensus = sequencer.start(
                 ticks, replicated -> new RaftConsensus(environment, messenger, options.join(), replicated));

@@ -3,9 +3,9 @@ package dev.millrace.cluster;
 import dev.millrace.cluster.reserve.Reserve;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.sequencer.SteadiedClock;
-import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.cluster.ticks.Accounts;
 import dev.millrace.cluster.ticks.NodeReport;
+import dev.millrace.cluster.ticks.StepCounts;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -29,7 +29,7 @@ final class SelfReport {
 
     NodeReport make(long startId, boolean joining, Reserve reserve) {
         health = measure(isReady(reserve));
-        parts.chronicle.onHealth(health);
+        parts.eventLog.onHealth(health);
         SteadiedClock.Reading clock = readClock();
         return new NodeReport(
                 environment.address(),
@@ -75,10 +75,10 @@ final class SelfReport {
     }
 
     private NodeReport.Health measure(boolean ready) {
-        List<ClusterStatus.StepCounts> steps = List.of(
+        List<StepCounts> steps = List.of(
                 parts.entrance.counts(),
                 parts.ownBatches.counts(),
-                new ClusterStatus.StepCounts("rerun", 0, 0, parts.reruns.rowsRun()),
+                new StepCounts("rerun", 0, 0, parts.reruns.rowsRun()),
                 parts.combiner.counts());
         return new NodeReport.Health(
                 ready,

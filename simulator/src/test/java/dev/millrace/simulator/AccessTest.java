@@ -4,14 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.Node;
 import dev.millrace.cluster.access.Gate;
-import dev.millrace.cluster.access.Role;
 import dev.millrace.cluster.access.Session;
-import dev.millrace.cluster.access.Token;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.status.DelayMeter;
 import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.Role;
 import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.cluster.view.Token;
 import dev.millrace.records.Ack;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;

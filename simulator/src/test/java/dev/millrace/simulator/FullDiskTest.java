@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.cluster.DataFolder;
-import dev.millrace.cluster.NodeApi;
 import dev.millrace.cluster.NodeOptions;
+import dev.millrace.cluster.access.NodeApi;
 import dev.millrace.cluster.runtime.Disk;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.cluster.ticks.Accounts;

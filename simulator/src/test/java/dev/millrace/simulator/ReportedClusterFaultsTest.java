@@ -6,7 +6,7 @@ import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.delivery.Subscription;
-import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.cluster.ticks.StepCounts;
 import dev.millrace.records.Ack;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
@@ -158,7 +158,7 @@ class ReportedClusterFaultsTest {
                 .filter(status -> status.address().equals(scene.machine(node).address()))
                 .flatMap(status -> status.steps().stream())
                 .filter(step -> step.step().equals("ingest"))
-                .mapToLong(ClusterStatus.StepCounts::ranForOthers)
+                .mapToLong(StepCounts::ranForOthers)
                 .sum();
     }
 }

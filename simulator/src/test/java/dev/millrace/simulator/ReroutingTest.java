@@ -2,7 +2,7 @@ package dev.millrace.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.cluster.ticks.StepCounts;
 import dev.millrace.records.Ack;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,9 +20,9 @@ class ReroutingTest {
     @Test
     void workLeavesANodeWhileItIsSlow() {
         scene.subscribe(1);
-        ClusterStatus.StepCounts healthy = loadFirstNode();
+        StepCounts healthy = loadFirstNode();
         scene.machine(0).setCpuTaskMicros(60_000);
-        ClusterStatus.StepCounts slow = loadFirstNode();
+        StepCounts slow = loadFirstNode();
         scene.machine(0).setCpuTaskMicros(20);
         scene.world.runFor(3000);
 
@@ -40,7 +40,7 @@ class ReroutingTest {
         assertThat(scene.results().stream().mapToLong(Long::longValue).sum()).isEqualTo(accepted * RECORDS_PER_REQUEST);
     }
 
-    private ClusterStatus.StepCounts loadFirstNode() {
+    private StepCounts loadFirstNode() {
         for (int request = 0; request < 250; request++) {
             replies.add(scene.ingest(0, request, RECORDS_PER_REQUEST));
             scene.world.runFor(20);
@@ -49,7 +49,7 @@ class ReroutingTest {
         return ingestCounts(0);
     }
 
-    private ClusterStatus.StepCounts ingestCounts(int node) {
+    private StepCounts ingestCounts(int node) {
         return scene.await(scene.node(node).status()).nodes().stream()
                 .filter(status -> status.address().equals(scene.machine(node).address()))
                 .flatMap(status -> status.steps().stream())

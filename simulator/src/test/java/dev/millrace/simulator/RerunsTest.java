@@ -3,7 +3,7 @@ package dev.millrace.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.delivery.ResultLine;
-import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.cluster.ticks.StepCounts;
 import dev.millrace.simulator.world.Machine;
 import java.util.List;
 import java.util.function.Consumer;
@@ -37,8 +37,7 @@ class RerunsTest {
         scene.world.runUntil(() -> !scene.results().isEmpty(), 2000);
         assertThat(scene.world.wallMs() - end).isGreaterThan(20);
         assertThat(scene.results()).containsExactly((long) ROWS);
-        assertThat(total(scene, "rerun", ClusterStatus.StepCounts::ranForOthers))
-                .isZero();
+        assertThat(total(scene, "rerun", StepCounts::ranForOthers)).isZero();
     }
 
     @Test
@@ -54,8 +53,7 @@ class RerunsTest {
         scene.world.network().heal();
         scene.world.runFor(300);
         assertThat(scene.results()).containsExactly((long) ROWS);
-        assertThat(total(scene, "rerun", ClusterStatus.StepCounts::ranForOthers))
-                .isEqualTo(ROWS);
+        assertThat(total(scene, "rerun", StepCounts::ranForOthers)).isEqualTo(ROWS);
     }
 
     @Test
@@ -74,10 +72,8 @@ class RerunsTest {
                 .filter(ResultLine.Window.class::isInstance)
                 .mapToLong(line -> ((ResultLine.Window) line).rowCount());
         assertThat(rows.sum()).isEqualTo(20L * nodes);
-        assertThat(total(scene, "combine", ClusterStatus.StepCounts::ranForOthers))
-                .isGreaterThan(10L * nodes);
-        assertThat(total(scene, "rerun", ClusterStatus.StepCounts::ranForOthers))
-                .isZero();
+        assertThat(total(scene, "combine", StepCounts::ranForOthers)).isGreaterThan(10L * nodes);
+        assertThat(total(scene, "rerun", StepCounts::ranForOthers)).isZero();
     }
 
     private static long rerunRowsAfter(Consumer<Machine> fault, long withinMs) {
@@ -87,7 +83,7 @@ class RerunsTest {
         scene.world.runUntil(() -> !scene.results().isEmpty(), 2000);
         assertThat(scene.results()).containsExactly((long) ROWS);
         assertThat(scene.world.wallMs() - end).isLessThan(withinMs);
-        return total(scene, "rerun", ClusterStatus.StepCounts::ranForOthers);
+        return total(scene, "rerun", StepCounts::ranForOthers);
     }
 
     /** Gives the second's end. */
@@ -99,7 +95,7 @@ class RerunsTest {
         return acceptedAt - acceptedAt % 1000 + 1000;
     }
 
-    private static long total(Scene scene, String step, ToLongFunction<ClusterStatus.StepCounts> count) {
+    private static long total(Scene scene, String step, ToLongFunction<StepCounts> count) {
         scene.world.runFor(1000);
         return scene.await(scene.node(0).status()).nodes().stream()
                 .flatMap(node -> node.steps().stream())

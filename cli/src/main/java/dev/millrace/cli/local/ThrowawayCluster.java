@@ -1,8 +1,8 @@
 package dev.millrace.cli.local;
 
 import dev.millrace.client.Credentials;
-import dev.millrace.cluster.access.Token;
 import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.view.Token;
 import dev.millrace.server.NodeConfig;
 import dev.millrace.server.RunningNode;
 import dev.millrace.server.runtime.Address;

@@ -2,7 +2,7 @@ package dev.millrace.cli.security;
 
 import dev.millrace.cli.CommandFailure;
 import dev.millrace.client.Credentials;
-import dev.millrace.cluster.access.Token;
+import dev.millrace.cluster.view.Token;
 import dev.millrace.server.runtime.IoErrors;
 import dev.millrace.server.security.NodeFiles;
 import dev.millrace.server.security.Secrets;

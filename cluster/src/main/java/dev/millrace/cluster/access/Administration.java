@@ -2,10 +2,12 @@ package dev.millrace.cluster.access;
 
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.sequencer.AuditEntry;
 import dev.millrace.cluster.sequencer.Sequencer;
 import dev.millrace.cluster.ticks.TickLink;
 import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.Submission;
+import dev.millrace.cluster.view.Token;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.millrace.cluster.access;
 
-import dev.millrace.cluster.NodeApi;
 import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.status.Vitals;
+import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.records.ProducerNumber;

@@ -1,6 +1,5 @@
 package dev.millrace.cluster.access;
 
-import dev.millrace.cluster.NodeApi;
 import dev.millrace.cluster.definitions.KeptResults;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
@@ -8,13 +7,17 @@ import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.delivery.Subscription;
 import dev.millrace.cluster.log.LogPage;
 import dev.millrace.cluster.overview.Overview;
+import dev.millrace.cluster.sequencer.AuditEntry;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.cluster.status.Vitals;
 import dev.millrace.cluster.tables.TableVersion;
+import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.Role;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
+import dev.millrace.cluster.view.Token;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.records.Ack;
 import dev.millrace.records.ErrorCode;

@@ -1,5 +1,7 @@
 package dev.millrace.cluster.access;
 
+import dev.millrace.cluster.view.Caller;
+import dev.millrace.cluster.view.Role;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Futures;

@@ -1,6 +1,6 @@
 package dev.millrace.cluster.access;
 
-import dev.millrace.cluster.NodeApi;
+import dev.millrace.cluster.view.Caller;
 import dev.millrace.records.ErrorCode;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

@@ -8,6 +8,7 @@ import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Tick;
+import dev.millrace.cluster.view.Token;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
 import java.util.List;

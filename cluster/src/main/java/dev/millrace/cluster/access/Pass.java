@@ -1,5 +1,6 @@
 package dev.millrace.cluster.access;
 
+import dev.millrace.cluster.view.Caller;
 import dev.millrace.records.ErrorCode;
 
 /** A caller's leave to use the node, which may be withdrawn. Safe from any thread. */

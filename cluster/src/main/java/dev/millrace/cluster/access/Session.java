@@ -1,8 +1,11 @@
 package dev.millrace.cluster.access;
 
-import dev.millrace.cluster.NodeApi;
+import dev.millrace.cluster.sequencer.AuditEntry;
+import dev.millrace.cluster.sequencer.AuditLog;
 import dev.millrace.cluster.status.Vitals;
+import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.cluster.view.Token;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Name;
 import java.util.List;

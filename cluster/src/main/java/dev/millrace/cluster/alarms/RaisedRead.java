@@ -4,6 +4,7 @@ import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.results.ReplicaRead;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.shards.AskRaised;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;

@@ -126,11 +126,11 @@ final class Elections {
 
     private boolean wins(List<Ballot> ballots) {
         return ballots.stream().filter(ballot -> !ballot.gated()).count() >= roster().majority()
-                || (sparesOne(ballots) && clearsImpasse(ballots));
+                || (sparesOne(ballots) && mayElectFrom(ballots));
     }
 
     /** Every majority that could have committed an entry must have a complete log among these. If not, it says so. */
-    private boolean clearsImpasse(List<Ballot> ballots) {
+    private boolean mayElectFrom(List<Ballot> ballots) {
         List<String> forgetful = ballots.stream()
                 .filter(ballot -> !ballot.complete())
                 .map(Ballot::voter)
@@ -138,10 +138,10 @@ final class Elections {
                 .toList();
         int complete = ballots.size() - forgetful.size();
         if (roster().voters().size() - complete < roster().majority()
-                || host.impasse().isAccepted()) {
+                || host.blockedElection().isAccepted()) {
             return true;
         }
-        host.impasse().announce(forgetful);
+        host.blockedElection().announce(forgetful);
         return false;
     }
 

@@ -30,12 +30,12 @@ public final class RaftConsensus implements Consensus {
     private final boolean toldOfNobody;
     private final Peers peers;
     private final Founding founding;
-    private final Allegiance allegiance;
+    private final ClusterStamp clusterStamp;
     private final LostVoters lost;
-    private final Impasse impasse;
+    private final BlockedElection blockedElection;
     private final WorkQueue diskQueue;
     private final Voter.Host host;
-    private @Nullable Charter charter;
+    private @Nullable RaftIdentity identity;
     private @Nullable Voter voter;
     private boolean changingSeat;
 
@@ -54,24 +54,24 @@ public final class RaftConsensus implements Consensus {
         toldOfNobody = join.isEmpty();
         peers = new Peers(environment, messenger);
         lost = new LostVoters(environment, messenger, this::contacts);
-        impasse = new Impasse(environment.clock(), messenger, this::contacts);
+        blockedElection = new BlockedElection(environment.clock(), messenger, this::contacts);
         diskQueue = environment.newIoQueue();
-        host = new Voter.Host(environment, messenger, peers, lost, impasse, diskQueue, state, tuning);
+        host = new Voter.Host(environment, messenger, peers, lost, blockedElection, diskQueue, state, tuning);
         messenger.on(RaftGreeting.class, this::onGreeting);
         messenger.on(RaftEnvelope.class, this::onEnvelope);
         messenger.meetStrangers(RaftGreeting.class, this::askForStanding);
 
-        SealedFile.Content stored = Charter.file(environment.disk()).read();
-        allegiance = new Allegiance(environment.disk());
+        SealedFile.Content stored = RaftIdentity.file(environment.disk()).read();
+        clusterStamp = new ClusterStamp(environment.disk());
         boolean blank = stored instanceof SealedFile.Content.Missing
                 && !RaftFiles.exist(environment.disk())
-                && allegiance.stampedAtStart().isEmpty();
+                && clusterStamp.stampedAtStart().isEmpty();
         founding = new Founding(environment.address(), peers, join, blank);
         if (stored instanceof SealedFile.Content.Intact intact) {
-            Charter found = Charter.CODEC.decode(intact.bytes());
+            RaftIdentity found = RaftIdentity.CODEC.decode(intact.bytes());
             resume(found);
-            if (!allegiance.stampedAtStart().equals(clusterId())) {
-                diskQueue.post(() -> allegiance.stamp(found.cluster()));
+            if (!clusterStamp.stampedAtStart().equals(clusterId())) {
+                diskQueue.post(() -> clusterStamp.stamp(found.cluster()));
             }
             return;
         }
@@ -104,12 +104,12 @@ public final class RaftConsensus implements Consensus {
             return voter.voters();
         }
         // A seated node is not dormant, though it may still be reading its log.
-        return charter != null && charter.seated() ? rememberedVoters() : List.of();
+        return identity != null && identity.seated() ? rememberedVoters() : List.of();
     }
 
     @Override
     public List<String> rememberedVoters() {
-        return charter == null ? List.of() : charter.cluster().committed().voterAddresses();
+        return identity == null ? List.of() : identity.cluster().committed().voterAddresses();
     }
 
     @Override
@@ -142,30 +142,30 @@ public final class RaftConsensus implements Consensus {
 
     @Override
     public void acceptLoss() {
-        impasse.accept();
+        blockedElection.accept();
     }
 
     @Override
     public @Nullable String problem() {
-        return impasse.problem();
+        return blockedElection.problem();
     }
 
     /** The random id that the cluster got when it was founded, once this node has learned it. */
     public OptionalLong clusterId() {
-        return charter == null
+        return identity == null
                 ? OptionalLong.empty()
-                : OptionalLong.of(charter.cluster().clusterId());
+                : OptionalLong.of(identity.cluster().clusterId());
     }
 
     private void seekCluster() {
-        if (charter != null) {
+        if (identity != null) {
             return;
         }
         if (founding.isDue()) {
             ClusterKnowledge cluster =
                     ClusterKnowledge.founding(environment.random().nextLong(), founding.founders());
             LOG.info("Founding a cluster with the voters {}", cluster.founders());
-            changeCharter(new Charter(
+            changeIdentity(new RaftIdentity(
                     cluster, cluster.latest().seatOf(environment.address()).orElseThrow(), true));
             return;
         }
@@ -197,7 +197,7 @@ public final class RaftConsensus implements Consensus {
             return;
         }
         peers.noteStart(from, greeting.start());
-        if (charter == null) {
+        if (identity == null) {
             founding.hear(from, greeting);
         }
         if (greeting.wantsReply()) {
@@ -208,16 +208,16 @@ public final class RaftConsensus implements Consensus {
             return;
         }
         ClusterKnowledge mine = standing();
-        if (charter == null || mine == null) {
-            if (allegiance.mayAdopt(from, theirs)) {
+        if (identity == null || mine == null) {
+            if (clusterStamp.mayAdopt(from, theirs)) {
                 adopt(theirs);
             }
         } else if (shouldYield(mine, theirs)) {
             adopt(theirs);
         } else if (mine.clusterId() == theirs.clusterId()) {
-            allegiance.noteFellow(from);
-            learn(charter, from, theirs, greeting.yourStart() == peers.ownStart());
-        } else if (theirs.hasEntries() && allegiance.noteStranger(from, mine, theirs)) {
+            clusterStamp.noteFellow(from);
+            learn(identity, from, theirs, greeting.yourStart() == peers.ownStart());
+        } else if (theirs.hasEntries() && clusterStamp.noteStranger(from, mine, theirs)) {
             LOG.error("{} belongs to another cluster, and is ignored", from);
             contacts().forEach(this::askForStanding);
         }
@@ -233,54 +233,54 @@ public final class RaftConsensus implements Consensus {
     private void adopt(ClusterKnowledge cluster) {
         Seat seat = cluster.latest().seatOf(environment.address()).orElse(null);
         if (seat != null || cluster.commitIndex() > Roster.FOUNDING_INDEX) {
-            changeCharter(new Charter(cluster.asHearsay(), seat, seat != null));
+            changeIdentity(new RaftIdentity(cluster.asHearsay(), seat, seat != null));
         }
     }
 
-    private void learn(Charter current, String from, ClusterKnowledge theirs, boolean isFresh) {
+    private void learn(RaftIdentity current, String from, ClusterKnowledge theirs, boolean isFresh) {
         Seat offered = theirs.latest().seatOf(environment.address()).orElse(null);
         if (offered != null && current.isNews(offered)) {
-            changeCharter(new Charter(theirs.asHearsay(), offered, true));
+            changeIdentity(new RaftIdentity(theirs.asHearsay(), offered, true));
         } else if (voter != null && voter.hasForkedFrom(theirs)) {
             abandonFork(current);
         } else if (voter != null && theirs.provesGone(voter.seat())) {
             LOG.info("This node is no longer a voter");
-            changeCharter(new Charter(theirs.asHearsay(), current.seat(), false));
+            changeIdentity(new RaftIdentity(theirs.asHearsay(), current.seat(), false));
         } else if (voter != null) {
             voter.hear(from, theirs, isFresh);
         }
     }
 
-    private void abandonFork(Charter current) {
+    private void abandonFork(RaftIdentity current) {
         replaceStoredState(current, () -> {
             throw new IllegalStateException("This node ran alone from an old disk while its cluster had other voters."
                     + " What it did alone is lost. Start it again with an empty data folder");
         });
     }
 
-    private void changeCharter(Charter next) {
+    private void changeIdentity(RaftIdentity next) {
         replaceStoredState(next, () -> resume(next));
     }
 
-    private void replaceStoredState(Charter next, Runnable then) {
+    private void replaceStoredState(RaftIdentity next, Runnable then) {
         if (voter != null) {
             voter.close();
             voter = null;
         }
-        charter = next;
+        identity = next;
         changingSeat = true;
         peers.renewOwnStart();
         diskQueue.run(
                 () -> {
                     RaftFiles.erase(environment.disk());
-                    Charter.file(environment.disk()).write(Charter.CODEC.encode(next));
-                    allegiance.stamp(next.cluster());
+                    RaftIdentity.file(environment.disk()).write(RaftIdentity.CODEC.encode(next));
+                    clusterStamp.stamp(next.cluster());
                 },
                 then);
     }
 
-    private void resume(Charter stored) {
-        charter = stored;
+    private void resume(RaftIdentity stored) {
+        identity = stored;
         host.messenger().joinCluster(stored.cluster().clusterId());
         changingSeat = stored.seated();
         if (stored.seated()) {
@@ -297,7 +297,7 @@ public final class RaftConsensus implements Consensus {
         if (voter != null) {
             return voter.standing();
         }
-        return charter == null ? null : charter.cluster();
+        return identity == null ? null : identity.cluster();
     }
 
     /** A node that was told of no other lets none join. With an empty disk it would not know to wait for them. */
@@ -305,16 +305,16 @@ public final class RaftConsensus implements Consensus {
         if (toldOfNobody && voters().equals(List.of(environment.address()))) {
             peers.turnAway(address);
         } else {
-            peers.greet(address, wantsReply, charter == null ? founding.founders() : List.of(), standing());
+            peers.greet(address, wantsReply, identity == null ? founding.founders() : List.of(), standing());
         }
     }
 
     /** Everybody who may be a voter, or may know who is. */
     private Collection<String> contacts() {
         Set<String> contacts = new LinkedHashSet<>(joinContacts);
-        if (charter != null) {
-            contacts.addAll(charter.cluster().founders());
-            contacts.addAll(charter.cluster().committed().voterAddresses());
+        if (identity != null) {
+            contacts.addAll(identity.cluster().founders());
+            contacts.addAll(identity.cluster().committed().voterAddresses());
         }
         if (voter != null) {
             contacts.addAll(voter.possibleMembers());

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RaftFiles {
     private static final int VERSION = 2;
-    private static final String LOG_FOLDER = Charter.FOLDER + "/log";
+    private static final String LOG_FOLDER = RaftIdentity.FOLDER + "/log";
     private static final Codec<Writes> WRITES = Codec.of(Writes.class);
     private static final Codec<Snapshot> SNAPSHOTS = Codec.of(Snapshot.class);
 
@@ -196,6 +196,6 @@ final class RaftFiles {
     }
 
     private static MirroredFile snapshotFile(Disk disk) {
-        return new MirroredFile(disk, Charter.FOLDER + "/snapshot", VERSION);
+        return new MirroredFile(disk, RaftIdentity.FOLDER + "/snapshot", VERSION);
     }
 }

@@ -6,7 +6,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads a running voter's charter and snapshot again and again, since otherwise only a restart would. The log needs no
+ * Reads a running voter's identity and snapshot again and again, since otherwise only a restart would. The log needs no
  * such care: it is mirrored too, and none of it outlives the second snapshot after it.
  */
 final class RaftScrubber {
@@ -14,19 +14,20 @@ final class RaftScrubber {
     private static final long LEAST_GAP_MS = 500;
     private static final long BYTES_PER_MS = 500;
 
-    /** A read may come from the page cache and hide what the disk has, so the charter is also written afresh. */
+    /** A read may come from the page cache and hide what the disk has, so the identity is also written afresh. */
     private static final long REWRITE_GAP_MS = 60_000;
 
     private final Voter.Host host;
-    private final Charter charter;
+    private final RaftIdentity identity;
     private final RaftStorage storage;
     private final LoopExecutor executor;
     private final Runnable takeSnapshot;
     private long rewrittenAtMs;
 
-    RaftScrubber(Voter.Host host, Charter charter, RaftStorage storage, LoopExecutor executor, Runnable takeSnapshot) {
+    RaftScrubber(
+            Voter.Host host, RaftIdentity identity, RaftStorage storage, LoopExecutor executor, Runnable takeSnapshot) {
         this.host = host;
-        this.charter = charter;
+        this.identity = identity;
         this.storage = storage;
         this.executor = executor;
         this.takeSnapshot = takeSnapshot;
@@ -48,17 +49,17 @@ final class RaftScrubber {
         }));
     }
 
-    /** On the queue that a change of seat uses, so that this seat's charter never overwrites the next one's. */
+    /** On the queue that a change of seat uses, so that this seat's identity never overwrites the next one's. */
     private void scrubCharter() {
         long nowMs = host.environment().clock().steadyMs();
         boolean isDue = nowMs - rewrittenAtMs >= REWRITE_GAP_MS;
         if (isDue) {
             rewrittenAtMs = nowMs;
         }
-        MirroredFile file = Charter.file(host.environment().disk());
+        MirroredFile file = RaftIdentity.file(host.environment().disk());
         host.diskQueue().post(() -> {
             if (isDue || !(file.scrub() instanceof SealedFile.Content.Intact)) {
-                file.write(Charter.CODEC.encode(charter));
+                file.write(RaftIdentity.CODEC.encode(identity));
             }
         });
     }

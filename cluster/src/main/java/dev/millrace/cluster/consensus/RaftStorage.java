@@ -155,11 +155,11 @@ final class RaftStorage implements RaftStore {
     @Override
     public void deleteSnapshotChunks(long index, int chunkCount) {}
 
-    /** The charter holds the seat. */
+    /** The identity holds the seat. */
     @Override
     public void persistAndFlushLocalEndpoint(RaftEndpointPersistentState state) {}
 
-    /** The charter holds the founders. */
+    /** The identity holds the founders. */
     @Override
     public void persistAndFlushInitialGroupMembers(RaftGroupMembersView members) {}
 

@@ -40,7 +40,7 @@ final class Voter {
             Messenger messenger,
             Peers peers,
             LostVoters lost,
-            Impasse impasse,
+            BlockedElection blockedElection,
             WorkQueue diskQueue,
             ReplicatedState state,
             Tuning tuning) {}
@@ -64,11 +64,11 @@ final class Voter {
     private long beats;
     private boolean warnedOfLoss;
 
-    Voter(Host host, Charter charter, RaftFiles files, Supplier<Collection<String>> contacts) {
+    Voter(Host host, RaftIdentity identity, RaftFiles files, Supplier<Collection<String>> contacts) {
         this.host = host;
         this.contacts = contacts;
-        cluster = charter.cluster();
-        seat = Objects.requireNonNull(charter.seat());
+        cluster = identity.cluster();
+        seat = Objects.requireNonNull(identity.seat());
         RaftFiles.Contents stored = files.takeContents();
         damaged = stored.damaged();
         Environment environment = host.environment();
@@ -90,7 +90,7 @@ final class Voter {
                 .setRandom(new Random(environment.random().nextLong()))
                 .build();
         elections = new Elections(host, node, gate, clock, storage, this::lead);
-        scrubber = new RaftScrubber(host, charter, storage, executor, this::takeSnapshot);
+        scrubber = new RaftScrubber(host, identity, storage, executor, this::takeSnapshot);
     }
 
     void start() {

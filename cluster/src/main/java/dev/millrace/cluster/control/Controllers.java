@@ -25,8 +25,8 @@ public final class Controllers implements Control {
     private final Messenger messenger;
     private final ClusterView view;
     private final Reports reports;
-    private final Stalls stalls;
-    private final Supervisor supervisor;
+    private final SilenceWatch silenceWatch;
+    private final Housekeeping housekeeping;
     private final TickPace pace;
     private final NodeHealth health;
     private final CallUps callUps;
@@ -41,8 +41,8 @@ public final class Controllers implements Control {
         this.messenger = messenger;
         this.view = view;
         reports = new Reports(clock);
-        stalls = new Stalls(view, reports, messenger::isRefusedBy);
-        supervisor = new Supervisor(view, reports);
+        silenceWatch = new SilenceWatch(view, reports, messenger::isRefusedBy);
+        housekeeping = new Housekeeping(view, reports);
         pace = new TickPace(view, reports);
         health = new NodeHealth(view, reports);
         callUps = new CallUps(view, reports, messenger);
@@ -84,7 +84,7 @@ public final class Controllers implements Control {
 
     @Override
     public void decide(Consensus raft, long previousTime, long time, List<Decision> decisions) {
-        stalls.review(previousTime, time, decisions::add);
+        silenceWatch.review(previousTime, time, decisions::add);
         // A review must see what the previous one decided.
         if (clock.steadyMs() < reviewAtMs || view.time() < lastReviewTime) {
             return;
@@ -92,7 +92,7 @@ public final class Controllers implements Control {
         reviewAtMs = clock.steadyMs() + REVIEW_GAP_MS;
         lastReviewTime = time;
         Consumer<Change> make = change -> decisions.add(new Decision.Make(change));
-        supervisor.review(raft.voters(), decisions::add);
+        housekeeping.review(raft.voters(), decisions::add);
         pace.review(make);
         callUps.review(decisions::add);
         health.review(make);

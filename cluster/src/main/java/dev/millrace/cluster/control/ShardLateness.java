@@ -25,7 +25,7 @@ final class ShardLateness {
             LongStream lags = ShardId.allOf(lane).flatMapToLong(shard -> reports.lagMs(shard, view).stream());
             // A shard lags by a whole epoch from the moment that one ends.
             long epochMs = Math.max(lane.epochEnd(0), view.roles().tickPeriodMs());
-            worstMs = Math.max(worstMs, Supervisor.reachedBy(ClusterView.PARTITIONS / 2 + 1, lags) - epochMs);
+            worstMs = Math.max(worstMs, Housekeeping.reachedBy(ClusterView.PARTITIONS / 2 + 1, lags) - epochMs);
         }
         recentMs[next] = Math.max(0, worstMs - ALLOWED_MS);
         next = (next + 1) % REVIEWS;

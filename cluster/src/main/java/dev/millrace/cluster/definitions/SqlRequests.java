@@ -1,15 +1,15 @@
 package dev.millrace.cluster.definitions;
 
-import dev.millrace.cluster.access.Caller;
-import dev.millrace.cluster.access.Role;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.sequencer.DefinitionTexts;
 import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Definition;
 import dev.millrace.cluster.view.Outcome;
+import dev.millrace.cluster.view.Role;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.engine.Engine;

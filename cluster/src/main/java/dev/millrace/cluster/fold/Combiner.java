@@ -7,7 +7,7 @@ import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.runtime.PeerHealth;
 import dev.millrace.cluster.runtime.WorkQueue;
-import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.cluster.ticks.StepCounts;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
@@ -91,8 +91,8 @@ public final class Combiner implements Ticks.Listener {
         }
     }
 
-    public ClusterStatus.StepCounts counts() {
-        return new ClusterStatus.StepCounts("combine", batchesSentDirect, batchesSentUp, batchesCombined);
+    public StepCounts counts() {
+        return new StepCounts("combine", batchesSentDirect, batchesSentUp, batchesCombined);
     }
 
     /** One silent folder must not make the shards ask for its whole group's batches, so the rest go on before they would. */

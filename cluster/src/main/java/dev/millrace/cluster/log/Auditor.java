@@ -18,7 +18,7 @@ final class Auditor {
 
     private final Ticks ticks;
     private final ClusterView view;
-    private final History history;
+    private final TickStore history;
     private final BatchStore store;
     private final Repairs repairs;
 
@@ -41,7 +41,7 @@ final class Auditor {
     private boolean stepping;
     private long rounds;
 
-    Auditor(Environment environment, Ticks ticks, History history, BatchStore store, BatchSource source) {
+    Auditor(Environment environment, Ticks ticks, TickStore history, BatchStore store, BatchSource source) {
         this.ticks = ticks;
         this.view = ticks.view();
         this.history = history;
@@ -130,7 +130,7 @@ final class Auditor {
 
     /** The mark stays before any lost batch, so that a restart looks for it and reports it again. */
     private void saveMark() {
-        store.saveMark(new Shelves.AuditMark(Math.min(auditedThrough(), repairs.firstLostTick() - 1), placement));
+        store.saveMark(new BatchSegments.AuditMark(Math.min(auditedThrough(), repairs.firstLostTick() - 1), placement));
     }
 
     private void step() {

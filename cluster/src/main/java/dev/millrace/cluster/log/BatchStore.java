@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The loop's side of the {@link Shelves}. Copies that arrive during one sync all share the next. */
+/** The loop's side of the {@link BatchSegments}. Copies that arrive during one sync all share the next. */
 final class BatchStore {
     private static final int MAX_WAITING_READS = 256;
 
@@ -25,7 +25,7 @@ final class BatchStore {
     private record Write(Copy copy, Consumer<Copy.Verdict> then) {}
 
     private final DiskAccount account;
-    private final Shelves shelves;
+    private final BatchSegments segments;
     private final WorkQueue writer;
     private final WorkQueue reader;
     private final Scrubber scrubber;
@@ -36,12 +36,12 @@ final class BatchStore {
 
     BatchStore(Environment environment) {
         account = environment.diskAccount();
-        shelves = new Shelves(environment.disk());
+        segments = new BatchSegments(environment.disk());
         writer = environment.newIoQueue();
         reader = environment.newIoQueue();
         unsynced = environment.memory().share(MemoryUse.COPIES);
 
-        scrubber = new Scrubber(environment.clock(), reader, shelves::scrub);
+        scrubber = new Scrubber(environment.clock(), reader, segments::scrub);
     }
 
     boolean isFull() {
@@ -66,24 +66,24 @@ final class BatchStore {
     }
 
     void read(BatchId id, long retentionMs, Consumer<@Nullable Bytes> then) {
-        reader.<@Nullable Bytes>submit(() -> shelves.read(id, retentionMs), then);
+        reader.<@Nullable Bytes>submit(() -> segments.read(id, retentionMs), then);
     }
 
     void findLacking(List<Duty> duties, Consumer<List<Duty>> then) {
-        reader.submit(() -> shelves.lacking(duties), then);
+        reader.submit(() -> segments.lacking(duties), then);
     }
 
-    Shelves.AuditMark markAtStart() {
-        return shelves.markAtStart();
+    BatchSegments.AuditMark markAtStart() {
+        return segments.markAtStart();
     }
 
-    void saveMark(Shelves.AuditMark mark) {
-        writer.post(() -> shelves.saveMark(mark));
+    void saveMark(BatchSegments.AuditMark mark) {
+        writer.post(() -> segments.saveMark(mark));
     }
 
     /** Whether copies were found damaged since the last call. */
     boolean takeDamage() {
-        return shelves.takeDamage();
+        return segments.takeDamage();
     }
 
     void doChores(ClusterView view) {
@@ -93,7 +93,7 @@ final class BatchStore {
                     .distinct()
                     .toArray();
             Horizon horizon = Horizon.of(view);
-            changeDisk(() -> shelves.deleteExpired(retentionsMs, horizon), () -> {});
+            changeDisk(() -> segments.deleteExpired(retentionsMs, horizon), () -> {});
         }
         scrubber.step();
     }
@@ -105,7 +105,7 @@ final class BatchStore {
         List<Write> group = waiting;
         waiting = new ArrayList<>();
         syncing = true;
-        changeDisk(() -> shelves.writeAndSync(group.stream().map(Write::copy).toList()), () -> {
+        changeDisk(() -> segments.writeAndSync(group.stream().map(Write::copy).toList()), () -> {
             syncing = false;
             syncWaiting();
             for (Write write : group) {

@@ -27,7 +27,7 @@ final class Batches implements BatchSource {
     private final ClusterView view;
     private final BatchStore store;
     private final BatchCache cache;
-    private final Canvass canvass;
+    private final AskInTurn inTurn;
     private final Set<BatchId> beingWritten = new HashSet<>();
 
     Batches(Loop loop, Messenger messenger, ClusterView view, BatchStore store, BatchCache cache) {
@@ -36,7 +36,7 @@ final class Batches implements BatchSource {
         this.view = view;
         this.store = store;
         this.cache = cache;
-        this.canvass = new Canvass(messenger, view);
+        this.inTurn = new AskInTurn(messenger, view);
         messenger.on(Copy.class, this::onCopy);
         messenger.on(Copy.CopyInquiry.class, (from, inquiry) -> {
             if (!beingWritten.contains(inquiry.id())) {
@@ -66,9 +66,9 @@ final class Batches implements BatchSource {
         FetchBatch request = new FetchBatch(
                 batch.id(), view.catalog().stream(batch.streamId()).retentionMs());
         long timeoutMs = FETCH_TIMEOUT_MS + batch.rowCount() / ROWS_PER_EXTRA_MS;
-        canvass.ask(
+        inTurn.ask(
                 Placement.sourcesOf(batch, view).stream().map(Member::address).toList(),
-                new Canvass.Question<>(
+                new AskInTurn.Question<>(
                         request,
                         Fetched.class,
                         timeoutMs,

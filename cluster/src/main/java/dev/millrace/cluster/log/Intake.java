@@ -142,8 +142,8 @@ final class Intake {
                     number == null ? 0 : (long) body.length() << Integer.SIZE | Integer.toUnsignedLong(body.checksum());
             Stamps stamps = Stamps.of(stream.schema(), rows);
             StampSummary summary = stamps == null ? null : stamps.summarize(now);
-            Parcel parcel =
-                    new Parcel(rows.bytes(), new Submission.Request(rows.rowCount(), number, digest, summary), ticket);
+            ParsedRequest parcel = new ParsedRequest(
+                    rows.bytes(), new Submission.Request(rows.rowCount(), number, digest, summary), ticket);
             return () -> {
                 ticket.streamId = stream.id();
                 ticket.stamps = stamps;
@@ -173,7 +173,7 @@ final class Intake {
     }
 
     /** A request that was let in. Its body has been paid for, and it pays here for whatever more its rows take. */
-    private final class Ticket implements Parcel.Answer {
+    private final class Ticket implements ParsedRequest.Answer {
         private final Consumer<Bytes> onParsed;
         private final CompletableFuture<Ack> reply;
         private final MemoryAccount.Share.Holding memory = Intake.this.memory.newHolding();

@@ -28,7 +28,7 @@ public final class Log {
     private final BatchStore store;
     private final BatchCache cache;
     private final Batches batches;
-    private final History history;
+    private final TickStore history;
     private final HoldUps holdUps;
     private final Intake intake;
     private final Auditor auditor;
@@ -41,7 +41,7 @@ public final class Log {
         store = new BatchStore(environment);
         cache = new BatchCache(environment.clock(), environment.memory().share(MemoryUse.BATCH_CACHE));
         batches = new Batches(loop, messenger, view, store, cache);
-        history = new History(environment, messenger, ticks);
+        history = new TickStore(environment, messenger, ticks);
         holdUps = new HoldUps(environment, ticks);
         intake = new Intake(environment, messenger, ticks, store, holdUps);
         auditor = new Auditor(environment, ticks, history, store, batches);

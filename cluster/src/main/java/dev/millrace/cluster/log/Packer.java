@@ -42,7 +42,7 @@ final class Packer {
 
     private static final class OpenBatch {
         final StreamInfo stream;
-        final List<Parcel> parcels = new ArrayList<>();
+        final List<ParsedRequest> parcels = new ArrayList<>();
         int bytes;
         int rows;
 
@@ -50,13 +50,13 @@ final class Packer {
             this.stream = stream;
         }
 
-        boolean hasRoomFor(Parcel parcel) {
+        boolean hasRoomFor(ParsedRequest parcel) {
             return bytes + parcel.bytes() <= BATCH_BYTES
                     && rows + parcel.request().rowCount() <= BATCH_ROWS
                     && parcels.size() < BATCH_REQUESTS;
         }
 
-        void add(Parcel parcel) {
+        void add(ParsedRequest parcel) {
             parcels.add(parcel);
             bytes += parcel.bytes();
             rows += parcel.request().rowCount();
@@ -94,7 +94,7 @@ final class Packer {
         fullBytes = bytes;
     }
 
-    void add(StreamInfo stream, Parcel parcel) {
+    void add(StreamInfo stream, ParsedRequest parcel) {
         if (!roundComing) {
             roundComing = true;
             long waitMs = nextRoundMs - clock.steadyMs();
@@ -131,9 +131,10 @@ final class Packer {
 
     /** Its callbacks keep no parcel, so that the bodies of the requests can be collected young. */
     private void send(OpenBatch batch) {
-        List<Parcel.Answer> answers = batch.parcels.stream().map(Parcel::answer).toList();
+        List<ParsedRequest.Answer> answers =
+                batch.parcels.stream().map(ParsedRequest::answer).toList();
         List<Submission.Request> requests =
-                batch.parcels.stream().map(Parcel::request).toList();
+                batch.parcels.stream().map(ParsedRequest::request).toList();
         Consumer<MillraceException> failAll = error -> answers.forEach(answer -> answer.fail(error));
         Member self = ticks.self();
         if (self == null) {
@@ -153,7 +154,7 @@ final class Packer {
                 failAll);
     }
 
-    private static void answer(List<Submission.Request> requests, List<Parcel.Answer> answers, Outcome outcome) {
+    private static void answer(List<Submission.Request> requests, List<ParsedRequest.Answer> answers, Outcome outcome) {
         if (outcome instanceof Outcome.Logged logged) {
             answerLogged(requests, answers, logged, NO_REPEATS);
         } else if (outcome instanceof Outcome.Sifted sifted) {
@@ -173,7 +174,10 @@ final class Packer {
     }
 
     private static void answerLogged(
-            List<Submission.Request> requests, List<Parcel.Answer> answers, Outcome.Logged logged, BitSet repeats) {
+            List<Submission.Request> requests,
+            List<ParsedRequest.Answer> answers,
+            Outcome.Logged logged,
+            BitSet repeats) {
         Deque<Outcome.LeftOut> exceptions = new ArrayDeque<>(logged.exceptions());
         long offset = logged.firstOffset();
         int row = 0;
@@ -191,7 +195,7 @@ final class Packer {
         }
     }
 
-    private static void answerLeftOut(Parcel.Answer answer, Outcome.LeftOut leftOut) {
+    private static void answerLeftOut(ParsedRequest.Answer answer, Outcome.LeftOut leftOut) {
         Ack first = leftOut.firstReply();
         if (first != null) {
             answer.acknowledge(

@@ -27,12 +27,12 @@ final class PageReader {
 
     private final Ticks ticks;
     private final ClusterView view;
-    private final History history;
+    private final TickStore history;
     private final BatchSource source;
     private final MemoryAccount.Share memory;
     private int reads;
 
-    PageReader(Ticks ticks, History history, BatchSource source, MemoryAccount.Share memory) {
+    PageReader(Ticks ticks, TickStore history, BatchSource source, MemoryAccount.Share memory) {
         this.ticks = ticks;
         this.view = ticks.view();
         this.history = history;

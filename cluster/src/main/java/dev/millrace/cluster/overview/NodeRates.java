@@ -1,8 +1,9 @@
 package dev.millrace.cluster.overview;
 
-import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.cluster.shards.QueryTally;
 import dev.millrace.cluster.status.DelayMeter;
 import dev.millrace.cluster.ticks.NodeReport;
+import dev.millrace.cluster.ticks.StepCounts;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -19,10 +20,6 @@ final class NodeRates {
 
     private final Map<String, Baseline> baselines = new HashMap<>();
     private final long[] delays = new long[DelayMeter.BOUNDS_MS.size() + 1];
-
-    static long perSecond(long count, long spanMs) {
-        return (1000 * count + spanMs - 1) / spanMs;
-    }
 
     /** Null if there is no recent report from the same start of the node to compare this with. */
     Overview.@Nullable Rates update(NodeReport report) {
@@ -55,10 +52,10 @@ final class NodeRates {
             windows += now.resultDelays()[bucket] - earlier;
         }
         return new Overview.Rates(
-                perSecond(now.recordsEntered() - before.recordsEntered(), spanMs),
-                perSecond(now.requestsRefused() - before.requestsRefused(), spanMs),
-                perSecond(windows, spanMs),
-                perSecond(now.cpuMs() - before.cpuMs(), spanMs),
+                QueryTally.perSecond(now.recordsEntered() - before.recordsEntered(), spanMs),
+                QueryTally.perSecond(now.requestsRefused() - before.requestsRefused(), spanMs),
+                QueryTally.perSecond(windows, spanMs),
+                QueryTally.perSecond(now.cpuMs() - before.cpuMs(), spanMs),
                 IntStream.range(0, Math.min(before.steps().size(), now.steps().size()))
                         .mapToObj(step ->
                                 compare(before.steps().get(step), now.steps().get(step), spanMs))
@@ -66,12 +63,11 @@ final class NodeRates {
                         .toList());
     }
 
-    private static ClusterStatus.StepCounts compare(
-            ClusterStatus.StepCounts before, ClusterStatus.StepCounts now, long spanMs) {
-        return new ClusterStatus.StepCounts(
+    private static StepCounts compare(StepCounts before, StepCounts now, long spanMs) {
+        return new StepCounts(
                 now.step(),
-                perSecond(now.ranHere() - before.ranHere(), spanMs),
-                perSecond(now.routedOn() - before.routedOn(), spanMs),
-                perSecond(now.ranForOthers() - before.ranForOthers(), spanMs));
+                QueryTally.perSecond(now.ranHere() - before.ranHere(), spanMs),
+                QueryTally.perSecond(now.routedOn() - before.routedOn(), spanMs),
+                QueryTally.perSecond(now.ranForOthers() - before.ranForOthers(), spanMs));
     }
 }

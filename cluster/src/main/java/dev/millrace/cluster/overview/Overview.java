@@ -1,6 +1,7 @@
 package dev.millrace.cluster.overview;
 
 import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.cluster.ticks.StepCounts;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -55,11 +56,7 @@ public record Overview(
 
     /** What a node did in a second. Each is rounded up, so that a rare event still shows. */
     public record Rates(
-            long recordsEntered,
-            long requestsRefused,
-            long windowsDelivered,
-            long cpuMs,
-            List<ClusterStatus.StepCounts> steps) {}
+            long recordsEntered, long requestsRefused, long windowsDelivered, long cpuMs, List<StepCounts> steps) {}
 
     /** Its units of work and its result rows, each a second. */
     public record HotQuery(String query, String shard, long cost, long rows) {}

@@ -4,6 +4,7 @@ import dev.millrace.cluster.control.Reports;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.sequencer.Sequencer;
+import dev.millrace.cluster.shards.QueryTally;
 import dev.millrace.cluster.status.StatusService;
 import dev.millrace.cluster.ticks.Ticks;
 import java.util.List;

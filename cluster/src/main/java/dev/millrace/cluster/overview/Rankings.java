@@ -2,6 +2,7 @@ package dev.millrace.cluster.overview;
 
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.shards.QueryTally;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.QueryInfo;

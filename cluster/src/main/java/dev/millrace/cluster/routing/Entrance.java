@@ -9,7 +9,7 @@ import dev.millrace.cluster.routing.Forwarding.Reason;
 import dev.millrace.cluster.routing.Producers.Producer;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Messenger;
-import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.cluster.ticks.StepCounts;
 import dev.millrace.cluster.ticks.TickLink;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Member;
@@ -95,13 +95,13 @@ public final class Entrance {
         });
     }
 
-    /** See {@link dev.millrace.cluster.NodeApi#nextNode}. Safe from any thread. */
+    /** See {@link dev.millrace.cluster.access.NodeApi#nextNode}. Safe from any thread. */
     public @Nullable String nextNode(ProducerNumber number, boolean follows) {
         return producers.nextNode(number, follows);
     }
 
-    public ClusterStatus.StepCounts counts() {
-        return new ClusterStatus.StepCounts("ingest", rowsRunHere, rowsRoutedOn, rowsRunForOthers);
+    public StepCounts counts() {
+        return new StepCounts("ingest", rowsRunHere, rowsRoutedOn, rowsRunForOthers);
     }
 
     private Supplier<Advice> route(Ingest request, Leg leg, CompletableFuture<Ack> reply) {

@@ -6,7 +6,7 @@ import dev.millrace.cluster.fold.LoadedBatch;
 import dev.millrace.cluster.log.BatchSource;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.StageDelay;
-import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.cluster.ticks.StepCounts;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Tick;
@@ -58,8 +58,8 @@ public final class OwnBatches implements Ticks.Listener {
         stage.onViewReplaced();
     }
 
-    public ClusterStatus.StepCounts counts() {
-        return new ClusterStatus.StepCounts("fold", rowsFolded, 0, 0);
+    public StepCounts counts() {
+        return new StepCounts("fold", rowsFolded, 0, 0);
     }
 
     double cpuMsPerRow() {

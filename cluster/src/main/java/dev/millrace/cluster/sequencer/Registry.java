@@ -1,7 +1,6 @@
 package dev.millrace.cluster.sequencer;
 
-import dev.millrace.cluster.access.Caller;
-import dev.millrace.cluster.access.Owners;
+import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Definition;

@@ -1,6 +1,5 @@
 package dev.millrace.cluster.sequencer;
 
-import dev.millrace.cluster.access.AuditLog;
 import dev.millrace.cluster.consensus.Consensus;
 import dev.millrace.cluster.consensus.ReplicatedState;
 import dev.millrace.cluster.runtime.Environment;

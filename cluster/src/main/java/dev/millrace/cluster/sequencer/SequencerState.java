@@ -1,10 +1,8 @@
 package dev.millrace.cluster.sequencer;
 
-import dev.millrace.cluster.access.AuditEntry;
-import dev.millrace.cluster.access.AuditLog;
-import dev.millrace.cluster.access.Caller;
 import dev.millrace.cluster.placement.SplitRule;
 import dev.millrace.cluster.ticks.Envelope;
+import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Outcome;

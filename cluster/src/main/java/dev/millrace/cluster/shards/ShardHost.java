@@ -1,10 +1,8 @@
 package dev.millrace.cluster.shards;
 
-import dev.millrace.cluster.alarms.AskRaised;
 import dev.millrace.cluster.coverage.LanePartial;
 import dev.millrace.cluster.delivery.Delivery;
 import dev.millrace.cluster.log.Log;
-import dev.millrace.cluster.overview.QueryTally;
 import dev.millrace.cluster.reruns.RerunRequests;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.MemoryAccount;

@@ -1,10 +1,8 @@
 package dev.millrace.cluster.shards;
 
-import dev.millrace.cluster.alarms.AskRaised;
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.coverage.Epoch;
 import dev.millrace.cluster.log.TickHistory;
-import dev.millrace.cluster.overview.QueryTally;
 import dev.millrace.cluster.placement.ShardBudget;
 import dev.millrace.cluster.reruns.Chaser;
 import dev.millrace.cluster.reruns.RerunRequests;

@@ -1,8 +1,6 @@
 package dev.millrace.cluster.shards;
 
-import dev.millrace.cluster.alarms.AskRaised;
 import dev.millrace.cluster.coverage.BatchRef;
-import dev.millrace.cluster.overview.QueryTally;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;

@@ -1,6 +1,7 @@
 package dev.millrace.cluster.status;
 
 import dev.millrace.cluster.ticks.Accounts;
+import dev.millrace.cluster.ticks.StepCounts;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -49,9 +50,6 @@ public record ClusterStatus(
             List<StepCounts> steps,
             List<Accounts.Share> memory,
             Accounts.DiskUsage disk) {}
-
-    /** For one step, since the node started: the records that it ran as they arrived, sent on, and ran for others. */
-    public record StepCounts(String step, long ranHere, long routedOn, long ranForOthers) {}
 
     /** The lag is that of the replica which is furthest on. */
     public record ShardStatus(String shard, List<String> replicas, long lagMs) {}

@@ -1,10 +1,10 @@
 package dev.millrace.cluster.status;
 
-import dev.millrace.cluster.access.Caller;
 import dev.millrace.cluster.consensus.Consensus;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.Submission;

@@ -1,7 +1,5 @@
 package dev.millrace.cluster.ticks;
 
-import dev.millrace.cluster.log.TickHistory;
-import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.FoldCost;
 import dev.millrace.engine.QueryStop;
@@ -14,7 +12,7 @@ import java.util.List;
  * @param joining it asks to be admitted under this start id, because it is new or finds itself declared lost
  * @param admitted it has seen this start in the view
  * @param wallMs its clock, less the step that it does not yet believe
- * @param historySynced see {@link TickHistory#syncedThrough}
+ * @param historySynced its disk has every kept tick through this index
  * @param timedProducers hashes of the ids of those that have lately sent it rows for a stream with a watermark
  */
 public record NodeReport(
@@ -60,7 +58,7 @@ public record NodeReport(
             long cpuMs,
             int peers,
             long slownessMs,
-            List<ClusterStatus.StepCounts> steps,
+            List<StepCounts> steps,
             long[] resultDelays,
             List<ShardProgress> shards,
             List<String> problems,

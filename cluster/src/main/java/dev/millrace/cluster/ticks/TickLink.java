@@ -39,7 +39,7 @@ public final class TickLink implements Ticks {
     private final Children children;
     private final ParentLink parent;
     private final Submissions submissions;
-    private final Forwarder forwarder;
+    private final Uplink uplink;
     private final List<Listener> listeners = new ArrayList<>();
     private @Nullable String hintedLeader;
     private long advancedAtMs;
@@ -55,7 +55,7 @@ public final class TickLink implements Ticks {
         submissions = new Submissions(environment.clock(), this::sendUp);
         ParentChoice choice = new ParentChoice(environment.address(), seeds, root, view, environment.clock());
         parent = new ParentLink(environment, messenger, this, choice, children, submissions);
-        forwarder = new Forwarder(environment, messenger, root, view.roles(), parent::address);
+        uplink = new Uplink(environment, messenger, root, view.roles(), parent::address);
         messenger.on(Upward.class, (from, message) -> passUp(message));
         messenger.on(FollowTicks.class, (from, follow) -> {
             if (!from.equals(environment.address())) {
@@ -90,7 +90,7 @@ public final class TickLink implements Ticks {
     /** A node that knows of no leader may be in no cluster yet, and must not bring strangers' requests into one. */
     private void passUp(Upward message) {
         if (leader() != null) {
-            forwarder.take(message);
+            uplink.take(message);
         }
     }
 
@@ -251,7 +251,7 @@ public final class TickLink implements Ticks {
     }
 
     private void sendUp(List<Envelope> envelopes) {
-        forwarder.add(envelopes, List.of());
+        uplink.add(envelopes, List.of());
     }
 
     private long nowMs() {

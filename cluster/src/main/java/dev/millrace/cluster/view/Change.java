@@ -1,6 +1,5 @@
 package dev.millrace.cluster.view;
 
-import dev.millrace.cluster.access.Token;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;

@@ -1,6 +1,5 @@
 package dev.millrace.cluster.view;
 
-import dev.millrace.cluster.access.Tokens;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.records.Invariants;

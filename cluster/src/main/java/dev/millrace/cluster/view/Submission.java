@@ -1,7 +1,5 @@
 package dev.millrace.cluster.view;
 
-import dev.millrace.cluster.access.Caller;
-import dev.millrace.cluster.access.Token;
 import dev.millrace.engine.time.StampSummary;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.wire.Bytes;

@@ -2,9 +2,9 @@ package dev.millrace.cluster.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.millrace.cluster.access.Caller;
 import dev.millrace.cluster.ticks.Envelope;
 import dev.millrace.cluster.view.BatchId;
+import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.Definition;
 import dev.millrace.cluster.view.Outcome;

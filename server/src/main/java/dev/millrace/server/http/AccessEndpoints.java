@@ -1,8 +1,8 @@
 package dev.millrace.server.http;
 
-import dev.millrace.cluster.access.AuditEntry;
-import dev.millrace.cluster.access.Role;
-import dev.millrace.cluster.access.Token;
+import dev.millrace.cluster.sequencer.AuditEntry;
+import dev.millrace.cluster.view.Role;
+import dev.millrace.cluster.view.Token;
 import dev.millrace.server.security.Secrets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

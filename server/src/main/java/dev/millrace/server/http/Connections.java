@@ -1,7 +1,7 @@
 package dev.millrace.server.http;
 
 import com.sun.management.UnixOperatingSystemMXBean;
-import dev.millrace.cluster.access.Caller;
+import dev.millrace.cluster.view.Caller;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import io.netty.channel.Channel;

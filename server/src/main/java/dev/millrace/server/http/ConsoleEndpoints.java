@@ -1,8 +1,8 @@
 package dev.millrace.server.http;
 
-import dev.millrace.cluster.access.Caller;
-import dev.millrace.cluster.access.Role;
 import dev.millrace.cluster.overview.Overview;
+import dev.millrace.cluster.view.Caller;
+import dev.millrace.cluster.view.Role;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import io.netty.handler.codec.http.HttpHeaderNames;

@@ -1,9 +1,9 @@
 package dev.millrace.server.http;
 
-import static dev.millrace.cluster.access.Role.ADMIN;
-import static dev.millrace.cluster.access.Role.DEFINE;
-import static dev.millrace.cluster.access.Role.INGEST;
-import static dev.millrace.cluster.access.Role.READ;
+import static dev.millrace.cluster.view.Role.ADMIN;
+import static dev.millrace.cluster.view.Role.DEFINE;
+import static dev.millrace.cluster.view.Role.INGEST;
+import static dev.millrace.cluster.view.Role.READ;
 import static dev.millrace.server.http.Route.get;
 import static dev.millrace.server.http.Route.post;
 

@@ -1,6 +1,6 @@
 package dev.millrace.server.http;
 
-import dev.millrace.cluster.NodeApi;
+import dev.millrace.cluster.access.NodeApi;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.records.Name;
 import dev.millrace.records.Watermark;

@@ -2,11 +2,11 @@ package dev.millrace.server.http;
 
 import dev.millrace.cluster.runtime.Histogram;
 import dev.millrace.cluster.runtime.Timings;
-import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.cluster.status.DelayMeter;
 import dev.millrace.cluster.status.Vitals;
 import dev.millrace.cluster.ticks.Accounts;
 import dev.millrace.cluster.ticks.NodeReport;
+import dev.millrace.cluster.ticks.StepCounts;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -120,7 +120,7 @@ final class MetricsPage {
                 "Batches that this node should hold and has yet to fetch.",
                 health.copiesShort());
         Map<Labels, Long> work = new TreeMap<>();
-        for (ClusterStatus.StepCounts step : health.steps()) {
+        for (StepCounts step : health.steps()) {
             work.put(Labels.of("step", step.step(), "where", "here"), step.ranHere());
             work.put(Labels.of("step", step.step(), "where", "routed_on"), step.routedOn());
             work.put(Labels.of("step", step.step(), "where", "for_others"), step.ranForOthers());

@@ -1,6 +1,6 @@
 package dev.millrace.server.http;
 
-import dev.millrace.cluster.access.Role;
+import dev.millrace.cluster.view.Role;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.ArrayList;
 import java.util.List;

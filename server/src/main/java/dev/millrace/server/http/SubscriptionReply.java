@@ -1,6 +1,6 @@
 package dev.millrace.server.http;
 
-import dev.millrace.cluster.NodeApi;
+import dev.millrace.cluster.access.NodeApi;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;

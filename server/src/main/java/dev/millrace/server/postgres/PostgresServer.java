@@ -1,10 +1,10 @@
 package dev.millrace.server.postgres;
 
-import dev.millrace.cluster.access.Caller;
 import dev.millrace.cluster.access.Gate;
 import dev.millrace.cluster.access.Session;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
+import dev.millrace.cluster.view.Caller;
 import dev.millrace.records.MillraceException;
 import dev.millrace.server.postgres.read.Context;
 import dev.millrace.server.postgres.read.Interruption;

@@ -1,6 +1,6 @@
 package dev.millrace.server.postgres;
 
-import dev.millrace.cluster.access.Caller;
+import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.Listing;
 import dev.millrace.records.ColumnType;
 import dev.millrace.server.postgres.wire.Replies;

@@ -1,6 +1,6 @@
 package dev.millrace.server.postgres;
 
-import dev.millrace.cluster.access.Role;
+import dev.millrace.cluster.view.Role;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.server.postgres.read.Context;
 import dev.millrace.server.postgres.read.Interruption;

@@ -1,6 +1,6 @@
 package dev.millrace.server.security;
 
-import dev.millrace.cluster.access.Token;
+import dev.millrace.cluster.view.Token;
 import dev.millrace.records.MillraceException;
 import dev.millrace.server.runtime.Address;
 import dev.millrace.server.runtime.IoErrors;

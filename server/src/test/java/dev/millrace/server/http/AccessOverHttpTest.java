@@ -3,9 +3,9 @@ package dev.millrace.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.millrace.cluster.access.Caller;
-import dev.millrace.cluster.access.Role;
-import dev.millrace.cluster.access.Token;
+import dev.millrace.cluster.view.Caller;
+import dev.millrace.cluster.view.Role;
+import dev.millrace.cluster.view.Token;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import io.netty.channel.embedded.EmbeddedChannel;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
-import dev.millrace.cluster.access.Role;
+import dev.millrace.cluster.view.Role;
 import java.io.File;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -8,7 +8,6 @@ import static dev.millrace.server.postgres.WireClient.parse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.millrace.cluster.access.Caller;
 import dev.millrace.cluster.access.Gate;
 import dev.millrace.cluster.access.Session;
 import dev.millrace.cluster.definitions.KeptResults;
@@ -17,6 +16,7 @@ import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.delivery.Subscription;
 import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.RegisteredQuery;

@@ -2,7 +2,7 @@ package dev.millrace.server.postgres;
 
 import static dev.millrace.server.postgres.WireClient.message;
 
-import dev.millrace.cluster.access.Caller;
+import dev.millrace.cluster.view.Caller;
 import dev.millrace.fuzz.Fuzzer;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.MillraceException;

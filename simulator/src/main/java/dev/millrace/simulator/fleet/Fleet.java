@@ -1,7 +1,7 @@
 package dev.millrace.simulator.fleet;
 
-import dev.millrace.cluster.NodeApi;
 import dev.millrace.cluster.NodeOptions;
+import dev.millrace.cluster.access.NodeApi;
 import dev.millrace.cluster.routing.Routers;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;

@@ -1,8 +1,8 @@
 package dev.millrace.simulator.fleet;
 
 import dev.millrace.cluster.Node;
-import dev.millrace.cluster.NodeApi;
 import dev.millrace.cluster.NodeOptions;
+import dev.millrace.cluster.access.NodeApi;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.simulator.world.Machine;
 import java.util.function.Supplier;

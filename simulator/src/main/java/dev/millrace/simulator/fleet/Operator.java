@@ -1,6 +1,6 @@
 package dev.millrace.simulator.fleet;
 
-import dev.millrace.cluster.NodeApi;
+import dev.millrace.cluster.access.NodeApi;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.records.ErrorCode;

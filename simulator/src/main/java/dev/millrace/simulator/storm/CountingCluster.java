@@ -1,8 +1,8 @@
 package dev.millrace.simulator.storm;
 
 import dev.millrace.cluster.Node;
-import dev.millrace.cluster.NodeApi;
 import dev.millrace.cluster.NodeOptions;
+import dev.millrace.cluster.access.NodeApi;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.routing.Ingest;

@@ -1,7 +1,7 @@
 package dev.millrace.simulator.storm;
 
 import dev.millrace.bench.measure.Plot;
-import dev.millrace.cluster.NodeApi;
+import dev.millrace.cluster.access.NodeApi;
 import dev.millrace.cluster.routing.Ingest;
 import dev.millrace.cluster.routing.Routers;
 import dev.millrace.records.ProducerNumber;

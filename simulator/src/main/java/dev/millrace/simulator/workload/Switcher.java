@@ -1,6 +1,6 @@
 package dev.millrace.simulator.workload;
 
-import dev.millrace.cluster.NodeApi;
+import dev.millrace.cluster.access.NodeApi;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.ProducerNumber;

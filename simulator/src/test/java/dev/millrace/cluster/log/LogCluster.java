@@ -193,7 +193,7 @@ final class LogCluster {
     /** Reads the stopped node's disk, and gives the batches that are on it. */
     List<TickBatch> batchesOnDisk(int node) {
         machine(node).cutPower();
-        Shelves shelves = new Shelves(machine(node).start().disk());
+        BatchSegments shelves = new BatchSegments(machine(node).start().disk());
         List<TickBatch> found = sequencer.batches().stream()
                 .filter(batch -> shelves.read(batch.id(), DAY_MS) != null)
                 .toList();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.routing.Ingest;
 import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.cluster.ticks.StepCounts;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
@@ -109,7 +110,7 @@ class HomesTest {
         return cluster.status().nodes().stream()
                 .flatMap(node -> node.steps().stream())
                 .filter(counts -> counts.step().equals("ingest"))
-                .mapToLong(ClusterStatus.StepCounts::routedOn)
+                .mapToLong(StepCounts::routedOn)
                 .sum();
     }
 
@@ -122,7 +123,7 @@ class HomesTest {
                                 status.address().equals(cluster.machine(node).address()))
                         .flatMap(status -> status.steps().stream())
                         .filter(counts -> counts.step().equals("fold"))
-                        .mapToLong(ClusterStatus.StepCounts::ranHere)
+                        .mapToLong(StepCounts::ranHere)
                         .sum())
                 .toArray();
     }

@@ -3,7 +3,7 @@ package dev.millrace.simulator.storm;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.routing.Ingest;
-import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.cluster.ticks.StepCounts;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.ProducerNumber;
@@ -36,21 +36,15 @@ class RoutedIngestTest {
         cluster.settleAndCheck();
         cluster.world().runFor(600);
 
-        List<ClusterStatus.StepCounts> ingest = cluster.status().nodes().stream()
+        List<StepCounts> ingest = cluster.status().nodes().stream()
                 .flatMap(node -> node.steps().stream())
                 .filter(step -> step.step().equals("ingest"))
                 .toList();
-        long routed =
-                ingest.stream().mapToLong(ClusterStatus.StepCounts::routedOn).sum();
+        long routed = ingest.stream().mapToLong(StepCounts::routedOn).sum();
         assertThat(routed)
                 .isPositive()
-                .isEqualTo(ingest.stream()
-                        .mapToLong(ClusterStatus.StepCounts::ranForOthers)
-                        .sum());
-        assertThat(routed
-                        + ingest.stream()
-                                .mapToLong(ClusterStatus.StepCounts::ranHere)
-                                .sum())
+                .isEqualTo(ingest.stream().mapToLong(StepCounts::ranForOthers).sum());
+        assertThat(routed + ingest.stream().mapToLong(StepCounts::ranHere).sum())
                 .isEqualTo((long) ROWS * accepted.get("p"));
     }
 

@@ -1,13 +1,13 @@
 package dev.millrace.simulator.upgrade;
 
-import dev.millrace.cluster.access.AuditEntry;
 import dev.millrace.cluster.access.Session;
-import dev.millrace.cluster.access.Token;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.log.LogPage;
+import dev.millrace.cluster.sequencer.AuditEntry;
 import dev.millrace.cluster.tables.TableVersion;
 import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.cluster.view.Token;
 import dev.millrace.engine.LoggedRows;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * The batches on this disk. Streams with about the same retention share a <em>shelf</em>, so that one sync serves them
  * all and its segments expire whole. Calls block. One thread at a time may write, while one other reads.
  */
-final class Shelves {
+final class BatchSegments {
     private static final int FORMAT_VERSION = 1;
     private static final int SEGMENTS_IN_RETENTION = 8;
 
@@ -44,7 +44,7 @@ final class Shelves {
 
     private long scrubbedRetentionMs;
 
-    Shelves(Disk disk) {
+    BatchSegments(Disk disk) {
         this.disk = disk;
         this.markFile = new SealedFile(disk, "batches/audit", FORMAT_VERSION);
         this.markAtStart = provenMark();
@@ -74,7 +74,7 @@ final class Shelves {
         markFile.write(Codec.of(SavedMark.class).encode(new SavedMark(mark, ends)));
     }
 
-    /** The streams' retentions name the shelves, some of which may not have been opened since the start. */
+    /** The streams' retentions name the segments, some of which may not have been opened since the start. */
     void deleteExpired(long[] streamRetentionsMs, Horizon horizon) {
         for (long retentionMs : streamRetentionsMs) {
             if (!byRetention.containsKey(roundUp(retentionMs))
@@ -149,7 +149,7 @@ final class Shelves {
         return "batches/keep-" + shelfRetentionMs + "ms";
     }
 
-    /** To four significant bits, which bounds the number of shelves and keeps records at most an eighth longer. */
+    /** To four significant bits, which bounds the number of segments and keeps records at most an eighth longer. */
     private static long roundUp(long retentionMs) {
         long bounded = Math.max(1, Math.min(retentionMs, 1L << 62));
         long step = Math.max(1, Long.highestOneBit(bounded) >> 3);

@@ -14,7 +14,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 
 /** Which cluster this node's data folder belongs to, and when meeting another one means that the node must stop. */
-final class Allegiance {
+final class ClusterStamp {
     private static final String ADVICE = " Restore the other nodes' folders to keep this folder's data, or start this"
             + " node with an empty folder and --join to give it up.";
 
@@ -22,8 +22,8 @@ final class Allegiance {
     private final OptionalLong stampedAtStart;
     private final Set<String> strangers = new HashSet<>();
 
-    /** The stamp lies outside the charter's folder, so that it is as lasting as the batches and results. */
-    Allegiance(Disk disk) {
+    /** The stamp lies outside the identity's folder, so that it is as lasting as the batches and results. */
+    ClusterStamp(Disk disk) {
         file = new SealedFile(disk, "cluster-id", 1);
         Bytes stored = file.readIfIntact();
         stampedAtStart = stored == null ? OptionalLong.empty() : OptionalLong.of(new ByteReader(stored).getLong());
@@ -38,7 +38,7 @@ final class Allegiance {
         file.write(new ByteWriter(Long.BYTES).putLong(cluster.clusterId()).view());
     }
 
-    /** For a node without a charter. Throws if the rest of its folder is from another cluster, which has begun work. */
+    /** For a node without a identity. Throws if the rest of its folder is from another cluster, which has begun work. */
     boolean mayAdopt(String from, ClusterKnowledge theirs) {
         boolean fits = stampedAtStart.orElse(theirs.clusterId()) == theirs.clusterId();
         if (!fits && theirs.hasEntries()) {

@@ -1,5 +1,6 @@
-package dev.millrace.cluster.access;
+package dev.millrace.cluster.sequencer;
 
+import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;

@@ -1,4 +1,4 @@
-package dev.millrace.cluster;
+package dev.millrace.cluster.access;
 
 import dev.millrace.cluster.definitions.KeptResults;
 import dev.millrace.cluster.delivery.Cursor;

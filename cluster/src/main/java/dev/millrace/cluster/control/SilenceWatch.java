@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * The leader's watch for the delays that no entry node can report: ticks that stopped, and nodes that fell silent. The view
  * lists those that it has stopped waiting for, so that the next leader does not wait again.
  */
-final class Stalls {
+final class SilenceWatch {
     /** A firewall can refuse connections too. By now a node that runs behind one has answered every request that it held. */
     private static final long GONE_AFTER_MS = Ticks.SUBMIT_WITHIN_MS;
 
@@ -35,7 +35,7 @@ final class Stalls {
     private final Predicate<String> refusesConnections;
     private long lookedAt;
 
-    Stalls(ClusterView view, Reports reports, Predicate<String> refusesConnections) {
+    SilenceWatch(ClusterView view, Reports reports, Predicate<String> refusesConnections) {
         this.view = view;
         this.reports = reports;
         this.refusesConnections = refusesConnections;

@@ -8,7 +8,7 @@ import dev.millrace.records.wire.Bytes;
 import java.util.BitSet;
 
 /** One request's checked rows, with the way to answer it. */
-record Parcel(Bytes rows, Submission.Request request, Answer answer) {
+record ParsedRequest(Bytes rows, Submission.Request request, Answer answer) {
     /** What it takes on its way, in the batch and in the submission. */
     int bytes() {
         return rows.length()

@@ -13,7 +13,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** The leader's housekeeping: who is up, how far the log may be cut, and how much input the windows can take. */
-final class Supervisor {
+final class Housekeeping {
     private static final int MISSED_REPORTS_WHEN_DOWN = 6;
 
     /** Long enough for a reboot, since giving up on a node means copying all that it held. */
@@ -24,7 +24,7 @@ final class Supervisor {
     private final ShardLateness lateness = new ShardLateness();
     private long archivedThrough;
 
-    Supervisor(ClusterView view, Reports reports) {
+    Housekeeping(ClusterView view, Reports reports) {
         this.view = view;
         this.reports = reports;
     }

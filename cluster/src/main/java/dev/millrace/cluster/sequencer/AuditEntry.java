@@ -1,4 +1,4 @@
-package dev.millrace.cluster.access;
+package dev.millrace.cluster.sequencer;
 
 import java.util.List;
 

@@ -1,4 +1,4 @@
-package dev.millrace.cluster.overview;
+package dev.millrace.cluster.shards;
 
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.view.ShardId;
@@ -13,12 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Adds up what one replica's queries do between two questions from the leader. It exists only while someone watches. */
 public final class QueryTally {
-    static final int MOST_HOT = 10;
+    public static final int MOST_HOT = 10;
     private static final long LAPSES_AFTER_MS = 10_000;
 
     /** The figures are each a second. */
     public record Hot(long queryId, long cost, long rows) {
-        static final Comparator<Hot> HOTTEST_FIRST =
+        public static final Comparator<Hot> HOTTEST_FIRST =
                 Comparator.comparingLong(Hot::cost).reversed().thenComparingLong(Hot::queryId);
     }
 
@@ -88,6 +88,10 @@ public final class QueryTally {
     }
 
     private long perSecond(long count) {
-        return NodeRates.perSecond(count, Math.max(1, spanMs));
+        return perSecond(count, Math.max(1, spanMs));
+    }
+
+    public static long perSecond(long count, long spanMs) {
+        return (1000 * count + spanMs - 1) / spanMs;
     }
 }

@@ -6,11 +6,11 @@ import dev.millrace.cluster.runtime.Environment;
  * A leader that is about to stop has another voter take over, which spares the cluster the wait to notice that it has
  * gone. It stays until the successor leads, since the successor may need its vote.
  */
-public final class Abdication {
+public final class LeadershipTransfer {
     private static final long PATIENCE_MS = 500;
     private static final long POLL_MS = 10;
 
-    private Abdication() {}
+    private LeadershipTransfer() {}
 
     /** Call it on the loop. {@code mayStop} runs once, and at once on a node that has nothing to hand over. */
     public static void begin(Environment environment, Consensus consensus, Runnable mayStop) {

@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
  * @param seat the last that this node was given, if any
  * @param seated whether it still holds that seat, as far as it knows
  */
-record Charter(ClusterKnowledge cluster, @Nullable Seat seat, boolean seated) {
+record RaftIdentity(ClusterKnowledge cluster, @Nullable Seat seat, boolean seated) {
     static final String FOLDER = "raft";
-    static final Codec<Charter> CODEC = Codec.of(Charter.class);
+    static final Codec<RaftIdentity> CODEC = Codec.of(RaftIdentity.class);
 
     static MirroredFile file(Disk disk) {
         return new MirroredFile(disk, FOLDER + "/charter", 1);

@@ -1,7 +1,5 @@
-package dev.millrace.cluster.access;
+package dev.millrace.cluster.view;
 
-import dev.millrace.cluster.view.Change;
-import dev.millrace.cluster.view.Outcome;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import java.util.Collection;
@@ -26,7 +24,7 @@ public final class Tokens {
         }
     }
 
-    /** The sequencer's side of {@link Session#createToken}. Asking again for the same token changes nothing. */
+    /** For the sequencer. Asking again for the same token changes nothing. */
     public Outcome create(Token wanted, long time, Consumer<Change> make) {
         Token existing = byName.get(wanted.name());
         if (existing != null) {
@@ -44,7 +42,7 @@ public final class Tokens {
         return new Outcome.Done();
     }
 
-    /** The sequencer's side of {@link Session#revokeToken}. */
+    /** For the sequencer. */
     public Outcome revoke(String name, long time, Consumer<Change> make) {
         Token token = byName.get(name);
         if (token == null) {

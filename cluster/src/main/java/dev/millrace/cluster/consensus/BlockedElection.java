@@ -13,8 +13,8 @@ import org.slf4j.LoggerFactory;
  * An election that must not be won, because so many voters have lost their logs that a committed entry may have been
  * on those alone. The candidate keeps telling everybody, and waits for more voters or for an operator's word.
  */
-final class Impasse {
-    private static final Logger LOG = LoggerFactory.getLogger(Impasse.class);
+final class BlockedElection {
+    private static final Logger LOG = LoggerFactory.getLogger(BlockedElection.class);
     private static final long REPEAT_GAP_MS = 500;
     private static final long NEWS_LIFETIME_MS = 3 * REPEAT_GAP_MS;
 
@@ -33,7 +33,7 @@ final class Impasse {
     private long repeatAtMs = Long.MIN_VALUE;
     private long acceptedUntilMs = Long.MIN_VALUE;
 
-    Impasse(Clock clock, Messenger messenger, Supplier<Collection<String>> contacts) {
+    BlockedElection(Clock clock, Messenger messenger, Supplier<Collection<String>> contacts) {
         this.clock = clock;
         this.messenger = messenger;
         this.contacts = contacts;
@@ -51,7 +51,7 @@ final class Impasse {
         }
     }
 
-    /** Does nothing unless there is an impasse now. */
+    /** Does nothing unless there is an blockedElection now. */
     void accept() {
         if (problem() != null) {
             acceptedUntilMs = clock.steadyMs() + CONSENT_LIFETIME_MS;

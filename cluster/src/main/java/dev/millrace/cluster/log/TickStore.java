@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Keeps every tick on this disk, and finds any tick in memory, on this disk or on another node. */
-final class History implements TickHistory {
+final class TickStore implements TickHistory {
     private static final Codec<TickPage> PAGES = Codec.of(TickPage.class);
     private static final long FETCH_TIMEOUT_MS = 1_500;
     private static final int OTHERS_TO_ASK = 3;
@@ -39,7 +39,7 @@ final class History implements TickHistory {
     private final TickArchive archive;
     private final WorkQueue io;
 
-    private final Canvass canvass;
+    private final AskInTurn inTurn;
     private final Scrubber scrubber;
     private final Lineage lineage;
 
@@ -49,14 +49,14 @@ final class History implements TickHistory {
     private boolean searched;
     private int failuresInARow;
 
-    History(Environment environment, Messenger messenger, Ticks ticks) {
+    TickStore(Environment environment, Messenger messenger, Ticks ticks) {
         this.environment = environment;
         this.messenger = messenger;
         this.ticks = ticks;
         this.view = ticks.view();
         this.archive = new TickArchive(environment.disk());
         this.io = environment.newIoQueue();
-        this.canvass = new Canvass(messenger, view);
+        this.inTurn = new AskInTurn(messenger, view);
         this.scrubber = new Scrubber(environment.clock(), io, archive::scrub);
         Label stored = archive.summary();
         this.lineage = new Lineage(
@@ -231,9 +231,9 @@ final class History implements TickHistory {
 
     private void readElsewhere(long fromIndex, Consumer<List<Tick>> then) {
         Predicate<FetchedTicks> isEmpty = fetched -> fetched.page().length() == 0;
-        canvass.ask(
+        inTurn.ask(
                 peersToAsk(),
-                new Canvass.Question<>(
+                new AskInTurn.Question<>(
                         new FetchTicks(fromIndex), FetchedTicks.class, FETCH_TIMEOUT_MS, isEmpty.negate(), isEmpty),
                 fetched -> io.submit(() -> PAGES.decode(fetched.page()).ticks(), then),
                 allDenied -> then.accept(List.of()));

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /** Gathers what this node and its children send up, so that its parent gets about two messages a period from all of them. */
-final class Forwarder {
+final class Uplink {
     private static final int MAX_HOPS = 6;
     private static final long REPORT_WAIT_MS = 100;
 
@@ -25,7 +25,7 @@ final class Forwarder {
     private Loop.Timer nextFlush = () -> {};
     private long quietUntilMs;
 
-    Forwarder(Environment environment, Messenger messenger, Root root, Roles roles, Supplier<String> parent) {
+    Uplink(Environment environment, Messenger messenger, Root root, Roles roles, Supplier<String> parent) {
         this.environment = environment;
         this.messenger = messenger;
         this.root = root;

@@ -1,4 +1,4 @@
-package dev.millrace.cluster.alarms;
+package dev.millrace.cluster.shards;
 
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.QueryStop;

@@ -1,9 +1,11 @@
-package dev.millrace.cluster.access;
+package dev.millrace.cluster.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Role;
 import dev.millrace.records.Limits;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -1,11 +1,11 @@
 package dev.millrace.cluster.status;
 
-import dev.millrace.cluster.access.Token;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Tick;
+import dev.millrace.cluster.view.Token;
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.Set;
@@ -17,8 +17,8 @@ import org.slf4j.LoggerFactory;
  * Writes to the node's log what an operator would want to find there afterwards: one line for each change, and none
  * while all is well. Only voters tell of the cluster as a whole, or a thousand nodes would each say the same.
  */
-public final class Chronicle implements Ticks.Listener {
-    private static final Logger LOG = LoggerFactory.getLogger(Chronicle.class);
+public final class EventLog implements Ticks.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(EventLog.class);
     private static final Pattern NUMBER = Pattern.compile("\\d[\\d,.]*");
 
     private final Ticks ticks;
@@ -26,7 +26,7 @@ public final class Chronicle implements Ticks.Listener {
     private boolean ready;
     private boolean wasOverloaded;
 
-    public Chronicle(Ticks ticks) {
+    public EventLog(Ticks ticks) {
         this.ticks = ticks;
     }
 

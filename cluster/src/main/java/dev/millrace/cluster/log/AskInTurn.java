@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Asks nodes in turn for something that any of them may have. */
-final class Canvass {
+final class AskInTurn {
     /** What came of asking, when nobody had it. */
     interface Failure {
         void accept(boolean allDenied);
@@ -33,7 +33,7 @@ final class Canvass {
     /** Those that let their last question time out. */
     private final Set<String> silent = new HashSet<>();
 
-    Canvass(Messenger messenger, ClusterView view) {
+    AskInTurn(Messenger messenger, ClusterView view) {
         this.messenger = messenger;
         this.view = view;
     }

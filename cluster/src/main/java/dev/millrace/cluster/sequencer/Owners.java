@@ -1,8 +1,10 @@
-package dev.millrace.cluster.access;
+package dev.millrace.cluster.sequencer;
 
+import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.Role;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;

@@ -1,4 +1,4 @@
-package dev.millrace.cluster.access;
+package dev.millrace.cluster.view;
 
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
