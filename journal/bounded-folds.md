@@ -1,0 +1,43 @@
+# Folds that give up
+
+## The problem
+
+A fold had no bound. 300 alerts over one batch of 950,000 rows wanted over 3 GB of partial, and every node ran out of heap, again at each restart. 16 per-meter
+queries made a frame past 256 MiB. A costly filter held every lane's epoch, since a partial speaks for all of a lane's queries. Heavy lanes did not help:
+a query moved there only after the shards had measured it, and these never got as far as a shard.
+
+## Options
+
+| Option | For | Against |
+|---|---|---|
+| Cut partials inside a batch, and cover ranges of rows | No query moves | The epoch is still 3 GB at the replica, and the bystanders still wait for it. Coverage, the one thing that must be right, gets harder |
+| Leave the culprits out of the partial and carry on | No work is lost | The replica must then know which queries each partial lacks, and close an epoch for some of its queries only |
+| **Give the partial up, name the culprits, and let reruns do it again** | Nothing new in coverage. The same path brings back a cluster that is in a crash loop | Up to one limit's worth of work is wasted, and the bystanders wait for a tick and a rerun |
+
+We first meant the folder to keep its batches and fold them again itself once the split came. That needed a held state, its memory, and a timer. The shards
+ask for an abandoned batch within two deadlines anyway, so we left it to them.
+
+## Counted work, not time
+
+Timing would catch everything, but a pause or cold code would split off whichever query was running, and a new node runs many times slower for seconds. Counted work
+is the same on every node and in the simulator. A limit for each batch misses a query that costs 20 ms on every tick, and a limit for each row splits
+queries that get ten rows a second. So it is a token bucket that fills with rows and with the log's time.
+
+Charging each match to its fold would slow the inner loop. It is done only once the bucket is empty, and the next 50 ms say who is to blame.
+
+## What we got wrong
+
+- **Blaming only those that ran.** With 1,000 costly filters, the first one spends the budget, so each round would find one culprit. A spent evaluator now
+  goes on estimating without evaluating, and one round names them all.
+- **Checking between operators.** 200 `UPPER(s) LIKE` queries over 100 values of 100 KB held an unrelated stream for 3.6 s, since one operator on one block of
+  pairs made 200 MB of text. Text is now charged before it is read or made.
+- **Ladders.** Sixteen thresholds on one column hold each group once, and grow sixteenfold only as they are finished. So finishing can overflow too, and a looser rung is
+  blamed for at least what a tighter one holds.
+- **Scaling up a partial that other batches had filled.** Loads are extrapolated to the end of the batch, which would make innocent folds look 20 times their size. A batch that
+  overflows a shared partial is first tried alone.
+- **Key bounds from the rows read so far.** Files are often sorted, so every bound would lie in the first hundredth of the keys. A second pass samples the whole batch's keys, and keeps no groups.
+
+Slices are cut by row, before grouping, and not as a partial is written. That costs a key's encoding for each row, but it is the only way that one slice of
+1,000 aggregates over a million keys fits in memory.
+
+## Results
