@@ -70,6 +70,11 @@ final class Budget {
         return unanswered > 0;
     }
 
+    /** For one fork. */
+    long nextLimitBytes() {
+        return roomyUntil == Long.MIN_VALUE ? PIECES_FOR_A_FORK * memory.pieceBytes() : mostBytes();
+    }
+
     FoldTask.Orders ordersFor(@Nullable FoldJob job, Scope scope, long closedThrough) {
         long acceptedAt = job == null ? closedThrough - 1 : job.first().acceptedAt();
         long pieces = forked ? (long) PIECES_FOR_A_FORK * scope.slices().size() : PIECES_FOR_FOUNDING_SHARDS;

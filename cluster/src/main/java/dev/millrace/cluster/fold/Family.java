@@ -39,6 +39,7 @@ final class Family {
     private final List<Tenure> tenures;
     private final long foldsUntil;
     private final WorkQueue queue;
+    private final Budget budget;
 
     /** Written on the loop, and read on the queue. */
     private volatile boolean cancelled;
@@ -47,6 +48,7 @@ final class Family {
     private @Nullable FoldJob job;
     private @Nullable FoldTask task;
     private boolean stepping;
+    private long mostStepBytes = -1;
     private long workedAtMs;
     private long behindUntilMs = Long.MIN_VALUE;
 
@@ -60,7 +62,7 @@ final class Family {
         foldsUntil = tenures.stream().mapToLong(Tenure::until).max().orElse(Long.MIN_VALUE);
         int lasting = (int)
                 tenures.stream().filter(tenure -> tenure.until() == foldsUntil).count();
-        Budget budget = Budget.ofForks(node.ticks(), node.environment().memory(), lasting, () -> cancelled);
+        budget = Budget.ofForks(node.ticks(), node.environment().memory(), lasting, () -> cancelled);
         line = new FoldLine(node, Scope.of(shards, view.shardMap()), budget, output);
     }
 
@@ -103,6 +105,11 @@ final class Family {
         return task == null && folder != null && folder.hasPartialsEndingBy(line.closedThrough());
     }
 
+    /** What its next step may add to what it holds: a whole limit at first, and then going by its steps so far. */
+    long stepBytes() {
+        return mostStepBytes < 0 ? budget.nextLimitBytes() : 2 * mostStepBytes;
+    }
+
     /** Only when it {@link #isReady}. */
     void step(Runnable then) {
         Folder worker = folder == null ? newFolder() : folder;
@@ -116,6 +123,7 @@ final class Family {
         worker.step(task, STEP_WORK, step -> {
             stepping = false;
             workedAtMs = nowMs();
+            mostStepBytes = Math.max(mostStepBytes, step.addedBytes());
             if (step.done() || cancelled) {
                 settle();
             }

@@ -61,6 +61,7 @@ final class FoldTask {
     private MegaGraph.@Nullable Pass pass;
     private boolean sharesPartials;
     private int next;
+    private long passingBytes;
 
     /** {@code output} is called on the queue. */
     FoldTask(List<Input> inputs, Orders orders, Consumer<LanePartial> output) {
@@ -100,6 +101,13 @@ final class FoldTask {
                 }
             }
         }
+    }
+
+    /** What it has sent or given up since the last call, and so held for a moment. */
+    long takePassingBytes() {
+        long bytes = passingBytes;
+        passingBytes = 0;
+        return bytes;
     }
 
     /** What its own partials hold. */
@@ -143,6 +151,7 @@ final class FoldTask {
     private void onOverflow(Workbench bench, Input input, Overflow overflow) {
         open(bench).removeAll(into);
         into.forEach(this::abandon);
+        passingBytes += orders.limits().bytes();
         boolean onlyBytes = overflow.cause() == Overflow.Cause.BYTES;
         if (onlyBytes && sharesPartials) {
             return;
@@ -184,6 +193,7 @@ final class FoldTask {
                 outgrew = new Outgrew(
                         Objects.requireNonNull(partial.fold.overflow()), partial.epochEnd - 1, 1, List.of());
             } else {
+                passingBytes += finished.byteCount();
                 bench.onFinished(finished);
                 output.accept(finished);
             }

@@ -14,7 +14,7 @@ final class Folder {
     /** What any graph takes, for its scratch space. An account that a few of those would use up is charged less. */
     private static final long WORKSPACE_BYTES = 256 << 10;
 
-    record Step(boolean done, long cpuNanos, long heldBytes) {}
+    record Step(boolean done, long cpuNanos, long heldBytes, long addedBytes) {}
 
     private final WorkQueue queue;
     private final Workbench bench;
@@ -60,14 +60,23 @@ final class Folder {
         queue.submit(
                 () -> {
                     long beganNanos = cpuNanos.getAsLong();
+                    long heldBefore = heldBytes(task);
                     boolean done = task.advance(bench, work);
-                    long heldBytes = task.bytes() + Workbench.bytesIn(bench.live) + bench.graph.retainedBytes();
-                    return new Step(done, cpuNanos.getAsLong() - beganNanos, heldBytes);
+                    long heldBytes = heldBytes(task);
+                    return new Step(
+                            done,
+                            cpuNanos.getAsLong() - beganNanos,
+                            heldBytes,
+                            Math.max(0, heldBytes - heldBefore) + task.takePassingBytes());
                 },
                 step -> {
                     holding.resize(retired ? 0 : workspaceBytes + step.heldBytes());
                     then.accept(step);
                 });
+    }
+
+    private long heldBytes(FoldTask task) {
+        return task.bytes() + Workbench.bytesIn(bench.live) + bench.graph.retainedBytes();
     }
 
     /** Its open partials are lost. */

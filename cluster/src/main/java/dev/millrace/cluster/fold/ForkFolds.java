@@ -131,9 +131,8 @@ final class ForkFolds {
         }
     }
 
-    /** A step may add about a piece to what its family holds. */
     private void step(Family family) {
-        long reserved = node.environment().memory().pieceBytes();
+        long reserved = family.stepBytes();
         memory.take(reserved);
         underWay.add(family);
         family.step(() -> {

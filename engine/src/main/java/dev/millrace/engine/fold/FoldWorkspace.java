@@ -52,7 +52,13 @@ final class FoldWorkspace {
         }
     }
 
-    /** Lets go of buffers that a fold that was given up may have made huge. */
+    long bufferBytes() {
+        return (long) keys.view().array().length
+                + body.view().array().length
+                + item.view().array().length;
+    }
+
+    /** Lets go of buffers that one fold has made huge. */
     void shrink() {
         keys = new ByteWriter();
         body = new ByteWriter();

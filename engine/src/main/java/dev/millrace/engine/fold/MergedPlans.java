@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class MergedPlans implements MegaGraph {
     private final int partitions;
     private final RuleChange rules = new RuleChange();
+    private final RowBlocks blocks = new RowBlocks(rules);
     final FoldWorkspace work = new FoldWorkspace();
 
     /** By stream and version of its schema. */
@@ -57,6 +58,9 @@ public final class MergedPlans implements MegaGraph {
     /** The index is right for rows that were accepted at this time. */
     private long indexedAt = Long.MIN_VALUE;
 
+    /** The scratch space may still hold its text. */
+    private long lastBatchBytes;
+
     private @Nullable Slicer slicer;
     private boolean slicerIsStale;
 
@@ -76,7 +80,7 @@ public final class MergedPlans implements MegaGraph {
         FoldIdentity identity = new FoldIdentity(query, plan.filter(), shape);
         SharedFold fold = folds.get(identity);
         if (fold == null) {
-            fold = streams.computeIfAbsent(keyOf(query), key -> new StreamGraph(query.schemaVersion(), rules))
+            fold = streams.computeIfAbsent(keyOf(query), key -> new StreamGraph(query.schemaVersion(), blocks))
                     .add(identity, plan.filter(), shape);
             folds.put(identity, fold);
         }
@@ -117,6 +121,7 @@ public final class MergedPlans implements MegaGraph {
         // Batches are no earlier from now on, so the index is brought this far.
         indexAt(Math.max(indexedAt, time));
         turningPoints.headMap(time, true).clear();
+        work.spares.dropUnusedSince(time);
     }
 
     @Override
@@ -181,7 +186,7 @@ public final class MergedPlans implements MegaGraph {
 
     @Override
     public long retainedBytes() {
-        return work.spares.bytes();
+        return work.spares.bytes() + work.bufferBytes() + blocks.bytes() + lastBatchBytes;
     }
 
     /** By partition, the sizes of the lane's last partials, for the caller to update. */
@@ -233,6 +238,7 @@ public final class MergedPlans implements MegaGraph {
     private Pass begin(
             LoggedRows batch, Tables tables, List<? extends Destination> into, long bytes, LongConsumer onSpent) {
         indexAt(batch.acceptedAt());
+        lastBatchBytes = batch.rows().length();
         work.effort.begin(bytes, work.limits.bytes(), work.limits.cancelled());
         work.allowance.onBatch(batch.acceptedAt());
         List<StreamGraph> versions = new ArrayList<>(1);

@@ -120,8 +120,11 @@ final class OpenFold implements MegaGraph.Fold, Destination {
         for (Map<Template, FoldTable> tables : tablesBySlice) {
             for (FoldTable table : tables.values()) {
                 rangeRoomBytes -= table.reset(rangeRoomBytes);
-                work.spares.giveBack(table, 2 * work.limits.bytes());
+                work.spares.giveBack(table, epochEnd, work.limits.bytes());
             }
+        }
+        if (work.bufferBytes() > work.limits.bytes() / 4) {
+            work.shrink();
         }
         tablesBySlice.clear();
         bytes = 0;

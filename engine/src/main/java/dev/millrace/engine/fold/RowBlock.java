@@ -82,6 +82,11 @@ final class RowBlock {
     boolean next() {
         firstOffset += count;
         if (!reader.next(batch, wanted)) {
+            // Long text must not stay until the stream's next batch.
+            for (int column = 0; column < wanted.length; column++) {
+                String[] texts = batch.column(column).texts;
+                Arrays.fill(texts, 0, wanted[column] ? Math.min(texts.length, nextRow) : 0, null);
+            }
             return false;
         }
         int timeColumn = wanted.length - 1;

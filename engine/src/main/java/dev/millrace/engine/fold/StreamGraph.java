@@ -6,7 +6,6 @@ import dev.millrace.engine.sharing.FoldIdentity;
 import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.engine.table.Joins;
 import dev.millrace.engine.table.Tables;
-import dev.millrace.engine.time.RuleChange;
 import dev.millrace.records.Schema;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.QueryPlan;
@@ -22,16 +21,15 @@ import org.jspecify.annotations.Nullable;
 /** The folds of one version of a stream's schema, in all lanes. */
 final class StreamGraph {
     private final int schemaVersion;
-    private final RuleChange rules;
+    private final RowBlocks blocks;
     private final Map<Lane, Map<RowScope, LaneGraph>> lanes = new EnumMap<>(Lane.class);
 
     private final Joins joins = new Joins();
 
-    /** Made for the first batch, since most nodes never see most streams. */
-    private @Nullable RowBlock block;
+    private @Nullable Schema ownSchema;
 
-    StreamGraph(int schemaVersion, RuleChange rules) {
-        this.rules = rules;
+    StreamGraph(int schemaVersion, RowBlocks blocks) {
+        this.blocks = blocks;
         this.schemaVersion = schemaVersion;
     }
 
@@ -75,12 +73,12 @@ final class StreamGraph {
     BooleanSupplier begin(LoggedRows batch, Tables tables, List<? extends Destination> into, FoldWorkspace work) {
         boolean[] wanted = new boolean[batch.schema().widthAt(schemaVersion) + 1];
         List<Runnable> steps = new ArrayList<>();
+        RowBlock rows = blockFor(batch.schema());
         for (Destination fold : into) {
             lanes.getOrDefault(fold.lane(), Map.of()).forEach((scope, graph) -> {
                 if (!graph.isMatching()) {
                     return;
                 }
-                RowBlock rows = blockFor(batch.schema());
                 graph.markColumnsRead(wanted);
                 rows.markColumnsRead(scope, graph.needsOrder(), wanted);
                 steps.add(() -> rows.within(scope, () -> graph.fold(rows, fold, work)));
@@ -89,7 +87,6 @@ final class StreamGraph {
         if (steps.isEmpty()) {
             return () -> false;
         }
-        RowBlock rows = blockFor(batch.schema());
         joins.markColumnsRead(wanted);
         rows.begin(batch, wanted);
         return () -> {
@@ -104,9 +101,9 @@ final class StreamGraph {
     }
 
     private RowBlock blockFor(Schema schema) {
-        if (block == null) {
-            block = new RowBlock(schema.asOf(schemaVersion), rules);
+        if (ownSchema == null) {
+            ownSchema = schema.asOf(schemaVersion);
         }
-        return block;
+        return blocks.of(ownSchema);
     }
 }

@@ -1,0 +1,38 @@
+package dev.millrace.engine.fold;
+
+import dev.millrace.engine.time.RuleChange;
+import dev.millrace.records.ColumnBatch;
+import dev.millrace.records.Schema;
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
+
+/** A graph's blocks, for the schemas that it has read most lately. One for each of 10,000 streams would take a gigabyte. */
+final class RowBlocks {
+    private static final int MOST_COLUMNS = 512;
+
+    private final RuleChange rules;
+    private final Object2ObjectLinkedOpenHashMap<Schema, RowBlock> oldestFirst = new Object2ObjectLinkedOpenHashMap<>();
+    private int columns;
+
+    RowBlocks(RuleChange rules) {
+        this.rules = rules;
+    }
+
+    /** Valid until the next call. */
+    RowBlock of(Schema schema) {
+        RowBlock block = oldestFirst.getAndMoveToLast(schema);
+        if (block == null) {
+            columns += schema.types().size();
+            while (columns > MOST_COLUMNS) {
+                columns -= oldestFirst.firstKey().types().size();
+                oldestFirst.removeFirst();
+            }
+            block = new RowBlock(schema, rules);
+            oldestFirst.put(schema, block);
+        }
+        return block;
+    }
+
+    long bytes() {
+        return (long) columns * ColumnBatch.MAX_ROWS * Long.BYTES;
+    }
+}
