@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -62,10 +63,14 @@ final class RandomRun {
 
     /** Returns the time through which all windows were asked for. */
     long run(int firstQueries, int ticks, int mostRows) {
+        return run(new RandomQueries(random)::select, firstQueries, ticks, mostRows);
+    }
+
+    long run(Supplier<String> selects, int firstQueries, int ticks, int mostRows) {
         RandomQueries source = new RandomQueries(random);
         for (int tick = 0; tick < ticks; tick++) {
             for (int i = tick == 0 ? firstQueries : random.nextInt(12) - 9; i > 0; i--) {
-                change(source, tick == 0);
+                change(selects, tick == 0);
             }
             for (int i = random.nextInt(3); i > 0; i--) {
                 append(source, random.nextInt(mostRows));
@@ -79,13 +84,13 @@ final class RandomRun {
         return endOfTime;
     }
 
-    private void change(RandomQueries source, boolean mustAdd) {
+    private void change(Supplier<String> selects, boolean mustAdd) {
         NaiveQuery victim = mustAdd ? null : queries.get(random.nextInt(queries.size()));
         if (victim != null && victim.endsAt == Long.MAX_VALUE && random.nextBoolean()) {
             victim.endsAt = endOfTime;
             changes.add(new Change(endOfTime, victim, true));
         } else {
-            String text = source.select();
+            String text = selects.get();
             RegisteredQuery query = pickStream().query(queries.size(), endOfTime, PARTITIONS, text);
             queries.add(new NaiveQuery(query, text, limits));
             changes.add(new Change(endOfTime, queries.get(queries.size() - 1), false));

@@ -41,7 +41,11 @@ class RandomisedEngineTest {
 
     private static RandomRun check(long seed, WindowLimits limits, int queries, int ticks, int mostRows) {
         RandomRun run = new RandomRun(seed, limits);
-        long end = run.run(queries, ticks, mostRows);
+        check(run, run.run(queries, ticks, mostRows));
+        return run;
+    }
+
+    static void check(RandomRun run, long end) {
         for (NaiveQuery query : run.queries) {
             long id = query.registered.id();
             List<Window> expected = query.windowsThrough(end);
@@ -56,6 +60,5 @@ class RandomisedEngineTest {
                         .isEqualTo(query.stoppedAt);
             }
         }
-        return run;
     }
 }

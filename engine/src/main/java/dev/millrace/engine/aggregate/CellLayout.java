@@ -51,6 +51,10 @@ public final class CellLayout {
         return wordCount;
     }
 
+    public int offsetOf(int state) {
+        return offsets[state];
+    }
+
     /** Adds the value of each {@code rows[i]}, which is not NULL, to one state of the cell at {@code cells[i]}. */
     public void accumulate(int state, Arguments arguments, int[] rows, int[] cells, int count, Cells into) {
         states[state].accumulate(arguments, rows, cells, count, into, offsets[state]);
@@ -61,6 +65,10 @@ public final class CellLayout {
         for (int i = 0; i < states.length; i++) {
             states[i].merge(from, fromCells, cells, count, into, offsets[i]);
         }
+    }
+
+    void merge(int state, Cells from, int[] fromCells, int[] cells, int count, Cells into) {
+        states[state].merge(from, fromCells, cells, count, into, offsets[state]);
     }
 
     /** Writes runs of {@link #RUN} cells. In a run, all the first states come first, then all the second ones. */

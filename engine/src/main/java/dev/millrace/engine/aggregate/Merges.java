@@ -24,4 +24,12 @@ public final class Merges {
             count = 0;
         }
     }
+
+    /** The same for only these states of each cell. */
+    public void run(CellLayout layout, int[] states, Cells within) {
+        for (int state : states) {
+            layout.merge(state, within, fromCells, cells, count, within);
+        }
+        count = 0;
+    }
 }

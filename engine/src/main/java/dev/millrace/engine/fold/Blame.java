@@ -21,6 +21,12 @@ final class Blame {
 
     /** The costliest folds, first to last: as many as must go for the rest to cost no more than this. */
     List<Share> beyond(long tolerated) {
+        // The first of a family has done the others' work, and the next would if it went.
+        for (SharedFold first : List.copyOf(amounts.keySet())) {
+            if (first.family != null && first.terms != null) {
+                first.family.members.forEach(fold -> amounts.mergeLong(fold, amounts.getLong(first), Math::max));
+            }
+        }
         List<Share> shares = new ArrayList<>();
         amounts.forEach((fold, amount) -> shares.add(new Share(fold, amount)));
         shares.sort(Comparator.comparingLong(Share::amount).reversed());

@@ -118,7 +118,8 @@ abstract class FoldTable {
 
     final void addFaults(int slot, long acceptedAt, long count) {
         int entry = entriesOfSlots()[slot] != NO_ENTRY ? entryOfSlot[slot] : openEntry(slot, acceptedAt);
-        filterFaults[entry] += count;
+        // A family's folds all have this filter.
+        (template.isExact ? filterFaults : rowFaults)[entry] += count;
     }
 
     /** The fold's later matches go to a new entry. */
@@ -180,6 +181,18 @@ abstract class FoldTable {
     /** Evaluates an expression for the rows, and charges its faults to their entries. */
     final ColumnVector evaluate(Expr expr, RowBlock block, int[] rows, int[] entries, int count, FoldWorkspace work) {
         return work.evaluator.evaluate(expr, block.batch, rows, count, (at, found) -> rowFaults[entries[at]] += found);
+    }
+
+    final void chargeFaults(int entry, long count) {
+        rowFaults[entry] += count;
+    }
+
+    final int slotOf(int entry) {
+        return slots[entry];
+    }
+
+    final int looserThan(int entry) {
+        return looserEntries[entry];
     }
 
     /** Closes those that would feed a closed entry, or one of another rung. Looser ones come first, so one pass does. */

@@ -8,6 +8,7 @@ import dev.millrace.engine.match.Pairs;
 import dev.millrace.engine.match.RowEvaluator;
 import dev.millrace.records.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.stream.IntStream;
 
 /** The scratch space of one graph, which its templates share. */
 final class FoldWorkspace {
@@ -32,6 +33,9 @@ final class FoldWorkspace {
     final Pairs known = new Pairs();
 
     final int[] cells = new int[Pairs.CAPACITY];
+    final int[] steps = new int[Pairs.CAPACITY];
+    final int[] everyRow = IntStream.range(0, Pairs.CAPACITY).toArray();
+    final IntArrayList targets = new IntArrayList();
     final int[] strayPositions = new int[Pairs.CAPACITY];
     final IntArrayList groups = new IntArrayList();
     final Merges merges = new Merges();

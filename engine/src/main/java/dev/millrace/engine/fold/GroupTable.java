@@ -7,11 +7,15 @@ import dev.millrace.engine.aggregate.Cells;
 import dev.millrace.engine.aggregate.Merges;
 import dev.millrace.engine.aggregate.StateKind;
 import dev.millrace.engine.match.Pairs;
+import dev.millrace.engine.match.Residual;
 import dev.millrace.engine.sharing.FoldShape;
+import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.wire.Bytes;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Objects;
+import java.util.stream.IntStream;
 
 /** Aggregates a template's matches by entry and keys, in a cell for each group. */
 final class GroupTable extends FoldTable {
@@ -22,6 +26,10 @@ final class GroupTable extends FoldTable {
     private final CellLayout layout;
     private final Grouping grouping;
     private final Cells cells = new Cells(0);
+    private final BandCells bands;
+
+    /** The states that one entry passes on to a looser one. In a family, each fold's bands are its own. */
+    private final int[] inheritedStates;
 
     private final long groupBytes;
 
@@ -39,6 +47,10 @@ final class GroupTable extends FoldTable {
         shape = template.shape;
         layout = shape.newLayout();
         grouping = Grouping.of(shape.columns());
+        bands = new BandCells(template.forms);
+        inheritedStates = template.isExact
+                ? IntStream.range(0, shape.states().size()).toArray()
+                : template.forms.evaluated.stream().mapToInt(form -> form.state).toArray();
         groupBytes =
                 (long) layout.wordCount() * Long.BYTES + (long) shape.columns().size() * KEY_BYTES;
         textColumns = (int) shape.expressions().stream()
@@ -60,26 +72,26 @@ final class GroupTable extends FoldTable {
         }
         grouping.assign(keyColumns, rows, entries, count, rowCells, work);
         groupsOfRows = grouping.limit();
+        if (!template.forms.gauges.isEmpty()) {
+            bands.reserve(entries, rowCells, count, grouping.limit(), entry -> template.planOf(slotOf(entry), layout));
+        }
         if (!mayHold(heldBytes(), work)) {
             return;
+        }
+        for (int gauge = 0; gauge < template.forms.gauges.size(); gauge++) {
+            accumulateBands(gauge, block, rows, entries, count, work);
         }
         makeRoom();
         int stride = layout.wordCount();
         for (int i = 0; i < count; i++) {
             rowCells[i] *= stride;
         }
-        for (int state = 0; state < shape.states().size(); state++) {
-            ColumnVector values = evaluate(shape.states().get(state).argument(), block, rows, entries, count, work);
-            if (shape.states().get(state).kind() != StateKind.COUNT) {
-                noteText(values, rows, count);
-            }
-            Arguments arguments = new Arguments(values, block::stampOf, block::offsetOf);
-            if (values.mayHaveNulls) {
-                Pairs known = work.known;
-                known.selectKnown(values, rows, rowCells, count);
-                layout.accumulate(state, arguments, known.rows, known.ids, known.count, cells);
+        for (StateForms.Evaluated form : template.forms.evaluated) {
+            if (form.differ()) {
+                accumulateLifted(form, block, rows, entries, count, work);
             } else {
-                layout.accumulate(state, arguments, rows, rowCells, count, cells);
+                ColumnVector values = evaluate(form.example, block, rows, entries, count, work);
+                accumulateState(form.state, new Arguments(values, block::stampOf, block::offsetOf), rows, count, work);
             }
             work.evaluator.release();
         }
@@ -91,6 +103,10 @@ final class GroupTable extends FoldTable {
         IntArrayList groups = work.groups;
         groups.clear();
         grouping.list(entry, groups);
+        BandPlan plan = bands.findPlan(entry);
+        if (plan != null && !giveBands(plan, entry, groups, work)) {
+            return Bytes.EMPTY;
+        }
         if (looserEntry != NO_ENTRY) {
             if (!mayHold(heldBytes() + groups.size() * groupBytes, work)) {
                 return Bytes.EMPTY;
@@ -104,12 +120,16 @@ final class GroupTable extends FoldTable {
     long bytesOf(int entry, FoldWorkspace work) {
         work.groups.clear();
         grouping.list(entry, work.groups);
-        return work.groups.size() * (groupBytes + textBytes() / Math.max(1, groupsOfRows));
+        return work.groups.size()
+                * (groupBytes + bands.bytesOfGroupIn(entry) + textBytes() / Math.max(1, groupsOfRows));
     }
 
     @Override
     long retainedBytes() {
-        return super.retainedBytes() + (long) cells.capacity() * Long.BYTES + grouping.retainedBytes();
+        return super.retainedBytes()
+                + (long) cells.capacity() * Long.BYTES
+                + grouping.retainedBytes()
+                + bands.retainedBytes();
     }
 
     @Override
@@ -119,6 +139,7 @@ final class GroupTable extends FoldTable {
             cells.resize(used);
         }
         cells.clear(0, used);
+        bands.clear();
         textChars = 0;
         longestText = 0;
         long cellBytes = (long) layout.wordCount() * Long.BYTES + 1;
@@ -126,9 +147,94 @@ final class GroupTable extends FoldTable {
         return grouping.limit() * cellBytes;
     }
 
+    private void accumulateBands(int gauge, RowBlock block, int[] rows, int[] entries, int count, FoldWorkspace work) {
+        StateForms.Gauged gauged = template.forms.gauges.get(gauge);
+        // Each of the states would have met the probe's faults.
+        ColumnVector probe = work.evaluator.evaluate(
+                gauged.gauge().probe(),
+                block.batch,
+                rows,
+                count,
+                (at, faults) -> chargeFaults(entries[at], faults * gauged.states().length));
+        bands.findSteps(gauge, probe, rows, entries, work.cells, count, work);
+        for (int side = 0; side < (gauged.gauge().hasOutside() ? 2 : 1); side++) {
+            if (side > 0) {
+                bands.moveOutside(gauge, entries, count, work);
+            }
+            ColumnVector values = evaluate(
+                    side == 0 ? gauged.gauge().inside() : gauged.gauge().outside(), block, rows, entries, count, work);
+            work.known.selectKnown(values, rows, work.steps, count);
+            gauged.layout()
+                    .accumulate(
+                            0,
+                            new Arguments(values, block::stampOf, block::offsetOf),
+                            work.known.rows,
+                            work.known.ids,
+                            work.known.count,
+                            bands.cells());
+        }
+        work.evaluator.release();
+    }
+
+    /** Each match has a row of its own, with its fold's constants. */
+    private void accumulateLifted(
+            StateForms.Evaluated form, RowBlock block, int[] rows, int[] entries, int count, FoldWorkspace work) {
+        Residual lifted = Objects.requireNonNull(form.lifted);
+        int[] uses = work.steps;
+        for (int i = 0; i < count; i++) {
+            uses[i] = form.useOfSlot[slotOf(entries[i])];
+        }
+        ColumnBatch operands = lifted.gather(block.batch, rows, uses, count, work.matching);
+        ColumnVector values = work.evaluator.evaluate(
+                lifted.shape.condition(),
+                operands,
+                work.everyRow,
+                count,
+                (at, faults) -> chargeFaults(entries[at], faults));
+        accumulateState(
+                form.state,
+                new Arguments(values, at -> block.stampOf(rows[at]), at -> block.offsetOf(rows[at])),
+                work.everyRow,
+                count,
+                work);
+    }
+
+    private void accumulateState(int state, Arguments arguments, int[] rows, int count, FoldWorkspace work) {
+        ColumnVector values = arguments.values();
+        if (shape.states().get(state).kind() != StateKind.COUNT) {
+            noteText(values, rows, count);
+        }
+        if (values.mayHaveNulls) {
+            Pairs known = work.known;
+            known.selectKnown(values, rows, work.cells, count);
+            layout.accumulate(state, arguments, known.rows, known.ids, known.count, cells);
+        } else {
+            layout.accumulate(state, arguments, rows, work.cells, count, cells);
+        }
+    }
+
+    /** Gives the entry, and those of the rest of its family, their bands. Returns false if there is no room. */
+    private boolean giveBands(BandPlan plan, int entry, IntArrayList groups, FoldWorkspace work) {
+        bands.mergeRuns(plan, groups, work.merges);
+        work.targets.size(groups.size());
+        int[] targets = work.targets.elements();
+        for (int fold = 0, taker = entry; fold < plan.foldCount; fold++, taker = looserThan(taker)) {
+            if (fold > 0 && !mayHold(heldBytes() + groups.size() * groupBytes, work)) {
+                return false;
+            }
+            for (int i = 0; i < groups.size(); i++) {
+                targets[i] = layout.wordCount()
+                        * (fold == 0 ? groups.getInt(i) : grouping.sameKeysIn(taker, entry, groups.getInt(i)));
+            }
+            makeRoom();
+            bands.mergeBands(plan, fold, groups, targets, cells, work.merges);
+        }
+        return true;
+    }
+
     /** Groups that were set aside beforehand have a limit of their own. */
     private long heldBytes() {
-        return (grouping.limit() - grouping.setAside()) * groupBytes + textBytes();
+        return (grouping.limit() - grouping.setAside()) * groupBytes + textBytes() + bands.heldBytes();
     }
 
     /** No less than the groups' text will take once it is written, where it is not shared. */
@@ -150,7 +256,7 @@ final class GroupTable extends FoldTable {
             merges.add(groups.getInt(i) * stride, grouping.sameKeysIn(toEntry, entry, groups.getInt(i)) * stride);
         }
         makeRoom();
-        merges.run(layout, cells, cells);
+        merges.run(layout, inheritedStates, cells);
     }
 
     private Bytes bodyOf(int entry, IntArrayList groups, FoldWorkspace work) {

@@ -8,18 +8,26 @@ import dev.millrace.engine.sharing.Exprs;
 import dev.millrace.engine.sharing.FoldIdentity;
 import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.engine.table.Joins;
+import dev.millrace.records.ColumnType;
 import dev.millrace.records.Limits;
 import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Operator;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
 /** The folds of one stream and lane. */
 final class LaneGraph {
     private final Lane lane;
-    private final PredicateIndex index;
+    private final PredicateIndex index = new PredicateIndex();
     private final Slots<Template> templates = new Slots<>();
-    private final Map<FoldShape, Template> templatesByShape = new HashMap<>();
+    private final Map<Object, Template> templatesByKey = new HashMap<>();
+    private final Map<Family.Key, Family> families = new HashMap<>();
+
+    /** How many folds have each {@linkplain #ladderKeyOf ladder key}. */
+    private final Long2IntOpenHashMap ladderUses = new Long2IntOpenHashMap(0);
 
     /** For each column of the record row, how many expressions read it. */
     private final int[] columnUses = new int[Limits.COLUMNS + 1];
@@ -29,22 +37,32 @@ final class LaneGraph {
 
     LaneGraph(Lane lane) {
         this.lane = lane;
-        // An alert writes each of its rows anyway, so a ladder would save it nothing.
-        index = new PredicateIndex(lane.hasWindows());
     }
 
     SharedFold add(FoldIdentity identity, Expr filter, FoldShape shape) {
-        Template template = templatesByShape.get(shape);
+        Object skeleton = StateForms.skeletonOf(shape);
+        long ladderKey = skeleton instanceof FoldShape ? 0 : ladderKeyOf(filter, shape);
+        // Folds that could be rungs of one ladder gain more from that than from a template that they share with other
+        // constants.
+        Object key = ladderKey != 0 && ladderUses.addTo(ladderKey, 1) > 0 ? shape : skeleton;
+        Template template = templatesByKey.get(key);
         if (template == null) {
-            template = new Template(templates.next(), lane, shape);
+            template = new Template(templates.next(), lane, key, shape);
             templates.add(template);
-            templatesByShape.put(shape, template);
+            templatesByKey.put(key, template);
             countUses(shape, 1);
         }
         countUses(filter, 1);
         int slot = template.folds.next();
         SharedFold fold = new SharedFold(identity, template, slot);
+        fold.ladderKey = ladderKey;
         template.folds.add(fold);
+        template.forms.add(slot, shape);
+        if (!template.isExact && !template.forms.gauges.isEmpty()) {
+            fold.family = families.computeIfAbsent(
+                    new Family.Key(template.id, filter, template.forms.evaluatedIn(shape)), Family::new);
+            fold.family.size++;
+        }
         resume(fold, filter);
         return fold;
     }
@@ -57,21 +75,37 @@ final class LaneGraph {
         }
         countUses(filter, -1);
         template.folds.remove(fold.slot);
+        template.forms.remove(fold.slot);
+        template.forgetPlan(fold.slot);
+        if (fold.family != null && --fold.family.size == 0) {
+            families.remove(fold.family.key);
+        }
+        if (fold.ladderKey != 0 && ladderUses.addTo(fold.ladderKey, -1) == 1) {
+            ladderUses.remove(fold.ladderKey);
+        }
         if (template.folds.isEmpty()) {
             templates.remove(template.id);
-            templatesByShape.remove(template.shape);
+            templatesByKey.remove(template.key);
             countUses(template.shape, -1);
         }
     }
 
     void resume(SharedFold fold, Expr filter) {
-        fold.terms = index.add(filter, fold.template.id, fold.slot);
+        if (fold.family == null || fold.family.join(fold)) {
+            putInIndex(fold, filter);
+        }
         fold.isMatching = true;
         matchingCount++;
     }
 
     void suspend(SharedFold fold) {
-        index.remove(Objects.requireNonNull(fold.terms));
+        if (fold.terms != null) {
+            index.remove(fold.terms);
+        }
+        Family family = fold.family;
+        if (family != null && family.leave(fold) && !family.members.isEmpty()) {
+            putInIndex(family.members.get(0), family.key.filter());
+        }
         fold.template.takeOffLadder(fold.slot);
         fold.terms = null;
         fold.isMatching = false;
@@ -123,6 +157,28 @@ final class LaneGraph {
                 work.workBlame.charge(templates.get(template), slot, units);
             }
         });
+    }
+
+    private void putInIndex(SharedFold fold, Expr filter) {
+        // An alert writes each of its rows anyway, so a ladder would save it nothing.
+        fold.terms = index.add(filter, fold.template.id, fold.slot, lane.hasWindows() && fold.template.isExact);
+    }
+
+    /** A hash of the shape and of the filter but for the constant of its one threshold, or 0 if it has not just one. It only guides. */
+    private static long ladderKeyOf(Expr filter, FoldShape shape) {
+        List<Expr> parts = new ArrayList<>(
+                filter instanceof Expr.Call call && call.operator() == Operator.AND
+                        ? call.operands()
+                        : List.of(filter));
+        int thresholds = 0;
+        for (int i = 0; i < parts.size(); i++) {
+            if (parts.get(i) instanceof Expr.Call call && call.operator().mirrored() != call.operator()) {
+                parts.set(i, call.operands().get(0));
+                thresholds++;
+            }
+        }
+
+        return thresholds == 1 ? shape.hashWith(new Expr.Call(Operator.AND, parts, ColumnType.BOOLEAN)) : 0;
     }
 
     private void countUses(FoldShape shape, int change) {

@@ -30,11 +30,17 @@ final class SharedFold {
     final Template template;
     final int slot;
 
-    /** Whether its filter is in the index, and as what. */
+    /** Whether it takes rows, and as what its filter is in the index. */
     boolean isMatching;
 
     @Nullable
     Term terms;
+
+    @Nullable
+    Family family;
+
+    /** See {@link LaneGraph#ladderKeyOf}. */
+    long ladderKey;
 
     private @Nullable Member newest;
 

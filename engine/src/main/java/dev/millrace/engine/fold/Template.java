@@ -2,20 +2,31 @@ package dev.millrace.engine.fold;
 
 import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.Lane;
+import dev.millrace.engine.aggregate.CellLayout;
 import dev.millrace.engine.match.MatchSink;
 import dev.millrace.engine.match.Slots;
 import dev.millrace.engine.sharing.FoldShape;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The folds of one shape, in one stream and lane. */
+/** The folds of one shape, in one stream and lane. Their states may differ in their constants, unless it {@link #isExact}. */
 final class Template {
     private static final int MATCH_WORK = 8;
     private static final int COLUMN_WORK = 3;
 
     final int id;
+    final Object key;
+
+    /** That of its first fold. */
     final FoldShape shape;
+
+    final StateForms forms;
+
+    /** Only then can one fold's rows be copied to another, down a ladder of filters. */
+    final boolean isExact;
+
     final Slots<SharedFold> folds = new Slots<>();
     final NewestQueries newestQueries = new NewestQueries();
     private final Lane lane;
@@ -31,11 +42,38 @@ final class Template {
 
     private int ladderVersion;
 
-    Template(int id, Lane lane, FoldShape shape) {
+    /** By the slot of a fold that takes rows. */
+    private final Int2ObjectOpenHashMap<BandPlan> plans = new Int2ObjectOpenHashMap<>(0);
+
+    Template(int id, Lane lane, Object key, FoldShape shape) {
+        this.key = key;
+        isExact = key instanceof FoldShape;
+        forms = new StateForms(shape);
         this.id = id;
         this.lane = lane;
         this.shape = shape;
-        workOfMatch = MATCH_WORK + (long) COLUMN_WORK * shape.expressions().size();
+        workOfMatch = MATCH_WORK
+                + (long) COLUMN_WORK * (shape.columns().size() + forms.evaluated.size())
+                + (long) MATCH_WORK * forms.gauges.size();
+    }
+
+    /** For the fold, and then the others of its family. */
+    BandPlan planOf(int slot, CellLayout layout) {
+        return plans.computeIfAbsent(slot, absent -> {
+            Family family = folds.get(slot).family;
+            return new BandPlan(
+                    forms,
+                    layout,
+                    family == null
+                            ? new int[] {slot}
+                            : family.members.stream()
+                                    .mapToInt(fold -> fold.slot)
+                                    .toArray());
+        });
+    }
+
+    void forgetPlan(int slot) {
+        plans.remove(slot);
     }
 
     boolean isOnLadder(int slot) {

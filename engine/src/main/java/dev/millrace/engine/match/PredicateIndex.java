@@ -25,14 +25,8 @@ public final class PredicateIndex {
     private final Tree tree = new Tree(terms, dimensions, judge);
     private final Splitter splitter = new Splitter(tree, terms, dimensions, judge);
 
-    private final boolean usesLadders;
-
-    public PredicateIndex(boolean usesLadders) {
-        this.usesLadders = usesLadders;
-    }
-
     /** Returns what to {@link #remove} later. */
-    public Term add(Expr filter, int template, int slot) {
+    public Term add(Expr filter, int template, int slot, boolean usesLadders) {
         TermPlanner.Plan plan = planner.plan(filters.normalise(filter));
         Term added = new Term(all.next(), template, slot, dimensions.takeHeld());
         all.add(added);
@@ -44,7 +38,7 @@ public final class PredicateIndex {
             }
             boolean isWhole = plan.terms().size() == 1 && plan.residual().isEmpty();
             KeyRoute.Place place = isWhole ? KeyRoute.Place.of(box, dimensions, template, slot) : null;
-            if (place != null && addToRoute(place)) {
+            if (place != null && addToRoute(place, usesLadders)) {
                 added.place = place;
                 return added;
             }
@@ -117,7 +111,7 @@ public final class PredicateIndex {
         }
     }
 
-    private boolean addToRoute(KeyRoute.Place place) {
+    private boolean addToRoute(KeyRoute.Place place, boolean usesLadders) {
         KeyRoute.Shape shape = place.shape();
         return (usesLadders || shape.bounded() == KeyRoute.NO_DIMENSION)
                 && (routes.size() < MOST_ROUTES || routes.containsKey(shape))

@@ -16,18 +16,20 @@ import java.util.List;
  * Conditions that differ only in their constants, as one expression. The constants become columns, so the pairs of
  * thousands of queries are tested in one vector pass.
  */
-final class Residual {
+public final class Residual {
     /** Each costs a column of scratch. Later ones stay literals. */
     private static final int MOST_CONSTANTS = 32;
 
     /**
+     * An expression without its constants.
+     *
      * @param condition over the operands
      * @param sources for each operand, its column of the record row, or the complement of its constant's position
      */
-    record Shape(Expr condition, List<Integer> sources, List<ColumnType> types) {}
+    public record Shape(Expr condition, List<Integer> sources, List<ColumnType> types) {}
 
     final int id;
-    final Shape shape;
+    public final Shape shape;
 
     private final int width;
 
@@ -38,19 +40,19 @@ final class Residual {
     private final IntArrayList freeUses = new IntArrayList();
     private int useLimit;
 
-    Residual(int id, Shape shape, int width) {
+    public Residual(int id, Shape shape, int width) {
         this.id = id;
         this.shape = shape;
         this.width = width;
     }
 
     /** The condition's shape. Its constants are added to the list. */
-    static Shape shapeOf(Expr condition, List<Expr> constants) {
+    public static Shape shapeOf(Expr condition, List<Expr> constants) {
         Lifter lifter = new Lifter(constants, new ArrayList<>(), new ArrayList<>());
         return new Shape(lifter.lift(condition), lifter.sources, lifter.types);
     }
 
-    int addUse(List<Expr> constants) {
+    public int addUse(List<Expr> constants) {
         int use = freeUses.isEmpty() ? useLimit++ : freeUses.popInt();
         numbers = LongArrays.grow(numbers, useLimit * width);
         for (int i = 0; i < width; i++) {
@@ -67,7 +69,7 @@ final class Residual {
     }
 
     /** Returns whether any use is left. */
-    boolean removeUse(int use) {
+    public boolean removeUse(int use) {
         if (texts.length > 0) {
             Arrays.fill(texts, use * width, (use + 1) * width, "");
         }
@@ -79,19 +81,24 @@ final class Residual {
     ColumnBatch gather(MatchWorkspace work, int from, int to) {
         int count = to - from;
         int[] rows = work.delivered.rows;
-        int[] starts = work.delivered.ids;
+        int[] uses = work.delivered.ids;
         for (int i = 0; i < count; i++) {
             int position = work.runs.positions[from + i];
             rows[i] = work.pairs.rows[position];
-            starts[i] = work.uses[position] * width;
+            uses[i] = work.uses[position];
         }
+        return gather(work.block.batch(), rows, uses, count, work);
+    }
+
+    /** The operands, whose row {@code i} has {@code rows[i]} and the constants of {@code uses[i]}. */
+    public ColumnBatch gather(ColumnBatch batch, int[] rows, int[] uses, int count, MatchWorkspace work) {
         ColumnBatch operands = work.operandsOf(shape.types);
         for (int operand = 0; operand < shape.sources.size(); operand++) {
             int source = shape.sources.get(operand);
             if (source >= 0) {
-                copy(work.block.batch().column(source), rows, count, operands.column(operand));
+                copy(batch.column(source), rows, count, operands.column(operand));
             } else {
-                copyConstants(~source, starts, count, operands.column(operand));
+                copyConstants(~source, uses, count, operands.column(operand));
             }
         }
         return operands;
@@ -117,19 +124,19 @@ final class Residual {
         }
     }
 
-    private void copyConstants(int position, int[] starts, int count, ColumnVector into) {
+    private void copyConstants(int position, int[] uses, int count, ColumnVector into) {
         into.mayHaveNulls = false;
         if (into.type == ColumnType.DOUBLE) {
             for (int i = 0; i < count; i++) {
-                into.doubles[i] = Double.longBitsToDouble(numbers[starts[i] + position]);
+                into.doubles[i] = Double.longBitsToDouble(numbers[uses[i] * width + position]);
             }
         } else if (into.type == ColumnType.VARCHAR) {
             for (int i = 0; i < count; i++) {
-                into.texts[i] = texts[starts[i] + position];
+                into.texts[i] = texts[uses[i] * width + position];
             }
         } else {
             for (int i = 0; i < count; i++) {
-                into.longs[i] = numbers[starts[i] + position];
+                into.longs[i] = numbers[uses[i] * width + position];
             }
         }
     }

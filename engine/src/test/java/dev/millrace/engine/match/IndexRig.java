@@ -36,7 +36,7 @@ final class IndexRig implements MatchSink {
     long faultCount;
 
     private final TestSchema schema;
-    private final PredicateIndex index = new PredicateIndex(true);
+    private final PredicateIndex index = new PredicateIndex();
     private final RowEvaluator evaluator = new RowEvaluator();
     private final MatchWorkspace work = new MatchWorkspace(evaluator);
     private final Slots<Fold> folds = new Slots<>();
@@ -48,7 +48,7 @@ final class IndexRig implements MatchSink {
 
     int add(String text, int template) {
         Expr filter = schema.compile(text);
-        return folds.add(new Fold(text, filter, index.add(filter, template, folds.next())));
+        return folds.add(new Fold(text, filter, index.add(filter, template, folds.next(), true)));
     }
 
     void remove(int slot) {

@@ -47,9 +47,9 @@ public final class MatchBenchmark implements MatchSink {
                 .toList();
         long heapBefore = liveHeap();
         long started = System.nanoTime();
-        PredicateIndex index = new PredicateIndex(false);
+        PredicateIndex index = new PredicateIndex();
         for (int i = 0; i < filters.size(); i++) {
-            index.add(filters.get(i), i % TEMPLATES, i / TEMPLATES);
+            index.add(filters.get(i), i % TEMPLATES, i / TEMPLATES, false);
         }
         double addMicros = (System.nanoTime() - started) / 1e3 / filters.size();
         MatchWorkspace work = new MatchWorkspace(new RowEvaluator());

@@ -1,0 +1,77 @@
+package dev.millrace.engine.fold;
+
+import dev.millrace.engine.aggregate.OrderedLongs;
+import dev.millrace.engine.aggregate.StateKind;
+import dev.millrace.engine.sharing.FoldShape;
+import dev.millrace.records.ColumnType;
+import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Operator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A state whose argument is {@code CASE WHEN probe is in a range THEN inside ELSE outside END}, as that of {@code COUNT(*) FILTER (WHERE
+ * kw > 5)} is. However many such states have one {@link Gauge}, a row costs one search among their bounds.
+ *
+ * @param low the least {@linkplain OrderedLongs ordered} value in the range
+ * @param high the greatest
+ */
+record Band(Gauge gauge, long low, long high) {
+    /** Neither value is text, or can fault. */
+    record Gauge(StateKind kind, Expr probe, Expr inside, Expr outside) {
+        boolean hasOutside() {
+            return !(outside instanceof Expr.NullLiteral);
+        }
+    }
+
+    private record Range(Expr probe, long low, long high) {}
+
+    static @Nullable Band of(FoldShape.State state) {
+        if (!(state.argument() instanceof Expr.Call call)
+                || call.operator() != Operator.CASE
+                || call.operands().size() != 3
+                || call.type() == ColumnType.VARCHAR) {
+            return null;
+        }
+        Range range = rangeOf(call.operands().get(0));
+        Expr inside = call.operands().get(1);
+        Expr outside = call.operands().get(2);
+        return range == null || range.low > range.high || inside instanceof Expr.Call || outside instanceof Expr.Call
+                ? null
+                : new Band(new Gauge(state.kind(), range.probe, inside, outside), range.low, range.high);
+    }
+
+    private static @Nullable Range rangeOf(Expr condition) {
+        if (!(condition instanceof Expr.Call call) || call.operands().size() != 2) {
+            return null;
+        }
+        if (call.operator() != Operator.AND) {
+            return rangeOf(
+                    call.operator(), call.operands().get(0), call.operands().get(1));
+        }
+        Range one = rangeOf(call.operands().get(0));
+        Range other = rangeOf(call.operands().get(1));
+        // How often any other probe faulted would depend on the bounds.
+        return one == null || other == null || !(one.probe instanceof Expr.Input) || !one.probe.equals(other.probe)
+                ? null
+                : new Range(one.probe, Math.max(one.low, other.low), Math.min(one.high, other.high));
+    }
+
+    private static @Nullable Range rangeOf(Operator comparison, Expr probe, Expr constant) {
+        long bound;
+        if (constant instanceof Expr.DoubleLiteral real && probe.type() == ColumnType.DOUBLE) {
+            bound = OrderedLongs.of(real.value() + 0.0);
+        } else if (constant instanceof Expr.LongLiteral integer && probe.type().heldAsLong()) {
+            bound = integer.value();
+        } else {
+            return null;
+        }
+        return switch (comparison) {
+            case EQUAL -> new Range(probe, bound, bound);
+            case LESS -> bound == Long.MIN_VALUE ? null : new Range(probe, Long.MIN_VALUE, bound - 1);
+            case LESS_OR_EQUAL -> new Range(probe, Long.MIN_VALUE, bound);
+            case GREATER -> bound == Long.MAX_VALUE ? null : new Range(probe, bound + 1, Long.MAX_VALUE);
+            case GREATER_OR_EQUAL -> new Range(probe, bound, Long.MAX_VALUE);
+            default -> null;
+        };
+    }
+}
