@@ -18,6 +18,7 @@ public interface Promise {
                         new NoAmnesia(),
                         new Seen(),
                         new Final(),
+                        new Marked(),
                         new RaisedIsExact(),
                         new Seamless(),
                         new EvenlyStamped(),

@@ -61,6 +61,9 @@ public final class History {
     public final List<Fork> forks = new ArrayList<>();
 
     public final List<Change.QueryStopped> stops = new ArrayList<>();
+    /** The spells in which, by the ticks, a stream's rows were held up. */
+    public final List<Change.WindowsMarked> holdUps = new ArrayList<>();
+
     public final List<LoneFault> loneFaults = new ArrayList<>();
     public final List<StreamSpec> streams = new ArrayList<>();
     public final List<Request> requests = new ArrayList<>();

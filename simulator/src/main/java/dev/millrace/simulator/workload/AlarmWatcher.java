@@ -67,6 +67,11 @@ final class AlarmWatcher {
             } else if (tick.changes().stream().anyMatch(Change.TimeBent.class::isInstance)) {
                 history.marks.put(lastTickTime, tick.time());
             }
+            for (Change change : tick.changes()) {
+                if (change instanceof Change.WindowsMarked holdUp) {
+                    history.holdUps.add(holdUp);
+                }
+            }
             lastTickTime = tick.time();
             for (Change change : tick.changes()) {
                 if (change instanceof Change.ShardSplit split) {

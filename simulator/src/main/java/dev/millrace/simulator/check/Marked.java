@@ -1,0 +1,52 @@
+package dev.millrace.simulator.check;
+
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.view.Change;
+import dev.millrace.simulator.history.AlarmSpec;
+import dev.millrace.simulator.history.History;
+import dev.millrace.simulator.history.Life;
+import dev.millrace.simulator.history.Session;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+
+/** A line has the mark {@code gap} just when the ticks give cause. It follows {@link Final}, so each line is a true one. */
+final class Marked implements Promise {
+    @Override
+    public void check(History history, Reference reference) {
+        Map<String, Map<Long, Reference.Result>> results = new HashMap<>();
+        for (Session session : history.sessions) {
+            for (Session.Heard heard : session.lines) {
+                if (heard.line() instanceof ResultLine.Window window) {
+                    String name = window.query().name().written();
+                    Map<Long, Reference.Result> byEnd = results.computeIfAbsent(
+                            name,
+                            unused -> reference.results(name).stream()
+                                    .collect(Collectors.toMap(Reference.Result::end, result -> result)));
+                    require(
+                            window.gap() == isDue(window, Objects.requireNonNull(byEnd.get(window.end())), history),
+                            () -> name + " at " + window.end() + (window.gap() ? " has" : " lacks") + " the mark");
+                }
+            }
+        }
+    }
+
+    private static boolean isDue(ResultLine.Window window, Reference.Result result, History history) {
+        Life life = result.life();
+        AlarmSpec alarm = life.spec().alarm();
+        if (life.spec().window() != null) {
+            return alarm != null
+                    ? result.restsOnGap()
+                    : history.hasGapIn(Math.max(window.start(), life.startsAt()), window.end());
+        }
+        boolean hasTimers = alarm != null && (alarm.silence() || alarm.raiseMs() > 0 || alarm.clearMs() > 0);
+        return hasTimers && history.holdUps.stream().anyMatch(holdUp -> covers(holdUp, window));
+    }
+
+    private static boolean covers(Change.WindowsMarked holdUp, ResultLine.Window window) {
+        return holdUp.streamId() == window.query().registration().streamId()
+                && holdUp.time() < window.end()
+                && window.end() <= holdUp.startsBefore();
+    }
+}
