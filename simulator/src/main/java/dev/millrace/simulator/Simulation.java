@@ -31,6 +31,9 @@ public final class Simulation {
     private static final long CALM_MS = 1500;
     private static final long POLL_MS = 100;
 
+    /** A cluster is ready while its forks are still catching up, but not yet calm. */
+    private static final long LEVEL_LAG_MS = 100;
+
     /** What a run that passed amounted to. Two runs of one seed give equal summaries. */
     public record Summary(long virtualMs, long acknowledged, long windows, long forks, long stops, long fingerprint) {}
 
@@ -110,7 +113,9 @@ public final class Simulation {
     }
 
     private boolean keepsTime(ClusterStatus status) {
-        return status.ready() && Math.abs(status.time() - world.wallMs()) < 100;
+        return status.ready()
+                && status.heavyQueries().stream().allMatch(forked -> forked.lagMs() < LEVEL_LAG_MS)
+                && Math.abs(status.time() - world.wallMs()) < 100;
     }
 
     private void await(String goal, Supplier<List<String>> outstanding) {

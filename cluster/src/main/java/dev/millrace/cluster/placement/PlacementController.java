@@ -123,10 +123,9 @@ public final class PlacementController {
 
     private void reviewQueries(NodeReport.ShardProgress progress, Orders orders) {
         ShardId shard = progress.shard();
-        Fork fork = map.fork(shard);
-        long through = Math.max(progress.usage().through(), fork == null ? 0 : fork.edge());
+        long through = Math.max(progress.usage().through(), map.floorOf(shard));
         boolean isLate = progress.lagMs() > LATE_MS;
-        if (through == 0 || (!isLate && progress.usage().calmMs() < SHORTEST_CALM_MS)) {
+        if (progress.usage().through() == 0 || (!isLate && progress.usage().calmMs() < SHORTEST_CALM_MS)) {
             return;
         }
         for (QueryInfo query : map.queriesOf(shard)) {

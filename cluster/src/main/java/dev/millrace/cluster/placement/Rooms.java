@@ -175,7 +175,10 @@ final class Rooms {
             for (NodeReport.ShardProgress progress :
                     evidence.standings(stay.shard(), view).stream().limit(2).toList()) {
                 through = Math.min(
-                        through, Math.max(stay.after(), progress.usage().through()));
+                        through,
+                        Math.max(
+                                view.shardMap().floorOf(stay.shard()),
+                                progress.usage().through()));
             }
         }
         return Math.max(through, query.registration().startsAt()) + 1;

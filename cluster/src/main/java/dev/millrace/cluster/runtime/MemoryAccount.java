@@ -86,6 +86,10 @@ public final class MemoryAccount {
         /** For state, it falls as the other kinds of state grow. */
         public long limitBytes() {
             long othersBytes = stateBytes.get() - used.get();
+            if (use != MemoryUse.WINDOWS) {
+                // Windows make way, by moving or stopping, so a greedy query cannot lock out a table or a statement.
+                othersBytes -= Math.max(0, share(MemoryUse.WINDOWS).usedBytes() - stateLimit / 2);
+            }
             return use.isState ? Math.max(0, Math.min(mostBytes, stateLimit - othersBytes)) : mostBytes;
         }
 

@@ -123,7 +123,13 @@ final class StepLimits {
                 .limit(Submission.Outgrown.MOST_LOADS)
                 .map(Outgrowth::cost)
                 .map(fold -> new Submission.Load(
-                        fold.queryIds(), 1 + Math.max(fold.outputBytes(), fold.stateBytes() * pieceBytes / stateBytes)))
+                        fold.queryIds(),
+                        1
+                                + Math.max(
+                                        fold.outputBytes(),
+                                        lapse.atLimit()
+                                                ? fold.stateBytes()
+                                                : fold.stateBytes() * pieceBytes / stateBytes)))
                 .toList();
         List<Bytes> bounds = folds.size() == 1 ? folds.get(0).keyBounds() : List.of();
         long epochEnd = shard.lane().epochEnd(lapse.from());

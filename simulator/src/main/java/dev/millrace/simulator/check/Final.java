@@ -79,7 +79,7 @@ final class Final implements Promise {
         checkEndsWereTold(session, after, unended, where);
     }
 
-    /** Only a greedy query, or one that was dropped while it was behind, may stop, and it gives every window before its stop. */
+    /** Only a greedy query, one whose results fill full disks, or one that was dropped while it was behind, may stop, and it gives every window before its stop. */
     private Life checkStop(
             ResultLine.Stopped stopped,
             Reference.@Nullable Result next,
@@ -91,7 +91,7 @@ final class Final implements Promise {
                 .findAny()
                 .orElseThrow();
         require(
-                life.spec().isGreedy() || (life.isDropped() && stopped.message().contains("dropped")),
+                life.spec().isGreedy() || (history.disksWereFilled && stopped.message().contains("filling the disks")) || (life.isDropped() && stopped.message().contains("dropped")),
                 () -> where + ": " + stopped.message());
         require(
                 history.stops.stream()

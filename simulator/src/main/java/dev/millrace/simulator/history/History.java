@@ -85,7 +85,9 @@ public final class History {
     /** From and to when every machine was down, for those that lasted long enough to be left out of retention. */
     public final NavigableMap<Long, Long> shutdowns = new TreeMap<>();
 
-    /** From then on, every node was healthy. */
+    public boolean disksWereFilled;
+
+/** From then on, every node was healthy. */
     public long calmFrom = Long.MAX_VALUE;
 
     private @Nullable Replacements replacements;

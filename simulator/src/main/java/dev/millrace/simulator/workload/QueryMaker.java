@@ -7,15 +7,21 @@ import dev.millrace.simulator.history.JoinSpec;
 import dev.millrace.simulator.history.QuerySpec;
 import dev.millrace.simulator.history.StreamSpec;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Draws queries of every lane. The choices are few, so that queries often share their folds. */
 final class QueryMaker {
     private final Dice dice;
     private final List<StreamSpec> streams;
     private final boolean hasTable;
+    private final List<Extras> extras;
 
-    QueryMaker(Dice dice, List<StreamSpec> streams, boolean hasTable) {
+    QueryMaker(Dice dice, List<StreamSpec> streams, boolean hasTable, boolean smallHeap) {
         this.hasTable = hasTable;
+        // Kept values grow with the records and cannot be split, which on a small heap makes a query greedy.
+        extras = Stream.of(Extras.values())
+                .filter(each -> !smallHeap || each != Extras.KEPT_VALUES)
+                .toList();
         this.dice = dice;
         this.streams = streams;
     }
@@ -70,10 +76,6 @@ final class QueryMaker {
         long sizeMs = slideMs * dice.anyScale(1, 15) + (dice.chance(0.15) ? 200 : 0);
         int leastCount = dice.chance(0.3) ? dice.between(2, 6) : 1;
         return new QuerySpec.Window(
-                slideMs,
-                sizeMs,
-                dice.oneOf(QuerySpec.Grouping.MODEST),
-                leastCount,
-                dice.oneOf(List.of(Extras.values())));
+                slideMs, sizeMs, dice.oneOf(QuerySpec.Grouping.MODEST), leastCount, dice.oneOf(extras));
     }
 }

@@ -54,7 +54,7 @@ public final class Workload {
         hasTable = dice.chance(0.5);
         switcher = new Switcher(fleet, history);
         modestStreams = List.copyOf(history.streams);
-        queries = new QueryMaker(dice, modestStreams, hasTable);
+        queries = new QueryMaker(dice, modestStreams, hasTable, fleet.shape().hasSmallHeap());
         if (fleet.shape().hasSmallHeap()) {
             history.streams.add(StreamSpec.GREEDY);
         }
