@@ -91,7 +91,9 @@ final class Final implements Promise {
                 .findAny()
                 .orElseThrow();
         require(
-                life.spec().isGreedy() || (history.disksWereFilled && stopped.message().contains("filling the disks")) || (life.isDropped() && stopped.message().contains("dropped")),
+                life.spec().isGreedy()
+                        || (history.disksWereFilled && stopped.message().contains("filling the disks"))
+                        || (life.isDropped() && stopped.message().contains("dropped")),
                 () -> where + ": " + stopped.message());
         require(
                 history.stops.stream()

@@ -140,7 +140,7 @@ final class MachineFaults {
     /** With room left the node should refuse records. With none it stops, again and again. */
     void fillDisk(Host victim) {
         history.disksWereFilled = true;
-long roomBytes = dice.anyScale(1000, 4 << 20);
+        long roomBytes = dice.anyScale(1000, 4 << 20);
         FakeDisk disk = victim.machine().disk();
         spells.cast(
                 "full disk " + victim,

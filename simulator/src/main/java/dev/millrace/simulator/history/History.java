@@ -87,7 +87,7 @@ public final class History {
 
     public boolean disksWereFilled;
 
-/** From then on, every node was healthy. */
+    /** From then on, every node was healthy. */
     public long calmFrom = Long.MAX_VALUE;
 
     private @Nullable Replacements replacements;
