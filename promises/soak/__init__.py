@@ -27,6 +27,7 @@ def run(cluster, seed, seconds, users, names):
             pending.wait(1)
             exits += _restart_the_dead(cluster)
         episodes = [episode for done in pending.get() for episode in done]
+    exits += _restart_the_dead(cluster)
     return verdict.judge(bystander, episodes, exits)
 
 

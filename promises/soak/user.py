@@ -93,7 +93,7 @@ class User:
         self._queries += names
         lead = "AS " if kind == "QUERY" else ""
         text = ";".join(f"CREATE {kind} {name} {RETENTION} {lead}{body}" for name, body in zip(names, bodies))
-        self.note(f"{len(names)} like {bodies[0][:160]}".replace(self.name, ""))
+        self.note(f"{len(names)} like {' '.join(bodies[0].replace(self.name, '')[:160].split())}")
         return names if self.sql(text).status == 200 else []
 
     def ingest(self, stream, body):
