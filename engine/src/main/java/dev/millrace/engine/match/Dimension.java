@@ -31,6 +31,7 @@ final class Dimension {
     final ColumnType type;
     final boolean mayFault;
     final boolean hasParts;
+    final boolean holdsDoubles;
 
     /** The column, if it follows from one column of text alone. */
     final int textColumn;
@@ -50,6 +51,7 @@ final class Dimension {
         this.id = id;
         this.source = source;
         type = source.value.type();
+        holdsDoubles = type == ColumnType.DOUBLE;
         mayFault = Filters.mayFault(source.value);
         hasParts = source.kind != Kind.VALUE && source.kind != Kind.WORD;
         texts = type == ColumnType.VARCHAR && source.kind != Kind.WORD ? new TextIds(source.kind) : null;

@@ -3,6 +3,7 @@ package dev.millrace.engine.match;
 import dev.millrace.engine.expression.Effort;
 import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Turns one block's visits to leaves into pairs of a row and an entry, tests those that need it, and hands them to the sink. */
 final class Dispatcher {
@@ -31,21 +32,28 @@ final class Dispatcher {
     }
 
     /** Rows never fall until the next {@link #flush}. */
-    void visit(int[] leaf, int row) {
+    void visit(int[] leaf, long @Nullable [] sieve, int row) {
         int at = leaf[Leaves.FAULTS_END];
         int end = leaf[Leaves.END];
         if (at > Leaves.HEADER) {
             faultingLeaves.addTo(leaf, 1);
         }
+        long probe = sieve == null ? 0 : Sieve.probe(sieve, row, work.block);
         while (at < end) {
-            int count = pairs.count;
-            int stop = Math.min(end, at + Pairs.CAPACITY - count);
-            for (; at < stop; at++) {
-                pairs.rows[count] = row;
-                pairs.ids[count++] = leaf[at];
+            int before = pairs.count;
+            int stop = Math.min(end, at + Pairs.CAPACITY - before);
+            if (sieve != null) {
+                int cost = Sieve.sift(sieve, probe, leaf, at, stop, row, pairs);
+                Leaves.chargeSifted(leaf, cost, pairs.count - before);
+            } else {
+                for (int i = 0; i < stop - at; i++) {
+                    pairs.rows[before + i] = row;
+                    pairs.ids[before + i] = leaf[at + i];
+                }
+                pairs.count += stop - at;
             }
-            pairs.count = count;
-            if (count == Pairs.CAPACITY) {
+            at = stop;
+            if (at < end) {
                 flush();
             }
         }

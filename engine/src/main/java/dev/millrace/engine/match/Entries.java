@@ -33,8 +33,8 @@ final class Entries {
         return entry != NONE && (entry & (BOUNDS | LISTS | RESIDUAL)) != 0;
     }
 
-    /** What that costs, in tests of bounds. */
+    /** What that costs, in about nanoseconds. */
     static int cost(int entry) {
-        return (entry & BOUNDS) + 2 * (entry & (LISTS | RESIDUAL));
+        return 16 * (entry & BOUNDS) + 10 * (entry & (LISTS | RESIDUAL));
     }
 }

@@ -71,10 +71,10 @@ final class FormulaCuts {
             double gap = margin * (span.high - span.low);
             SplitChooser.Split split = null;
             if (gap >= 0 && lowOf(dimension) < span.low - 3 * gap) {
-                split = cutAt(dimension, Keys.near(span.low - gap, dimension.type));
+                split = cutAt(dimension, Keys.near(span.low - gap, dimension.holdsDoubles));
             }
             if (split == null && gap >= 0 && highOf(dimension) > span.high + 3 * gap) {
-                split = cutAt(dimension, Keys.near(span.high + gap, dimension.type) + 1);
+                split = cutAt(dimension, Keys.near(span.high + gap, dimension.holdsDoubles) + 1);
             }
             if (split != null) {
                 return split;
@@ -121,7 +121,7 @@ final class FormulaCuts {
     private SplitChooser.@Nullable Split atReach(int row, boolean fewTerms) {
         for (Dimension dimension : read) {
             long key = block.keys(dimension.id)[row];
-            double value = Keys.toNumber(key, dimension.type);
+            double value = Keys.toNumber(key, dimension.holdsDoubles);
             Span frame = frameOf(dimension, row);
             for (int direction = -1; direction <= 1 && key >= Keys.LOWEST; direction += 2) {
                 double reach = reachOf(dimension, row, direction * (frame.high - frame.low), fewTerms);
@@ -129,7 +129,7 @@ final class FormulaCuts {
                 // With several dimensions the corners must fit too.
                 double step = read.size() == 1 ? reach : reach / 2;
                 if (room > (read.size() == 1 ? 1.1 : 4) * Math.abs(step)) {
-                    long end = Keys.near(value + step, dimension.type);
+                    long end = Keys.near(value + step, dimension.holdsDoubles);
                     SplitChooser.Split split =
                             cutAt(dimension, direction < 0 ? Math.min(key, end) : Math.max(key + 1, end));
                     if (split != null) {
@@ -156,7 +156,8 @@ final class FormulaCuts {
         double far = MOST_REACH;
         for (int step = 0; step < REACH_STEPS; step++) {
             double middle = (near + far) / 2;
-            long end = Keys.near(Keys.toNumber(key, along.type) + unit * Math.pow(2, middle), along.type);
+            long end =
+                    Keys.near(Keys.toNumber(key, along.holdsDoubles) + unit * Math.pow(2, middle), along.holdsDoubles);
             if (settledBetween(along, key, end) >= wanted) {
                 near = middle;
             } else {
@@ -201,7 +202,7 @@ final class FormulaCuts {
             low = key < Keys.LOWEST ? low : Math.min(low, key);
             high = Math.max(high, key);
         }
-        return new Span(Keys.toNumber(low, dimension.type), Keys.toNumber(high, dimension.type));
+        return new Span(Keys.toNumber(low, dimension.holdsDoubles), Keys.toNumber(high, dimension.holdsDoubles));
     }
 
     /** Between two of the rows' values, so that each side gets some. */
@@ -216,15 +217,15 @@ final class FormulaCuts {
     }
 
     private long middleOf(Dimension dimension) {
-        return Keys.near(lowOf(dimension) / 2 + highOf(dimension) / 2, dimension.type);
+        return Keys.near(lowOf(dimension) / 2 + highOf(dimension) / 2, dimension.holdsDoubles);
     }
 
     private double lowOf(Dimension dimension) {
-        return Keys.toNumber(Math.max(cell.low(dimension.id), dimension.lowest), dimension.type);
+        return Keys.toNumber(Math.max(cell.low(dimension.id), dimension.lowest), dimension.holdsDoubles);
     }
 
     private double highOf(Dimension dimension) {
-        return Keys.toNumber(Math.min(cell.high(dimension.id), dimension.highest), dimension.type);
+        return Keys.toNumber(Math.min(cell.high(dimension.id), dimension.highest), dimension.holdsDoubles);
     }
 
     /** Null unless it is inside the cell. */

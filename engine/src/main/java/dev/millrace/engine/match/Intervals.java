@@ -76,8 +76,8 @@ final class Intervals {
             result.setNothing(true);
         } else {
             result.set(
-                    Keys.toNumber(Math.max(low, dimension.lowest), dimension.type),
-                    Keys.toNumber(Math.min(high, dimension.highest), dimension.type),
+                    Keys.toNumber(Math.max(low, dimension.lowest), dimension.holdsDoubles),
+                    Keys.toNumber(Math.min(high, dimension.highest), dimension.holdsDoubles),
                     low < Keys.LOWEST);
             result.widen(dimension.type);
         }

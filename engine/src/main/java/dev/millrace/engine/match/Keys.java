@@ -1,7 +1,6 @@
 package dev.millrace.engine.match;
 
 import dev.millrace.engine.aggregate.OrderedLongs;
-import dev.millrace.records.ColumnType;
 import dev.millrace.sql.plan.Operator;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -80,17 +79,17 @@ final class Keys {
     }
 
     /** The number that a key stands for, as nearly as a double can say. */
-    static double toNumber(long key, ColumnType type) {
-        if (type != ColumnType.DOUBLE) {
+    static double toNumber(long key, boolean isDouble) {
+        if (!isDouble) {
             return (double) key;
         }
         long finite = Math.max(~HIGHEST_DOUBLE, Math.min(HIGHEST_DOUBLE, key));
-        return Double.longBitsToDouble(finite < 0 ? finite ^ Long.MAX_VALUE : finite);
+        return Double.longBitsToDouble(finite ^ ((finite >> 63) >>> 1));
     }
 
     /** A key near a number. */
-    static long near(double number, ColumnType type) {
-        return Math.max(LOWEST, type == ColumnType.DOUBLE ? OrderedLongs.of(number + 0.0) : (long) Math.ceil(number));
+    static long near(double number, boolean isDouble) {
+        return Math.max(LOWEST, isDouble ? OrderedLongs.of(number + 0.0) : (long) Math.ceil(number));
     }
 
     /** A sweep over the ranges' ends, which takes any number of sets in one sort. */

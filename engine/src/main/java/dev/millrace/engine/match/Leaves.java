@@ -13,21 +13,27 @@ final class Leaves {
     /** How many entries are open. */
     static final int OPEN = 2;
 
-    /** What their tests cost for a row. */
-    private static final int COST = 3;
+    /** How many entries have bounds to test, which a {@link Sieve} does. */
+    static final int SIFTED = 3;
+
+    /** What the tests of the others cost for a row. This and all below are in the units of {@link Entries#cost}. */
+    private static final int COST = 4;
 
     /** What rows have wasted here, towards the price of a split. */
-    private static final int DEBT = 4;
+    private static final int DEBT = 5;
 
-    static final int HEADER = 5;
+    static final int HEADER = 6;
 
-    /** Tests that cost no more than further levels would. */
-    private static final int FREE_COST = 8;
+    /** Tests that cost no more than further levels would, or than the matches beside them do, are not waste. */
+    private static final int FREE = 64;
 
-    /** A split costs this much, and so many times the tests of one row. */
-    private static final int PRICE = 4096;
+    private static final int FREE_WITH_A_MATCH = 8;
 
-    private static final int PRICE_IN_ROWS = 24;
+    /** A split costs this much, and so much for each entry, and so many times the tests of one row. */
+    private static final int PRICE = 10_000;
+
+    private static final int PRICE_EACH = 150;
+    private static final int PRICE_IN_ROWS = 10;
 
     private Leaves() {}
 
@@ -52,7 +58,8 @@ final class Leaves {
         }
         grown[at] = entry;
         grown[OPEN] += Entries.isOpen(entry) ? 1 : 0;
-        grown[COST] += Entries.cost(entry);
+        grown[SIFTED] += entry & Entries.BOUNDS;
+        grown[COST] += (entry & Entries.BOUNDS) == 0 ? Entries.cost(entry) : 0;
         return grown;
     }
 
@@ -61,6 +68,7 @@ final class Leaves {
         leaf[END] = HEADER;
         leaf[FAULTS_END] = HEADER;
         leaf[OPEN] = 0;
+        leaf[SIFTED] = 0;
         leaf[COST] = 0;
         for (int at = HEADER; at < end; at++) {
             if (!terms.isDead(Entries.term(leaf[at]))) {
@@ -69,14 +77,15 @@ final class Leaves {
         }
     }
 
-    /** Charges it for some rows, and returns whether a split has been paid for. Beside each sure match, a test goes free. */
+    /** Charges it for what some rows are sure to waste, and returns whether a split has been paid for. */
     static boolean charge(int[] leaf, int rows) {
-        int waste = leaf[COST] - FREE_COST - (leaf[END] - leaf[FAULTS_END] - leaf[OPEN]);
-        if (waste <= 0) {
-            return false;
-        }
-        leaf[DEBT] = (int) Math.min(Integer.MAX_VALUE, leaf[DEBT] + (long) waste * rows);
-        return leaf[DEBT] > priceOf(leaf);
+        int matches = leaf[END] - leaf[FAULTS_END] - leaf[OPEN];
+        return addWaste(leaf, (long) rows * (leaf[COST] + leaf[SIFTED] - FREE - FREE_WITH_A_MATCH * matches));
+    }
+
+    /** Charges it for the tests that its sieve left for one row. */
+    static void chargeSifted(int[] leaf, int cost, int pairs) {
+        addWaste(leaf, cost - leaf[COST] - FREE - FREE_WITH_A_MATCH * pairs);
     }
 
     /** After a split that could not be made, the next try must wait for this many times the price. */
@@ -84,7 +93,15 @@ final class Leaves {
         leaf[DEBT] = (int) Math.max(Integer.MIN_VALUE, (long) -times * priceOf(leaf));
     }
 
+    private static boolean addWaste(int[] leaf, long waste) {
+        if (waste > 0) {
+            leaf[DEBT] = (int) Math.min(Integer.MAX_VALUE, leaf[DEBT] + waste);
+        }
+        return leaf[DEBT] > PRICE && leaf[DEBT] > priceOf(leaf);
+    }
+
     private static int priceOf(int[] leaf) {
-        return (int) Math.min(Integer.MAX_VALUE / 2, PRICE + (long) PRICE_IN_ROWS * (leaf[COST] + size(leaf)));
+        long price = PRICE + (long) PRICE_EACH * size(leaf) + (long) PRICE_IN_ROWS * leaf[COST];
+        return (int) Math.min(Integer.MAX_VALUE / 2, price);
     }
 }

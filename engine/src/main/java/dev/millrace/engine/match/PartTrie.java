@@ -2,75 +2,76 @@ package dev.millrace.engine.match;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.List;
 
 /**
  * Finds all the prefixes, suffixes or inner parts that a text has among many. It is a trie with a node only where parts branch or
- * end. A search jumps from node to node by single characters, and reads those in between only when it gets to a part's end, so a long
- * shared beginning is one step.
+ * end, so a long shared beginning is one step. Its nodes lie in one array, and a step costs one cache miss at most.
+ *
+ * <pre>
+ * node   the id of the part that ends there; its label's length; its number of children; the label; for each child, by character,
+ *        that character and the child's place, with room for a power of two of them
+ * </pre>
  */
 final class PartTrie {
     static final int NO_PART = -1;
 
-    private static final int ROOT = 0;
+    private static final int PART = 0;
+    private static final int LABEL_LENGTH = 1;
+    private static final int CHILD_COUNT = 2;
+    private static final int LABEL = 3;
+
+    /** Where the root's place is kept, as a child's is in its parent. */
+    private static final int ROOT_LINK = 0;
+
     private static final int SIEVE_BITS = 16;
     private static final int LONGEST_GRAM = Long.SIZE / Character.SIZE;
 
     private final Dimension.Kind kind;
+    private int[] nodes = {1, NO_PART, 0, 0};
+    private int used = nodes.length;
 
-    /** From a node and its next character, to the child's depth (high half) and number. 0 is none. */
-    private final Long2LongOpenHashMap edges = new Long2LongOpenHashMap(0, 0.6f);
+    /** A Bloom filter of each inner part's first few characters, which spares most places a search. */
+    private final long[] sieve;
 
-    /** For each node, a part that ends there or else one below it. */
-    private final List<String> examples = new ArrayList<>();
+    /** A bit for each number of characters that some part has in the sieve. */
+    private int grams;
 
-    private int[] parts = IntArrays.EMPTY_ARRAY;
-
-    /** A Bloom filter of the inner parts' first {@link #gram} characters, which spares most places a search. */
-    private long[] sieve = LongArrays.EMPTY_ARRAY;
-
-    private int gram = Integer.MAX_VALUE;
     private final IntArrayList found = new IntArrayList();
-    private final BitSet isFound = new BitSet();
+    private boolean[] isFound = {};
 
     PartTrie(Dimension.Kind kind) {
         this.kind = kind;
-        newNode("");
+        sieve = new long[kind == Dimension.Kind.INSIDE ? (1 << SIEVE_BITS) / Long.SIZE : 0];
     }
 
-    int nodeCount() {
-        return examples.size();
-    }
-
-    /** Gives a part, which is not empty, an id or {@link #NO_PART}. */
+    /** Gives a part, which is not empty, an id or {@link #NO_PART}. A node that must grow moves, and its old place is not reused. */
     void put(String part, int id) {
-        int node = ROOT;
-        for (int depth = 0; depth < part.length(); ) {
-            long from = edge(node, charOf(part, 0, depth));
-            long to = edges.get(from);
-            if (to == 0) {
-                to = target(newNode(part), part.length());
-                edges.put(from, to);
+        int link = ROOT_LINK;
+        for (int depth = 0; ; depth++) {
+            int node = nodes[link];
+            int agreed = agreement(node, part, 0, depth);
+            if (agreed < nodes[node + LABEL_LENGTH]) {
+                node = splitLabel(link, agreed);
             }
-            String example = examples.get((int) to);
-            int end = Math.min(depthOf(to), part.length());
-            while (depth < end && charOf(part, 0, depth) == charOf(example, 0, depth)) {
-                depth++;
+            depth += agreed;
+            if (depth == part.length()) {
+                nodes[node + PART] = id;
+                break;
             }
-            node = (int) to;
-            if (depth < depthOf(to)) {
-                node = newNode(example);
-                edges.put(edge(node, charOf(example, 0, depth)), to);
-                edges.put(from, target(node, depth));
+            char next = charOf(part, 0, depth);
+            if (linkOf(node, next) == 0) {
+                int leaf = newNode(part.length() - depth - 1, 0);
+                for (int i = 0; i < nodes[leaf + LABEL_LENGTH]; i++) {
+                    nodes[leaf + LABEL + i] = charOf(part, 0, depth + 1 + i);
+                }
+                addChild(link, next, leaf);
             }
+            link = linkOf(nodes[link], next);
         }
-        examples.set(node, part);
-        parts[node] = id;
+        if (id >= isFound.length) {
+            isFound = new boolean[2 * id + 1];
+        }
         if (kind == Dimension.Kind.INSIDE) {
             addToSieve(part);
         }
@@ -79,7 +80,11 @@ final class PartTrie {
     /** Rising. */
     int[] partsOf(String text) {
         if (kind == Dimension.Kind.INSIDE) {
-            searchEverywhere(text);
+            for (int gram = 1; gram <= LONGEST_GRAM; gram++) {
+                if ((grams & (1 << gram)) != 0) {
+                    searchEverywhere(text, gram);
+                }
+            }
         } else {
             search(text, 0);
         }
@@ -88,93 +93,132 @@ final class PartTrie {
         }
         int[] ids = found.toIntArray();
         found.clear();
-        for (int id : ids) {
-            isFound.clear(id);
+        for (int i = 0; kind == Dimension.Kind.INSIDE && i < ids.length; i++) {
+            isFound[ids[i]] = false;
         }
         Arrays.sort(ids);
         return ids;
     }
 
-    private void searchEverywhere(String text) {
+    private void searchEverywhere(String text, int gram) {
         long window = 0;
         for (int at = 0; at < text.length(); at++) {
             window = window << Character.SIZE | text.charAt(at);
-            int bit = sieveBit(window);
-            if (at + 1 >= gram && (sieve[bit >>> 6] & (1L << bit)) != 0) {
+            int bit = sieveBit(window, gram);
+            if ((sieve[bit >>> 6] & (1L << bit)) != 0 && at + 1 >= gram) {
                 search(text, at + 1 - gram);
             }
         }
     }
 
     private void search(String text, int start) {
-        int room = text.length() - start;
-        int node = ROOT;
-        int verified = 0;
-        for (int depth = 0; depth < room; ) {
-            long to = edges.get(edge(node, charOf(text, start, depth)));
-            node = (int) to;
-            depth = depthOf(to);
-            if (to == 0 || depth > room) {
+        int link = ROOT_LINK;
+        int depth = 0;
+        do {
+            int node = nodes[link];
+            int length = nodes[node + LABEL_LENGTH];
+            if (agreement(node, text, start, depth) < length) {
                 return;
             }
-            int id = parts[node];
-            if (id != NO_PART && !isFound.get(id)) {
-                int inText = kind == Dimension.Kind.SUFFIX ? text.length() - depth : start + verified;
-                int inPart = kind == Dimension.Kind.SUFFIX ? 0 : verified;
-                if (!text.regionMatches(inText, examples.get(node), inPart, depth - verified)) {
-                    return;
-                }
-                verified = depth;
-                isFound.set(id);
+            int id = nodes[node + PART];
+            if (id != NO_PART && (kind != Dimension.Kind.INSIDE || markFound(id))) {
                 found.add(id);
             }
+            depth += length;
+            link = start + depth < text.length() ? linkOf(node, charOf(text, start, depth++)) : 0;
+        } while (link != 0);
+    }
+
+    private boolean markFound(int id) {
+        boolean isNew = !isFound[id];
+        isFound[id] = true;
+        return isNew;
+    }
+
+    /** How much of a node's label the text has at this depth. */
+    private int agreement(int node, String text, int start, int depth) {
+        int most = Math.min(nodes[node + LABEL_LENGTH], text.length() - start - depth);
+        int agreed = 0;
+        while (agreed < most && nodes[node + LABEL + agreed] == charOf(text, start, depth + agreed)) {
+            agreed++;
         }
+        return agreed;
+    }
+
+    /** Where the place of a child is kept, or 0 if there is none. */
+    private int linkOf(int node, char next) {
+        int at = childrenOf(node);
+        int count = nodes[node + CHILD_COUNT];
+        for (int left = count; left > 1; left -= left / 2) {
+            int step = left / 2 * 2;
+            at += step & ((nodes[at + step] - next - 1) >> 31);
+        }
+        return count > 0 && nodes[at] == next ? at + 1 : 0;
+    }
+
+    private int childrenOf(int node) {
+        return node + LABEL + nodes[node + LABEL_LENGTH];
+    }
+
+    /** Gives the start of a node's label to a new parent, and returns that. The node's own header moves up to what is left. */
+    private int splitLabel(int link, int length) {
+        int node = nodes[link];
+        int parent = newNode(length, 1);
+        System.arraycopy(nodes, node + LABEL, nodes, parent + LABEL, length + 1);
+        int child = node + length + 1;
+        System.arraycopy(nodes, node, nodes, child, LABEL);
+        nodes[child + LABEL_LENGTH] -= length + 1;
+        nodes[parent + CHILD_COUNT] = 1;
+        nodes[childrenOf(parent) + 1] = child;
+        nodes[link] = parent;
+        return parent;
+    }
+
+    private void addChild(int link, char next, int child) {
+        int node = nodes[link];
+        int count = nodes[node + CHILD_COUNT];
+        if (Integer.bitCount(count) <= 1) {
+            int moved = newNode(nodes[node + LABEL_LENGTH], Math.max(1, 2 * count));
+            System.arraycopy(nodes, node, nodes, moved, childrenOf(node) + 2 * count - node);
+            node = moved;
+            nodes[link] = moved;
+        }
+        int at = childrenOf(node) + 2 * count;
+        for (; at > childrenOf(node) && nodes[at - 2] > next; at -= 2) {
+            nodes[at] = nodes[at - 2];
+            nodes[at + 1] = nodes[at - 1];
+        }
+        nodes[at] = next;
+        nodes[at + 1] = child;
+        nodes[node + CHILD_COUNT]++;
+    }
+
+    private int newNode(int labelLength, int childRoom) {
+        int node = used;
+        used += LABEL + labelLength + 2 * childRoom;
+        nodes = IntArrays.grow(nodes, used);
+        nodes[node + PART] = NO_PART;
+        nodes[node + LABEL_LENGTH] = labelLength;
+        return node;
     }
 
     private void addToSieve(String part) {
-        if (Math.min(part.length(), LONGEST_GRAM) < gram) {
-            gram = Math.min(part.length(), LONGEST_GRAM);
-            sieve = new long[(1 << SIEVE_BITS) / Long.SIZE];
-            examples.subList(1, examples.size()).forEach(this::markInSieve);
-        }
-        markInSieve(part);
-    }
-
-    private void markInSieve(String part) {
+        int gram = Math.min(part.length(), LONGEST_GRAM);
         long window = 0;
         for (int at = 0; at < gram; at++) {
             window = window << Character.SIZE | part.charAt(at);
         }
-        int bit = sieveBit(window);
+        int bit = sieveBit(window, gram);
         sieve[bit >>> 6] |= 1L << bit;
+        grams |= 1 << gram;
     }
 
-    private int sieveBit(long window) {
+    private static int sieveBit(long window, int gram) {
         long kept = window & (-1L >>> (Long.SIZE - Character.SIZE * gram));
         return (int) ((kept * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - SIEVE_BITS));
     }
 
     private char charOf(String text, int start, int depth) {
         return text.charAt(kind == Dimension.Kind.SUFFIX ? text.length() - 1 - depth : start + depth);
-    }
-
-    private int newNode(String example) {
-        int node = examples.size();
-        examples.add(example);
-        parts = IntArrays.grow(parts, node + 1);
-        parts[node] = NO_PART;
-        return node;
-    }
-
-    private static long edge(int node, char next) {
-        return (long) node << Character.SIZE | next;
-    }
-
-    private static long target(int node, int depth) {
-        return (long) depth << Integer.SIZE | node;
-    }
-
-    private static int depthOf(long target) {
-        return (int) (target >>> Integer.SIZE);
     }
 }

@@ -87,6 +87,11 @@ final class Terms {
         dead.clear();
     }
 
+    /** Where the bounds that an entry must be tested for end in its term's box. */
+    int boundsEnd(int entry) {
+        return (entry & Entries.BOUNDS) == 0 || isDead(Entries.term(entry)) ? 0 : listStarts[Entries.term(entry)];
+    }
+
     boolean isDead(int id) {
         return targets[id] == DEAD;
     }

@@ -11,6 +11,9 @@ final class TextIds {
     private int[] uses = IntArrays.EMPTY_ARRAY;
     private PartTrie trie;
 
+    /** Since the trie was made, which keeps their nodes. */
+    private int releasedCount;
+
     TextIds(Dimension.Kind kind) {
         this.kind = kind;
         trie = new PartTrie(kind);
@@ -40,7 +43,8 @@ final class TextIds {
         ids.removeInt(text);
         if (kind != Dimension.Kind.VALUE) {
             trie.put(text, PartTrie.NO_PART);
-            if (trie.nodeCount() > 4 * ids.size() + 64) {
+            if (++releasedCount > ids.size() + 64) {
+                releasedCount = 0;
                 trie = new PartTrie(kind);
                 ids.object2IntEntrySet().fastForEach(entry -> trie.put(entry.getKey(), entry.getIntValue()));
             }

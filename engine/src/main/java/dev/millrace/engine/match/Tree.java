@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The nodes of an index, in arrays. A node is a {@linkplain Leaves leaf}, a <em>cut</em> with a child on each side of a key, or a
@@ -29,10 +30,12 @@ final class Tree {
     private static final int MOST_COPIES = 8;
 
     /** The tree's size in words, for each word of its terms and besides, past which only the worst leaves are split. */
-    private static final int WORDS_EACH = 8;
+    private static final int WORDS_EACH = 10;
 
     private static final int FREE_WORDS = 1 << 17;
-    private static final int NODE_WORDS = 12;
+    private static final int NODE_WORDS = 20;
+    private static final int ENTRY_WORDS = 2;
+    private static final int FEWEST_SIFTED = 3;
 
     /** For each node: its cut; its kind, dimension and rest; its upper and lower child. */
     private static final int STRIDE = 3;
@@ -48,6 +51,10 @@ final class Tree {
     private long[] nodes = LongArrays.EMPTY_ARRAY;
     private int[][] leaves = {};
     private LongTable[] tables = {};
+
+    /** Made at a leaf's first visit since it changed. */
+    private long[][] sieves = {};
+
     private int[] parents = IntArrays.EMPTY_ARRAY;
 
     /** For the child of a lookup, its key or part. For a rest, how many more terms it takes before it is made afresh. */
@@ -98,9 +105,24 @@ final class Tree {
         return leaves[node];
     }
 
+    /** Null if the leaf has too few bounds for one to pay. */
+    long @Nullable [] sieve(int node) {
+        if (sieves[node] == null && leaves[node][Leaves.SIFTED] >= FEWEST_SIFTED) {
+            enterCell(node);
+            sieves[node] = Sieve.of(leaves[node], terms, dimensions, judge);
+        }
+        return sieves[node];
+    }
+
+    /** Lets the cache fetch the start of a leaf. In a loop of their own, such misses overlap. */
+    int touch(int node) {
+        long[] sieve = sieves[node];
+        return leaves[node][Leaves.END] + (sieve == null ? 0 : (int) (sieve[0] + sieve[sieve.length / 2]));
+    }
+
     /** Its size as a share of its allowance. */
     double fullness() {
-        double words = entryCount / 2.0 + (double) NODE_WORDS * (limit - free.size());
+        double words = (double) ENTRY_WORDS * entryCount + (double) NODE_WORDS * (limit - free.size());
         return words / (WORDS_EACH * terms.words() + FREE_WORDS);
     }
 
@@ -124,6 +146,7 @@ final class Tree {
         nodes = LongArrays.EMPTY_ARRAY;
         leaves = new int[0][];
         tables = new LongTable[0];
+        sieves = new long[0][];
         free.clear();
         limit = 0;
         entryCount = 0;
@@ -153,9 +176,12 @@ final class Tree {
     }
 
     void dropDead(int node) {
-        entryCount -= Leaves.size(leaves[node]);
+        int before = Leaves.size(leaves[node]);
         Leaves.dropDead(leaves[node], terms);
-        entryCount += Leaves.size(leaves[node]);
+        if (Leaves.size(leaves[node]) < before) {
+            entryCount -= before - Leaves.size(leaves[node]);
+            sieves[node] = null;
+        }
     }
 
     /** Leaves a leaf empty, and returns what it was. */
@@ -163,12 +189,14 @@ final class Tree {
         int[] leaf = leaves[node];
         entryCount -= Leaves.size(leaf);
         leaves[node] = Leaves.empty(1);
+        sieves[node] = null;
         return leaf;
     }
 
     void add(int node, int entry) {
         if (entry != Entries.NONE) {
             leaves[node] = Leaves.add(leaves[node], entry);
+            sieves[node] = null;
             entryCount++;
         }
     }
@@ -304,6 +332,7 @@ final class Tree {
         if (node == leaves.length) {
             leaves = ObjectArrays.grow(leaves, node + 1);
             tables = Arrays.copyOf(tables, leaves.length);
+            sieves = Arrays.copyOf(sieves, leaves.length);
             parents = Arrays.copyOf(parents, leaves.length);
             labels = Arrays.copyOf(labels, leaves.length);
             nodes = Arrays.copyOf(nodes, STRIDE * leaves.length);

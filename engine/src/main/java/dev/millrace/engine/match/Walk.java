@@ -47,7 +47,9 @@ final class Walk {
             while (changed && tree.kind(node) == Tree.LEAF && Leaves.charge(tree.leaf(node), count)) {
                 changed = splitter.split(node, rows, count, block);
             }
-            if (count < VECTOR_ROWS || tree.kind(node) == Tree.PARTS) {
+            if (count < VECTOR_ROWS
+                    || tree.kind(node) == Tree.PARTS
+                    || (tree.kind(node) == Tree.LEAF && tree.sieve(node) != null)) {
                 pending.makeRoom(count);
                 System.arraycopy(rows, 0, pending.rows, pending.count, count);
                 Arrays.fill(pending.nodes, pending.count, pending.count + count, node);
@@ -150,6 +152,9 @@ final class Walk {
     private void visitLeaves() {
         int inDebt = 0;
         for (int i = 0; i < arrived.count; i++) {
+            work.ints[i % Pairs.CAPACITY] = tree.touch(arrived.nodes[i]);
+        }
+        for (int i = 0; i < arrived.count; i++) {
             inDebt += Leaves.charge(tree.leaf(arrived.nodes[i]), 1) ? 1 : 0;
         }
         if (inDebt > 0) {
@@ -157,7 +162,7 @@ final class Walk {
         }
         Visits ordered = arrived.inOrderOfRow(work.ordered, work.rowStarts);
         for (int i = 0; i < ordered.count; i++) {
-            out.visit(tree.leaf(ordered.nodes[i]), ordered.rows[i]);
+            out.visit(tree.leaf(ordered.nodes[i]), tree.sieve(ordered.nodes[i]), ordered.rows[i]);
         }
         out.flush();
         arrived.count = 0;
