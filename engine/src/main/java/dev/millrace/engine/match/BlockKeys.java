@@ -11,12 +11,13 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The keys and parts of one block's rows, by row. Each dimension is worked out when it is first needed. */
 final class BlockKeys {
     private final RowEvaluator evaluator;
     private final List<long[]> keyBuffers = new ArrayList<>();
-    private final List<int[][]> partBuffers = new ArrayList<>();
+    private final List<BlockParts> partBuffers = new ArrayList<>();
     private final IntArrayList known = new IntArrayList();
     private final IntArrayList faults = new IntArrayList();
     private final RowEvaluator.FaultListener faultListener = (position, count) -> {
@@ -26,7 +27,7 @@ final class BlockKeys {
     private int usedKeyBuffers;
     private int usedPartBuffers;
     private long[][] keys = new long[0][];
-    private int[][][] parts = new int[0][][];
+    private BlockParts[] parts = {};
     private Dimensions dimensions = new Dimensions();
     private ColumnBatch batch = new ColumnBatch(List.of(), 0);
     private int[] blockRows = IntArrays.EMPTY_ARRAY;
@@ -57,7 +58,7 @@ final class BlockKeys {
         usedPartBuffers = 0;
         if (keys.length < ofIndex.limit()) {
             keys = new long[2 * ofIndex.limit()][];
-            parts = new int[keys.length][][];
+            parts = new BlockParts[keys.length];
             works = new long[keys.length];
         }
         dimensions = ofIndex;
@@ -93,10 +94,10 @@ final class BlockKeys {
         return found != null ? found : findKeys(dimensions.get(dimension));
     }
 
-    /** A NULL text has null. */
-    int[][] parts(int dimension) {
-        int[][] found = parts[dimension];
-        return found != null ? found : findParts(dimensions.get(dimension));
+    /** Null for a NULL text. A text is searched only if some row that has it gets this far. */
+    int @Nullable [] parts(int dimension, int row) {
+        BlockParts found = parts[dimension];
+        return (found != null ? found : findParts(dimensions.get(dimension))).of(row);
     }
 
     /** Whether it satisfies the constraints from some place on. */
@@ -114,7 +115,7 @@ final class BlockKeys {
         if (keys[dimension] != null || !dimensions.get(dimension).hasParts) {
             return Box.contains(box, at, keys(dimension)[row]);
         }
-        int[] ids = parts(dimension)[row];
+        int[] ids = parts(dimension, row);
         return ids != null && (Arrays.binarySearch(ids, Box.part(box, at)) >= 0) == Box.wantsPart(box, at);
     }
 
@@ -174,22 +175,17 @@ final class BlockKeys {
         }
     }
 
-    private int[][] findParts(Dimension dimension) {
+    private BlockParts findParts(Dimension dimension) {
         if (usedPartBuffers == partBuffers.size()) {
-            partBuffers.add(new int[ColumnBatch.MAX_ROWS][]);
+            partBuffers.add(new BlockParts());
         }
-        int[][] found = partBuffers.get(usedPartBuffers++);
-        if (dimension.uses == 0) {
-            Arrays.fill(found, null);
-        } else {
+        BlockParts found = partBuffers.get(usedPartBuffers++);
+        found.begin(dimension.texts());
+        if (dimension.uses > 0 && dimension.source.value() instanceof Expr.Input input) {
+            found.read(batch.column(input.index()));
+        } else if (dimension.uses > 0) {
             ColumnVector values = evaluate(dimension);
-            TextIds texts = dimension.texts();
-            for (int i = 0; i < count; i++) {
-                found[rows[i]] = values.isNull(rows[i]) ? null : texts.partsOf(values.texts[rows[i]]);
-            }
-            for (int i = 0; count < blockCount && i < blockCount; i++) {
-                found[blockRows[i]] = found[distinct.firsts[blockRows[i]]];
-            }
+            found.copy(values, blockRows, blockCount, count < blockCount ? distinct.firsts : null);
             evaluator.release();
         }
         known.add(dimension.id);

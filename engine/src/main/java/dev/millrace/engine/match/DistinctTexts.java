@@ -21,25 +21,31 @@ final class DistinctTexts {
 
     private long blockStart;
 
-    void find(ColumnVector column, int[] selected, int selectedCount) {
+    /** Starts a block. */
+    void clear() {
         blockStart += ColumnBatch.MAX_ROWS;
+    }
+
+    /** The first row with this one's text that has been asked about. */
+    int firstOf(String[] texts, int row) {
+        int place = HashCommon.mix(texts[row].hashCode()) & (PLACES - 1);
+        int earlier = (int) Math.max(-1, places[place] - blockStart);
+        if (earlier >= 0 && texts[row].equals(texts[earlier])) {
+            return earlier;
+        }
+        places[place] = blockStart + row;
+        return row;
+    }
+
+    /** Starts a block, and fills {@link #rows} and {@link #firsts} for all of it. */
+    void find(ColumnVector column, int[] selected, int selectedCount) {
+        clear();
         count = 0;
-        String[] texts = column.texts;
         for (int i = 0; i < selectedCount; i++) {
             int row = selected[i];
-            int first = row;
-            if (!column.isNull(row)) {
-                int place = HashCommon.mix(texts[row].hashCode()) & (PLACES - 1);
-                int earlier = (int) Math.max(-1, places[place] - blockStart);
-                if (earlier >= 0 && texts[row].equals(texts[earlier])) {
-                    first = earlier;
-                } else {
-                    places[place] = blockStart + row;
-                }
-            }
-            firsts[row] = first;
+            firsts[row] = column.isNull(row) ? row : firstOf(column.texts, row);
             rows[count] = row;
-            count += first == row ? 1 : 0;
+            count += firsts[row] == row ? 1 : 0;
         }
     }
 }

@@ -83,6 +83,11 @@ final class Leaves {
         return addWaste(leaf, (long) rows * (leaf[COST] + leaf[SIFTED] - FREE - FREE_WITH_A_MATCH * matches));
     }
 
+    /** The same for rows that come as a vector. A level costs those so little that every test is waste. */
+    static boolean chargeVector(int[] leaf, int rows) {
+        return addWaste(leaf, (long) rows * (leaf[COST] + (long) leaf[SIFTED] * Entries.cost(Entries.BOUNDS)));
+    }
+
     /** Charges it for the tests that its sieve left for one row. */
     static void chargeSifted(int[] leaf, int cost, int pairs) {
         addWaste(leaf, cost - leaf[COST] - FREE - FREE_WITH_A_MATCH * pairs);

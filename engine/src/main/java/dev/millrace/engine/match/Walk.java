@@ -44,7 +44,7 @@ final class Walk {
         }
         do {
             boolean changed = count >= VECTOR_ROWS;
-            while (changed && tree.kind(node) == Tree.LEAF && Leaves.charge(tree.leaf(node), count)) {
+            while (changed && tree.kind(node) == Tree.LEAF && Leaves.chargeVector(tree.leaf(node), count)) {
                 changed = splitter.split(node, rows, count, block);
             }
             if (count < VECTOR_ROWS
@@ -140,7 +140,7 @@ final class Walk {
     }
 
     private void followParts(int row, int node, int spareRoom) {
-        int[] parts = block.parts(tree.dimension(node))[row];
+        int[] parts = block.parts(tree.dimension(node), row);
         if (parts != null) {
             pending.makeRoom(parts.length + spareRoom);
             for (int part : parts) {
