@@ -184,10 +184,9 @@ final class Voter {
         RaftEnvelope.Body body = envelope.body();
         if (body instanceof RaftEnvelope.Append append) {
             if (from.equals(raft().leader())) {
-                clock.onLeaderHeard();
-                append.entries().forEach(entry -> clock.onCommand(entry.approximateBytes()));
+                clock.onLeaderHeard(LEADER_TIMEOUT_MS);
             } else if (term < raft().term()) {
-                clock.onNeedlessElection();
+                clock.onStall();
             }
             node.handle(RaftModels.append(from, term, append));
         } else if (body instanceof RaftEnvelope.SnapshotOffer offer) {

@@ -1,6 +1,7 @@
 package dev.millrace.cluster.fold;
 
 import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.ShardMap;
@@ -56,6 +57,12 @@ final class Budget {
 
     static Budget ofFoundingShards(Ticks ticks, MemoryAccount memory) {
         return new Budget(ticks, memory, false, Integer.MAX_VALUE, () -> false);
+    }
+
+    /** How many can all be at their limit at once. */
+    static int foundingFoldersIn(MemoryAccount memory) {
+        long forEach = Math.max(1, PIECES_FOR_FOUNDING_SHARDS * memory.pieceBytes());
+        return (int) Math.min(Integer.MAX_VALUE, memory.share(MemoryUse.FOLDS).limitBytes() / forEach);
     }
 
     /** A fork's work has no limit, since it gets only its share of the CPU. */

@@ -155,9 +155,11 @@ final class Family {
 
     private void settle() {
         FoldTask ended = task;
+        FoldJob endedJob = job;
         task = null;
+        job = null;
         if (ended != null) {
-            line.settle(job, ended);
+            line.settle(endedJob, ended);
         }
     }
 

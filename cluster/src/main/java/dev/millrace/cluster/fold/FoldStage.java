@@ -43,7 +43,11 @@ public final class FoldStage {
         line = new FoldLine(node, Scope.FOUNDING, Budget.ofFoundingShards(ticks, environment.memory()), output);
         forks = new ForkFolds(node, output);
         demand = new FolderDemand(environment.clock());
-        folderCount = Math.min(MOST_FOLDERS, Math.max(1, environment.cpuCount()));
+        folderCount = Math.max(
+                1,
+                Math.min(
+                        Math.min(MOST_FOLDERS, environment.cpuCount()),
+                        Budget.foundingFoldersIn(environment.memory())));
         tables.onProgress(() -> {
             if (line.queue.awaitsTables()) {
                 run();

@@ -212,6 +212,7 @@ public final class MergedPlans implements MegaGraph {
         work.allowance.forgive();
         work.workBlame.clear();
         work.shrink();
+        blocks.clear();
     }
 
     /** A fold whose queries all began after the rows is not to blame. It is left out of the index until then. */

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Walks through a batch of the log as blocks of record rows. */
 final class RowBlock {
+    private static final int LARGE_BYTES = 256 << 10;
+
     final ColumnBatch batch;
 
     /** The positions of the rows that count, rising. */
@@ -27,7 +29,8 @@ final class RowBlock {
     int count;
     long acceptedAt;
 
-    private final RowsReader reader;
+    private final List<ColumnType> storedTypes;
+    private RowsReader reader;
     private final RuleChange rules;
     private final @Nullable Watermark rule;
 
@@ -42,11 +45,13 @@ final class RowBlock {
     private int[] skipped = IntArrays.EMPTY_ARRAY;
     private int nextSkip;
     private int nextRow;
+    private boolean isLarge;
 
     RowBlock(Schema schema, RuleChange rules) {
         this.rules = rules;
         List<ColumnType> types = new ArrayList<>(schema.types());
-        reader = new RowsReader(types);
+        storedTypes = schema.types();
+        reader = new RowsReader(storedTypes);
         rule = schema.watermark();
         types.add(ColumnType.TIMESTAMP);
         batch = new ColumnBatch(types);
@@ -71,6 +76,7 @@ final class RowBlock {
         firstOffset = logged.firstOffset();
         watermark = logged.watermark();
         reader.reset(logged.rows());
+        isLarge = logged.rows().array().length > LARGE_BYTES;
         wanted = wantedColumns;
         skipped = logged.skipped();
         nextSkip = 0;
@@ -82,7 +88,8 @@ final class RowBlock {
     boolean next() {
         firstOffset += count;
         if (!reader.next(batch, wanted)) {
-            // Long text must not stay until the stream's next batch.
+            // Neither a large batch nor its text must stay until the stream's next one.
+            reader = isLarge ? new RowsReader(storedTypes) : reader;
             for (int column = 0; column < wanted.length; column++) {
                 String[] texts = batch.column(column).texts;
                 Arrays.fill(texts, 0, wanted[column] ? Math.min(texts.length, nextRow) : 0, null);

@@ -32,6 +32,11 @@ final class RowBlocks {
         return block;
     }
 
+    void clear() {
+        oldestFirst.clear();
+        columns = 0;
+    }
+
     long bytes() {
         return (long) columns * ColumnBatch.MAX_ROWS * Long.BYTES;
     }

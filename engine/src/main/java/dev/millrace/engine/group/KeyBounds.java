@@ -9,8 +9,8 @@ import java.util.List;
 public final class KeyBounds {
     private static final int SAMPLED = 4096;
 
-/** Bounds travel in reports and stay in every node's view. */
-private static final int LONGEST_BOUND_BYTES = 1024;
+    /** Bounds travel in reports and stay in every node's view. */
+    private static final int LONGEST_BOUND_BYTES = 1024;
 
     private final List<GroupRecords> sources = new ArrayList<>();
     private int keyCount = Integer.MAX_VALUE;
@@ -51,7 +51,9 @@ private static final int LONGEST_BOUND_BYTES = 1024;
                 while (key.array()[key.offset() + differsAt] == 0) {
                     differsAt++;
                 }
-                if (differsAt < LONGEST_BOUND_BYTES) { bounds.add(Bytes.of(key.slice(0, differsAt + 1).toArray())); }
+                if (differsAt < LONGEST_BOUND_BYTES) {
+                    bounds.add(Bytes.of(key.slice(0, differsAt + 1).toArray()));
+                }
             }
         }
         return bounds;
