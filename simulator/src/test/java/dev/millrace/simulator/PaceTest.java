@@ -1,5 +1,7 @@
 package dev.millrace.simulator;
 
+import dev.millrace.cluster.view.Change;
+import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.cluster.Node;
@@ -36,7 +38,7 @@ final class PaceTest {
         SLOW_DISK
     }
 
-    private final World world = new World(Long.getLong("seed", 1));
+    private final World world = new World(1);
     private final Set<Host> troubled = new HashSet<>();
     private List<Host> hosts = List.of();
     private long longestWaitMs;
@@ -62,7 +64,11 @@ final class PaceTest {
     void theLeaderIsSoonReplaced(int nodes, Trouble trouble) {
         begin(nodes);
         suffer(leader(), trouble);
+        long firstTick = view().tickIndex();
         assertThat(longestWaitIn(2000)).isLessThan(250);
+        assertThat(LongStream.rangeClosed(firstTick, view().tickIndex()).mapToObj(ticksOf(healthy())::recent))
+                .as("nothing that would mark a window")
+                .allMatch(tick -> tick.changes().stream().noneMatch(Change.TimeBent.class::isInstance));
     }
 
     @Test

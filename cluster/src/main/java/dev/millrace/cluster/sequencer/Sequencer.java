@@ -219,11 +219,16 @@ public final class Sequencer implements Root {
 
         @Override
         public void apply(Bytes command) {
+            long previousTime = state.view().time();
             Tick tick = state.apply(Proposal.CODEC.decode(command));
             unapplied.headMap(tick.time(), true).clear();
             if (consensus != null && !consensus.isLeader()) {
                 agreedClock.observeTick(tick.time());
-                timekeeper.onOthersTick();
+                if (environment.address().equals(consensus.leader())) {
+                    timekeeper.onInheritedTick(tick.time() - previousTime);
+                } else {
+                    timekeeper.onOthersTick();
+                }
             }
             tickLink.offer(tick, state.view());
         }

@@ -32,6 +32,12 @@ final class Timekeeper {
         lastTickWasOwn = false;
     }
 
+    /** The last leader's final ticks commit only after the election, though they were made this long after the one before. */
+    void onInheritedTick(long afterMs) {
+        lastTickAtMs = Math.min(clock.steadyMs(), lastTickAtMs + afterMs);
+        lastTickWasOwn = false;
+    }
+
     /** Empty if no tick is due. */
     OptionalLong due(long agreedMs, long lastTime, long periodMs) {
         long roundTime = agreedMs - Math.floorMod(agreedMs, periodMs);
