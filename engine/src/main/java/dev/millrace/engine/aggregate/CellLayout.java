@@ -74,6 +74,7 @@ public final class CellLayout {
     /** Writes runs of {@link #RUN} cells. In a run, all the first states come first, then all the second ones. */
     public void write(Cells from, int[] cells, int count, ByteWriter out) {
         for (int first = 0; first < count; first += RUN) {
+            from.warmCells(cells, first, Math.min(count, first + RUN), wordCount);
             for (int i = 0; i < states.length; i++) {
                 states[i].write(from, cells, first, Math.min(count, first + RUN), offsets[i], out);
             }

@@ -23,6 +23,9 @@ public class Cells {
     private @Nullable Object[] attachments = NO_ATTACHMENTS;
     private long attachedBytes;
 
+    /** Only written, so that the compiler keeps the reads that warm the cache. */
+    int warmed;
+
     public Cells(int capacity) {
         words = capacity == 0 ? LongArrays.EMPTY_ARRAY : new long[capacity];
     }
@@ -73,6 +76,15 @@ public class Cells {
             sum += words[at];
         }
         return sum;
+    }
+
+    /** Fetches both ends of these cells, many at a time. */
+    final void warmCells(int[] cells, int from, int to, int wordCount) {
+        long sum = 0;
+        for (int i = from; wordCount > 0 && i < to; i++) {
+            sum += words[cells[i]] + words[cells[i] + wordCount - 1];
+        }
+        warmed = (int) sum;
     }
 
     /** Becomes empty, and returns what it held. */

@@ -13,8 +13,16 @@ import java.util.Arrays;
 final class HashedKeys implements Grouping {
     private final KeyColumn[] columns;
     private final ByteWriter key = new ByteWriter(0);
+    private final int[] warming = new int[32];
 
-    /** Each entry's groups are a chain. A link is one more than a group's number, and 0 ends it. */
+    /** The groups that there were at the first listing, in order of entry, and where each entry's end. */
+    private int[] byEntry = IntArrays.EMPTY_ARRAY;
+
+    private int[] ends = IntArrays.EMPTY_ARRAY;
+    private int entryCount;
+    private boolean listing;
+
+    /** Each entry's later groups are a chain. A link is one more than a group's number, and 0 ends it. */
     private int[] firstGroups = IntArrays.EMPTY_ARRAY;
 
     private int[] nextGroups = IntArrays.EMPTY_ARRAY;
@@ -29,6 +37,7 @@ final class HashedKeys implements Grouping {
     public void open(int entry, int slot) {
         firstGroups = IntArrays.grow(firstGroups, entry + 1);
         firstGroups[entry] = 0;
+        entryCount = entry + 1;
     }
 
     @Override
@@ -45,9 +54,21 @@ final class HashedKeys implements Grouping {
 
     @Override
     public void list(int entry, IntArrayList groups) {
+        if (!listing) {
+            sortByEntry();
+        }
+        int first = entry == 0 ? 0 : ends[entry - 1];
+        groups.addElements(0, byEntry, first, ends[entry] - first);
         chainNewGroups();
         for (int link = firstGroups[entry]; link != 0; link = nextGroups[link - 1]) {
             groups.add(link - 1);
+        }
+        for (int from = 0; from < groups.size(); from += warming.length) {
+            int count = Math.min(warming.length, groups.size() - from);
+            groups.getElements(from, warming, 0, count);
+            for (int column = columns.length - 1; column >= 0; column--) {
+                columns[column].warmValues(warming, count);
+            }
         }
     }
 
@@ -65,7 +86,7 @@ final class HashedKeys implements Grouping {
 
     @Override
     public long retainedBytes() {
-        long bytes = (long) (firstGroups.length + nextGroups.length) * Integer.BYTES;
+        long bytes = (long) (firstGroups.length + nextGroups.length + byEntry.length + ends.length) * Integer.BYTES;
         for (KeyColumn column : columns) {
             bytes += column.retainedBytes();
         }
@@ -76,8 +97,11 @@ final class HashedKeys implements Grouping {
     public void clear(long mostSetAside) {
         if (KeyColumn.isMostlyUnused(limit(), nextGroups.length)) {
             nextGroups = IntArrays.EMPTY_ARRAY;
+            byEntry = IntArrays.EMPTY_ARRAY;
         }
         chainedGroups = 0;
+        entryCount = 0;
+        listing = false;
         for (KeyColumn column : columns) {
             column.clear();
         }
@@ -87,13 +111,41 @@ final class HashedKeys implements Grouping {
         return columns[columns.length - 1];
     }
 
+    /** A counting sort. Following a chain would wait for each cache miss in turn. */
+    private void sortByEntry() {
+        listing = true;
+        chainedGroups = limit();
+        nextGroups = IntArrays.grow(nextGroups, limit());
+        byEntry = IntArrays.grow(byEntry, limit());
+        ends = IntArrays.grow(ends, entryCount + 1);
+        Arrays.fill(ends, 0, entryCount + 1, 0);
+        int[] entries = nextGroups;
+        for (int group = 0; group < chainedGroups; group++) {
+            entries[group] = entryOf(group);
+        }
+        for (int group = 0; group < chainedGroups; group++) {
+            ends[entries[group] + 1]++;
+        }
+        for (int entry = 1; entry < entryCount; entry++) {
+            ends[entry] += ends[entry - 1];
+        }
+        for (int group = 0; group < chainedGroups; group++) {
+            byEntry[ends[entries[group]]++] = group;
+        }
+    }
+
+    private int entryOf(int group) {
+        int parent = group;
+        for (int column = columns.length - 1; column >= 0; column--) {
+            parent = columns[column].parentOf(parent);
+        }
+        return parent;
+    }
+
     private void chainNewGroups() {
         nextGroups = IntArrays.grow(nextGroups, limit());
         for (; chainedGroups < limit(); chainedGroups++) {
-            int entry = chainedGroups;
-            for (int column = columns.length - 1; column >= 0; column--) {
-                entry = columns[column].parentOf(entry);
-            }
+            int entry = entryOf(chainedGroups);
             nextGroups[chainedGroups] = firstGroups[entry];
             firstGroups[entry] = chainedGroups + 1;
         }

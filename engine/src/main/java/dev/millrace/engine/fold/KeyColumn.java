@@ -2,13 +2,12 @@ package dev.millrace.engine.fold;
 
 import dev.millrace.engine.aggregate.OrderedLongs;
 import dev.millrace.engine.group.GroupKeys;
+import dev.millrace.engine.group.TextNumbers;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.wire.ByteWriter;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers the distinct pairs of a parent group and one key's value, in order of first sight. Text is numbered first, and
@@ -33,8 +32,8 @@ final class KeyColumn {
     /** Only written, so that the compiler keeps the reads that warm the cache. */
     long warmed;
 
-    private final Object2IntOpenHashMap<String> textCodes = new Object2IntOpenHashMap<>(0, 0.5f);
-    private final List<String> texts = new ArrayList<>();
+    /** Null unless the values are text. */
+    private @Nullable TextNumbers texts;
 
     /** Whether an array that is kept from one epoch to the next has become far too large. */
     static boolean isMostlyUnused(int used, int capacity) {
@@ -89,18 +88,30 @@ final class KeyColumn {
         return parent < 0 ? ~parent : parent;
     }
 
+    /** Fetches what {@link #writeValue} will need for these groups, many at a time, and replaces each with its parent. */
+    void warmValues(int[] groups, int count) {
+        long read = 0;
+        for (int i = 0; texts != null && i < count; i++) {
+            read += isNull(groups[i]) ? 0 : texts.warm((int) valueOf(groups[i]));
+        }
+        for (int i = 0; i < count; i++) {
+            groups[i] = parentOf(groups[i]);
+        }
+        warmed = read;
+    }
+
     void writeValue(int group, ByteWriter out) {
         if (isNull(group)) {
             GroupKeys.putNull(out);
-        } else if (texts.isEmpty()) {
+        } else if (texts == null) {
             GroupKeys.putNumber(valueOf(group), out);
         } else {
-            GroupKeys.putText(texts.get((int) valueOf(group)), out);
+            texts.write((int) valueOf(group), out);
         }
     }
 
     long retainedBytes() {
-        return (long) table.length * (Integer.BYTES + Long.BYTES);
+        return (long) table.length * (Integer.BYTES + Long.BYTES) + (texts == null ? 0 : texts.retainedBytes());
     }
 
     void clear() {
@@ -111,9 +122,9 @@ final class KeyColumn {
         } else {
             Arrays.fill(table, 0);
         }
-        textCodes.clear();
-        textCodes.trim(texts.size());
-        texts.clear();
+        if (texts != null) {
+            texts.clear();
+        }
     }
 
     private void makeRoomFor(int count) {
@@ -166,17 +177,8 @@ final class KeyColumn {
     }
 
     private long[] numberTexts(ColumnVector values, int[] rows, int count, long[] codes) {
-        for (int i = 0; i < count; i++) {
-            int row = rows[i];
-            if (!values.isNull(row) && (i == 0 || row != rows[i - 1])) {
-                int code = textCodes.getOrDefault(values.texts[row], texts.size());
-                if (code == texts.size()) {
-                    textCodes.put(values.texts[row], code);
-                    texts.add(values.texts[row]);
-                }
-                codes[row] = code;
-            }
-        }
+        texts = texts == null ? new TextNumbers() : texts;
+        texts.number(values, rows, count, codes);
         return codes;
     }
 }

@@ -103,7 +103,7 @@ public final class BodyMerger {
         }
         long read = 0;
         for (int i = 0; i < count; i++) {
-            read += groups.prefixOf(guessedCodes[i]);
+            read += groups.warmKey(guessedCodes[i], keyLengths[i]);
         }
         warmed = read;
     }

@@ -149,8 +149,16 @@ public class GroupRecords extends Cells {
     }
 
     /** The first eight bytes of the key with this code. */
-    final long prefixOf(long code) {
+    private long prefixOf(long code) {
         return isLong(code) ? (long) GroupKeys.PREFIX.get(longKeys, (int) code) : code;
+    }
+
+    /** Reads both ends of the key with this code, if it is long and has about this length, and returns something of it. */
+    final long warmKey(long code, int length) {
+        return isLong(code)
+                ? (long) longKeys[(int) code - Integer.BYTES]
+                        + longKeys[Math.min((int) code + length, longKeyBytes) - 1]
+                : code;
     }
 
     final int find(Bytes key) {
@@ -175,6 +183,16 @@ public class GroupRecords extends Cells {
                 return table[at] - 1;
             }
         }
+    }
+
+    /** Forgets all the records, which have no cells. Their room stays for as many more, unless far too much of it was unused. */
+    final void clearKeys() {
+        if (size < table.length / 32 || longKeyBytes < longKeys.length / 16) {
+            rearrange(IntArrays.EMPTY_ARRAY, 0);
+        }
+        Arrays.fill(table, 0);
+        size = 0;
+        longKeyBytes = 0;
     }
 
     /** Keeps only these records, numbered anew in this order. */

@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 final class QueryRun {
     private static final int CAPACITY = 64;
     private static final int MERGE_STEPS = 4;
+    private static final int PREPARED_STEPS = 5;
     private static final int CLOSE_STEPS = 1 + SlidingGroups.WARMING_STEPS;
 
     final PartialEntry[] entries = new PartialEntry[CAPACITY];
@@ -65,14 +66,14 @@ final class QueryRun {
     }
 
     /** Hands on each query in turn, once what its oldest open window needs is in the cache. */
-    static void forEachWarmed(List<StandingQuery> due, Consumer<StandingQuery> action) {
+    static void forEachWarmed(List<StandingQuery> due, boolean prepared, Consumer<StandingQuery> action) {
         QueryRun run = new QueryRun();
         for (int from = 0; from < due.size(); from += CAPACITY) {
             int count = Math.min(CAPACITY, due.size() - from);
             for (int i = 0; i < count; i++) {
                 run.queries[i] = due.get(from + i);
             }
-            for (int step = 0; step < CLOSE_STEPS; step++) {
+            for (int step = 0; step < (prepared ? PREPARED_STEPS : CLOSE_STEPS); step++) {
                 for (int i = 0; i < count; i++) {
                     run.warmed[i] = run.queries[i].fold.warmForClose(step, run.queries[i]);
                 }

@@ -19,6 +19,8 @@ import java.util.TreeMap;
 
 /** What a shard has to report: the windows that it has not handed out yet, and its live queries' faults and stops. */
 final class Results {
+    private static final int MOST_IDLE_BYTES = 1 << 16;
+
     final RuleChange rules = new RuleChange();
     final WindowLimits limits;
     final Room room;
@@ -154,6 +156,8 @@ final class Results {
 
     ResultBlock takeWindows() {
         if (!hasWindows()) {
+            // The windows that alarms read pass through it, and may have made it large.
+            windows = rows().view().array().length > MOST_IDLE_BYTES ? new BlockBuilder() : windows;
             return ResultBlock.EMPTY;
         }
         ResultBlock block = windows.build();

@@ -63,6 +63,7 @@ public final class Shard {
     private boolean merging;
 
     private long mergedEpochEnd;
+    private long preparedFor;
 
     public Shard(Lane lane, ShardScope scope) {
         this.lane = lane;
@@ -194,7 +195,8 @@ public final class Shard {
     public void prepare(long epochEnd) {
         if (!merging && schedule.firstEnd() == epochEnd) {
             long epochStart = lane.epochStart(epochEnd - 1);
-            QueryRun.forEachWarmed(schedule.first(), query -> {
+            preparedFor = epochEnd;
+            QueryRun.forEachWarmed(schedule.first(), false, query -> {
                 query.fold.prepareWindow(query, epochStart, results);
                 query.fold.recount(room);
             });
@@ -326,7 +328,7 @@ public final class Shard {
         for (long end = nextDue(); end <= time && end != StandingQuery.IDLE; end = nextDue()) {
             results.alarms.outages.passTime(end);
             if (schedule.firstEnd() == end) {
-                QueryRun.forEachWarmed(schedule.takeFirst(), this::closeWindow);
+                QueryRun.forEachWarmed(schedule.takeFirst(), end == preparedFor, this::closeWindow);
             }
             results.alarms.close(end, this::unschedule);
         }

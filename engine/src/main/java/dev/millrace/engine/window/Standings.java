@@ -43,7 +43,9 @@ final class Standings {
     /** The groups to give, in order. No two have the same keys, so the order does not depend on how they came. */
     IntArrayList best(IntComparator byKeys) {
         if (columns.isEmpty() && limit >= groups.size()) {
-            groups.sort(byKeys);
+            if (groups.size() > 1) {
+                groups.sort(byKeys);
+            }
             return groups;
         }
         IntComparator order = (one, other) -> compare(one, other, byKeys);

@@ -12,7 +12,7 @@ import java.util.List;
 
 /** One fold's rows of one tick, put in offset order with no object for each. One serves a whole shard. */
 final class TickRows {
-    private static final int MOST_KEPT_ROWS = 1 << 18;
+    private static final int MOST_KEPT_ROWS = 1 << 14;
 
     /** For each row: its offset less the first's in the high half, and where its length stands in the low half. */
     private final LongArrayList places = new LongArrayList(0);
