@@ -44,7 +44,7 @@ final class LongTable {
         values.put(key, value);
         least = Math.min(least, key);
         most = Math.max(most, key);
-        if (++sievedCount > 4 * sieve.length) {
+        if (++sievedCount > 4 * sieve.length || values.size() == 1) {
             rebuild();
         } else if (dense.length == 0) {
             markInSieve(key);
