@@ -25,6 +25,9 @@ public final class FoldStage {
 
     private static final int MOST_FOLDERS = 6;
 
+    /** An idle folder learns of a burst of queries at this pace, which leaves the CPU to those that have batches to fold. */
+    private static final int CHANGES_A_TICK = 128;
+
     /** With jobs in hand, a folder need not stand idle until the loop has heard of the last. */
     private static final int MOST_JOBS_IN_HAND = 8;
 
@@ -103,9 +106,10 @@ public final class FoldStage {
     /** Call before any of the tick's batches is given to this stage, and {@link #run} after the last. */
     public void learn(Tick tick) {
         if (!tick.changes().isEmpty() && !folders.isEmpty()) {
-            Consumer<MegaGraph> changes = FoundingQueries.after(tick, view);
-            folders.forEach(folder -> folder.change(changes));
+            List<Consumer<MegaGraph>> changes = FoundingQueries.after(tick, view);
+            folders.forEach(folder -> folder.changeSoon(changes));
         }
+        folders.forEach(folder -> folder.catchUp(CHANGES_A_TICK));
         prepare();
         forks.learn(tick);
         // By the next turn the tick's own batches have been offered, and can join the partials that it closes.

@@ -6,8 +6,11 @@ import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.engine.MegaGraph;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /** A {@link Workbench}, with the queue that alone may touch it, as the loop sees them. */
 final class Folder {
@@ -18,6 +21,7 @@ final class Folder {
 
     private final WorkQueue queue;
     private final Workbench bench;
+    private final ArrayDeque<Consumer<MegaGraph>> backlog = new ArrayDeque<>();
     private final LongSupplier cpuNanos;
     private final MemoryAccount.Share.Holding holding;
 
@@ -40,7 +44,23 @@ final class Folder {
     }
 
     void change(Consumer<MegaGraph> change) {
-        queue.post(() -> change.accept(bench.graph));
+        changeSoon(List.of(change));
+        catchUp(Integer.MAX_VALUE);
+    }
+
+    /** They wait for {@link #catchUp}, or at the latest for the next step. */
+    void changeSoon(List<Consumer<MegaGraph>> changes) {
+        backlog.addAll(changes);
+    }
+
+    /** Makes at most so many of the changes that wait. */
+    void catchUp(int most) {
+        if (!backlog.isEmpty()) {
+            List<Consumer<MegaGraph>> changes = Stream.generate(backlog::remove)
+                    .limit(Math.min(most, backlog.size()))
+                    .toList();
+            queue.post(() -> changes.forEach(change -> change.accept(bench.graph)));
+        }
     }
 
     boolean hasPartialsEndingBy(long time) {
@@ -57,6 +77,7 @@ final class Folder {
 
     /** A task that is not done after a step must have the folder to itself. */
     void step(FoldTask task, long work, Consumer<Step> then) {
+        catchUp(Integer.MAX_VALUE);
         queue.submit(
                 () -> {
                     long beganNanos = cpuNanos.getAsLong();

@@ -36,7 +36,7 @@ final class FoundingQueries {
     }
 
     /** The view has taken the tick. To a graph, a split or a stop is a drop that is dated in the past. */
-    static Consumer<MegaGraph> after(Tick tick, ClusterView view) {
+    static List<Consumer<MegaGraph>> after(Tick tick, ClusterView view) {
         List<Consumer<MegaGraph>> steps = new ArrayList<>();
         for (Change change : tick.changes()) {
             Map<Long, Long> ends = new LinkedHashMap<>(0);
@@ -60,7 +60,7 @@ final class FoundingQueries {
                 steps.add(graph -> ends.forEach(graph::end));
             }
         }
-        return graph -> steps.forEach(step -> step.accept(graph));
+        return steps;
     }
 
     private static void noteEnd(long queryId, ClusterView view, Map<Long, Long> ends) {
