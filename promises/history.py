@@ -8,7 +8,7 @@
 | `life` | The acknowledged CREATE of a query or an alarm |
 | `drop` | Its acknowledged DROP |
 | `replacement` | An acknowledged CREATE OR REPLACE, and when it was seen to have taken over |
-| `heavy` | When large bodies were accepted, a digest of each window that they gave, and which queries had been split off |
+| `heavy` | When large bodies were accepted, their windows' digests, and which queries had been split off |
 | `table` | The table's rows after a change, and the time from which records must see them |
 | `raised` | What an alarm said was raised |
 | `position` | How far a node said that the source had been read |
@@ -20,7 +20,7 @@
 | `subscription` | Cursors, and each line with the time at which it came |
 | `log` | A stretch of a stream's log, as one node gave it |
 | `pulse` | Whether a node answered at all |
-| `clock` | The time of the newest tick, and the leader, from a status call |
+| `clock` | The time of the newest tick, the leader and the problems, from a status call |
 | `fault` | What the checker did to its own cluster |
 | `failure` | Something that never finished, or a node that exited by itself |
 """

@@ -77,7 +77,7 @@ def sound_history():
 def _add_alarm(add):
     """Requests a and b keep alarm h's condition true, so it is raised in the first tick after its hold."""
     add("life", name="h", template="held", stream="s", starts_at=1000, sent=990, got=1001)
-    add("clock", sent=1261, got=1262, time=1260, leader="n")
+    add("clock", sent=1261, got=1262, time=1260, leader="n", problems=[])
     add("line", content={"query": "h", "window_start": 1259, "window_end": 1260, "rows": [_RAISE]})
     add("raised", name="h", sent=1300, body={"lines": [{"query": "h", "as_of": 1300, "raised": [_RAISE]}]})
     add("audit", node="n", entries=[{"number": number, "subjects": [name]} for number, name in enumerate("qhq")])
@@ -125,7 +125,7 @@ def _replaced(handover):
 
 
 def _ticked_at(time, leader="n"):
-    return _adding("clock", sent=time - 1, got=time + 1, time=time, leader=leader)
+    return _adding("clock", sent=time - 1, got=time + 1, time=time, leader=leader, problems=[])
 
 
 def _held(start, until):
@@ -251,7 +251,7 @@ class ChecksTest(unittest.TestCase):
             vars(events["attempt"][4]).update(status=429, sent=2999, got=3000)
             events["clock"].clear()
             for n, time in enumerate(times):
-                _add(events, "clock", sent=3000 + n, got=3001 + n, time=time, leader="n")
+                _add(events, "clock", sent=3000 + n, got=3001 + n, time=time, leader="n", problems=[])
             self.assertEqual("a_cut_off_node_says_so" not in violated(events), excused)
 
     def test_an_outage_excuses_tail_and_a_later_handover(self):

@@ -14,6 +14,7 @@ class Holds:
         self._signs += [
             (a.sent, a.got) for a in events["attempt"] if a.status in (0, 429, 503) or a.got - a.sent > _SLOW_MS
         ]
+        self._ahead = [c.time for c in events["clock"] if any("ahead of the voters' clocks" in p for p in c.problems)]
 
     def clock(self, time):
         """What the watermark trails at this time of the log."""
@@ -22,7 +23,9 @@ class Holds:
     def covers(self, time):
         return any(start <= time < until for start, until in self.spans)
 
-    def may_be_past_bound(self, start, end):
-        """Marks begin only when a hold has passed its bound, and last only while clients see signs of trouble."""
+    def may_not_have_waited(self, start, end):
+        """The log's time was ahead of the clocks, or a hold had passed its bound and clients still saw trouble."""
+        if any(start - RETRIES_MS < time < end + RETRIES_MS for time in self._ahead):
+            return True
         passed = any(begin < end and until - begin > BOUND_MS for begin, until in self.spans)
         return passed and any(sent < end + RETRIES_MS and start < got + RETRIES_MS for sent, got in self._signs)

@@ -60,10 +60,10 @@ def only_gaps_mark_windows(evidence):
         if "gap" in line:
             kept = is_markable and _quiet_stretches(evidence, line)
             if evidence.is_measured(line["query"]):
-                kept = kept or evidence.holds.may_be_past_bound(line["window_start"], line["window_end"] + DELAY_MS)
+                kept = kept or evidence.holds.may_not_have_waited(line["window_start"], line["window_end"] + DELAY_MS)
             elif _has_timers(evidence, line):
                 end = line["window_end"]
-                kept = evidence.holds.covers(end - 1) or evidence.holds.may_be_past_bound(end, end)
+                kept = evidence.holds.covers(end - 1) or evidence.holds.may_not_have_waited(end, end)
             yield unless(kept, lambda: f"{line['query']} at {line['window_end']} is marked, with no gap in it")
 
 

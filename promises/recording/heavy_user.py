@@ -75,4 +75,5 @@ def _first_answer(url, name):
             return lines.whole()
         line = next((line for line, _ in map(api.without_rows, lines) if "progress" not in line), None)
         is_gone = line and line.get("error", {}).get("code") == "past_retention"
-        return api.Reply(410 if is_gone else 200 if line and "query" in line else 503, lines.sent, api.now(), line or {})
+        status = 410 if is_gone else 200 if line and "query" in line else api.NO_REPLY
+        return api.Reply(status, lines.sent, api.now(), line or {})

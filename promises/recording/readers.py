@@ -136,4 +136,5 @@ def take_pulse(run, url):
 def read_clock(run, random):
     reply = api.call(random.choice(run.urls), "GET", "/v1/status", timeout=1)
     if reply.status == 200:
-        run.recorder.write("clock", sent=reply.sent, got=reply.got, time=reply.body["time"], leader=reply.body["leader"])
+        told = {name: reply.body[name] for name in ("time", "leader", "problems")}
+        run.recorder.write("clock", sent=reply.sent, got=reply.got, **told)

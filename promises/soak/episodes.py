@@ -65,7 +65,8 @@ def huge_statements(user, random):
         )
 
     shapes = cycle([statement() for _ in range(8)])
-    user.follow(user.define([next(shapes) for _ in range(random.choice([1, 20, LARGEST_REQUEST // LARGEST_STATEMENT]))]))
+    many = random.choice([1, 20, LARGEST_REQUEST // LARGEST_STATEMENT])
+    user.follow(user.define([next(shapes) for _ in range(many)]))
     _feed(user, random, stream, bodies=2, size=random.choice([50_000, MIB, 16 * MIB]))
 
 
