@@ -1,5 +1,6 @@
 package dev.millrace.cluster.reruns;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.log.BatchSource;
 import dev.millrace.cluster.runtime.Clock;
@@ -31,6 +32,7 @@ public final class RerunRequests {
     private static final long TURN_MS = 500;
 
     private static final int MOST_DOUBLINGS = 3;
+private static final int MOST_HELPERS = 48;
 
     /** Forks are background work, so their deadlines and turns are longer. */
     static final int FORKS_SLOWER = 4;
@@ -48,7 +50,7 @@ public final class RerunRequests {
         long askAtMs = Long.MIN_VALUE;
         boolean insists;
         boolean gone;
-    }
+boolean isBacklog; }
 
     private final Messenger messenger;
     private final Clock clock;
@@ -82,7 +84,8 @@ public final class RerunRequests {
                         begun.turnBeganMs = clock.steadyMs();
                         begun.insists =
                                 view.time() - shard.lane().epochEnd(group.get(0).acceptedAt()) > TURN_MS;
-                        return begun;
+                        begun.isBacklog = shard.isForked() && begun.insists;
+return begun;
                     });
             // Shards that lack different runs from one batch on take turns, and the others' come up again.
             if (chase.partitions.isEmpty() || group.size() < chase.batches.size()) {
@@ -122,7 +125,7 @@ public final class RerunRequests {
         if (chase.awaitedSinceMs != NOT_AWAITED || nowMs < chase.askAtMs) {
             return null;
         }
-        List<String> holders = holdersOf(chase.batches.get(0));
+        List<String> holders = holdersOf(chase.batches.get(0), chase.isBacklog);
         while (isSilent(holders.get(chase.passedOver % holders.size()))) {
             passOver(chase);
         }
@@ -167,10 +170,18 @@ public final class RerunRequests {
         }
     }
 
-    /** The entry node, the other holders, and this node, which can fetch the batches. */
-    private List<String> holdersOf(BatchRef batch) {
+    /**
+     * The entry node, the other holders, and this node, which can fetch the batches. A hot stream has only a few holders, so a fork's
+     * backlog goes first to any node near them: the same for every fork and replica, so that it fetches the batches once.
+     */
+    private List<String> holdersOf(BatchRef batch, boolean isBacklog) {
         List<String> others = new ArrayList<>();
         Set<String> holders = new LinkedHashSet<>();
+        if (isBacklog) {
+            List<Member> active = view.roles().active();
+            Member helper = active.get((batch.entryNode() + Math.floorMod(HashCommon.mix(batch.key()), MOST_HELPERS)) % active.size());
+            if (helper.up() && !view.isDegraded(helper) && active.size() > ClusterView.COPIES) { holders.add(helper.address()); }
+        }
         for (Member holder : source.holdersOf(batch.batch())) {
             if (holder.up()) {
                 (holder.id() == batch.entryNode() ? holders : others).add(holder.address());

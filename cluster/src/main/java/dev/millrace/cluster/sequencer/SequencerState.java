@@ -1,5 +1,7 @@
 package dev.millrace.cluster.sequencer;
 
+import dev.millrace.cluster.placement.Lookalikes;
+
 import dev.millrace.cluster.placement.SplitRule;
 import dev.millrace.cluster.ticks.Envelope;
 import dev.millrace.cluster.view.Caller;
@@ -126,7 +128,8 @@ public final class SequencerState {
         }
         registry.watermarks().move(time, this::make);
         others.forEach(envelope -> receipts.add(receipt(envelope, carryOut(envelope.submission()))));
-        proposal.decisions().forEach(this::carryOut);
+        Lookalikes.splitOff(changes, view, this::split);
+proposal.decisions().forEach(this::carryOut);
         registry.finishMoves(this::make);
         producers.forgetIdle(time, view.running());
         points.forgetOld(view.tickIndex());

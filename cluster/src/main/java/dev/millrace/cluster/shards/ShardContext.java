@@ -1,5 +1,7 @@
 package dev.millrace.cluster.shards;
 
+import java.util.concurrent.atomic.AtomicLong;
+
 import dev.millrace.cluster.log.TickHistory;
 import dev.millrace.cluster.placement.ShardBudget;
 import dev.millrace.cluster.runtime.Environment;
@@ -14,7 +16,8 @@ import dev.millrace.cluster.view.ClusterView;
  *
  * @param pulls for the forks that ask for batches to be folded again
  * @param copies for the forks that load or make a checkpoint
- * @param workBudget see {@link ShardBudget}
+  * @param mergingBytes of the partials that have been handed to any shard's windows and not yet merged
+* @param workBudget see {@link ShardBudget}
  */
 record ShardContext(
         Environment environment,
@@ -24,7 +27,7 @@ record ShardContext(
         CheckpointTransfer transfer,
         Allowance pulls,
         Allowance copies,
-        long workBudget) {
+        AtomicLong mergingBytes, long workBudget) {
     ClusterView view() {
         return ticks.view();
     }

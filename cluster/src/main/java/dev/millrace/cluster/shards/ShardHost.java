@@ -1,5 +1,7 @@
 package dev.millrace.cluster.shards;
 
+import java.util.concurrent.atomic.AtomicLong;
+
 import dev.millrace.cluster.coverage.LanePartial;
 import dev.millrace.cluster.delivery.Delivery;
 import dev.millrace.cluster.log.Log;
@@ -72,7 +74,7 @@ public final class ShardHost implements Ticks.Listener {
         MemoryAccount memory = environment.memory();
         Allowance pulls = new Allowance(() -> memory.share(MemoryUse.INBOXES).limitBytes() / 4);
         Allowance copies = new Allowance(() -> memory.share(MemoryUse.WINDOWS).limitBytes() / 4);
-        context = new ShardContext(environment, ticks, log.history(), tables, transfer, pulls, copies, shardBudget);
+        context = new ShardContext(environment, ticks, log.history(), tables, transfer, pulls, copies, new AtomicLong(), shardBudget);
         tables.onProgress(() -> replicas.values().stream()
                 .map(Replica::run)
                 .filter(Objects::nonNull)

@@ -51,6 +51,9 @@ final class ShardRun {
     /** One advance gives no more than this much time's windows, however long the stretch with no records. */
     private static final long LONGEST_STEP_MS = 1000;
 
+/** An alarm's new key takes some 20 bytes in a partial, and some 300 as state. */
+private static final long STATE_PER_PARTIAL_BYTE = 16;
+
     /** What a run needs of its replica. */
     interface Host extends Windows.Output {
         boolean hasRoomForResults();
@@ -375,8 +378,7 @@ final class ShardRun {
         if (mergesEarly && advanceIfLater(emptyUntil)) {
             return true;
         }
-        if (epoch.heldBytes() > 0 && waitsForRoom()) {
-            return false;
+        if (epoch.heldBytes() > 0 && waitsForRoom(epoch.heldBytes())) { return false;
         }
         if (covered || mergesEarly) {
 
@@ -398,14 +400,18 @@ final class ShardRun {
     }
 
     /** The placement controller makes room, by moving shards or stopping queries. Small shards go on meanwhile. */
-    private boolean waitsForRoom() {
+    private boolean waitsForRoom(long partialBytes) {
         MemoryAccount.Share room = context.share(MemoryUse.WINDOWS);
         ShardBudget budget = context.budget();
-        return budget.isFullWith(room.usedBytes())
-                && advancedTo >= map.floorOf(shard)
-                && (shard.isForked()
-                        ? windows.retainedBytes() > budget.stateBytes() / 16
-                        : room.isFull() && windows.retainedBytes() > budget.stateBytes());
+        boolean isNewWork = advancedTo >= map.floorOf(shard);
+        if (!shard.isForked()) {
+            return isNewWork && room.isFull() && windows.retainedBytes() > budget.stateBytes();
+        }
+        // State is charged only once it exists, so what the merges under way may add is allowed for.
+        long merging = context.mergingBytes().get();
+        return windows.retainedBytes() + STATE_PER_PARTIAL_BYTE * partialBytes > budget.stateBytes() / 16
+                && ((isNewWork && budget.isFullWith(room.usedBytes()))
+                        || (merging > 0 && budget.isFullWith(room.usedBytes() + STATE_PER_PARTIAL_BYTE * (merging + partialBytes))));
     }
 
     private boolean isOurTurnFor(long epochEnd) {

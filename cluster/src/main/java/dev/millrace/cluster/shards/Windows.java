@@ -1,5 +1,7 @@
 package dev.millrace.cluster.shards;
 
+import java.util.concurrent.atomic.AtomicLong;
+
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.MemoryAccount;
@@ -51,6 +53,7 @@ final class Windows {
     private final Stops stops;
     private final StepLimits limiter;
     private final MemoryAccount.Share inboxes;
+private final AtomicLong mergingBytes;
 
     /** The queue's own, as is the next. */
     private final MemoryAccount.Share.Holding state;
@@ -76,6 +79,7 @@ final class Windows {
                 ? context.environment().newBackgroundQueue()
                 : context.environment().newCpuQueue();
         inboxes = context.share(MemoryUse.INBOXES);
+mergingBytes = context.mergingBytes();
         state = context.share(MemoryUse.WINDOWS).newHolding();
         reportedThrough = startTime;
         shard = Engine.newShard(id.lane(), context.view().shardMap().keysOf(id));
@@ -141,10 +145,13 @@ final class Windows {
 
     void merge(long epochEnd, Bytes partial, StepLimits.Limits limits) {
         inboxes.take(partial.length());
+mergingBytes.addAndGet(partial.length());
         step(() -> {
             limits.applyTo(shard);
             shard.merge(epochEnd, partial);
             inboxes.giveBack(partial.length());
+chargeState();
+mergingBytes.addAndGet(-partial.length());
         });
     }
 
