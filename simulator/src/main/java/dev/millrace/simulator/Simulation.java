@@ -50,6 +50,7 @@ public final class Simulation {
         Shape shape = Shape.draw(new Dice(world.random()));
         fleet = new Fleet(world, shape, trace);
         fleet.note(shape.toString());
+        history.forksAreFedLive = shape.feedsForksLive();
         operator = new Operator(fleet);
         workload = new Workload(fleet, history);
         nemesis = new Nemesis(fleet, operator, history);
@@ -114,7 +115,8 @@ public final class Simulation {
 
     private boolean keepsTime(ClusterStatus status) {
         return status.ready()
-                && status.heavyQueries().stream().allMatch(forked -> forked.lagMs() < LEVEL_LAG_MS)
+                && status.heavyQueries().stream()
+                        .allMatch(forked -> forked.lagMs() < LEVEL_LAG_MS * (history.forksAreFedLive ? 1 : 5))
                 && Math.abs(status.time() - world.wallMs()) < 100;
     }
 

@@ -84,10 +84,17 @@ class ForkTest {
     void aQueryGroupedLikeAForkedOneStartsInAForkAndRejoinsOnceItProvesCheap() {
         Scene scene = subscribedScene(100, PER_ID);
         load(scene, 4000);
-        scene.sql(0, "CREATE QUERY unlike AS " + COUNT.replace("GROUP", "WHERE id < 0 GROUP") + "; CREATE QUERY cheap AS " + PER_ID.replace("GROUP", "WHERE id < 0 GROUP"));
-        assertThat(status(scene).heavyQueries()).extracting(ClusterStatus.HeavyQuery::query).containsOnly("q", "cheap");
+        scene.sql(
+                0,
+                "CREATE QUERY unlike AS " + COUNT.replace("GROUP", "WHERE id < 0 GROUP") + "; CREATE QUERY cheap AS "
+                        + PER_ID.replace("GROUP", "WHERE id < 0 GROUP"));
+        assertThat(status(scene).heavyQueries())
+                .extracting(ClusterStatus.HeavyQuery::query)
+                .containsOnly("q", "cheap");
         load(scene, 9000);
-        assertThat(status(scene).heavyQueries()).extracting(ClusterStatus.HeavyQuery::query).containsOnly("q");
+        assertThat(status(scene).heavyQueries())
+                .extracting(ClusterStatus.HeavyQuery::query)
+                .containsOnly("q");
     }
 
     /** The delays cover a child's birth, its first checkpoint, its establishment and its parent's next checkpoint. */

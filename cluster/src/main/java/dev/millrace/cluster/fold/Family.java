@@ -48,6 +48,7 @@ final class Family {
     private @Nullable FoldJob job;
     private @Nullable FoldTask task;
     private boolean stepping;
+    private boolean overflowed;
     private long mostStepBytes = -1;
     private long workedAtMs;
     private long behindUntilMs = Long.MIN_VALUE;
@@ -87,7 +88,12 @@ final class Family {
         if (view.time() - batches.get(0).ref().acceptedAt() > BEHIND_MS) {
             behindUntilMs = nowMs() + BEHIND_MEMORY_MS;
         }
-        line.addSpare(batches, Scope.of(List.of(shard), view.shardMap()), output, done);
+        line.addSpare(batches, Scope.of(servedWith(shard), view.shardMap()), output, done);
+    }
+
+    /** One pass serves all the slices, unless they have overflowed together. */
+    List<ShardId> servedWith(ShardId shard) {
+        return overflowed ? List.of(shard) : shards;
     }
 
     /** Whether it has a step to take. */
@@ -159,6 +165,7 @@ final class Family {
         task = null;
         job = null;
         if (ended != null) {
+            overflowed |= ended.outgrew != null;
             line.settle(endedJob, ended);
         }
     }

@@ -83,6 +83,11 @@ public final class FoldStage {
         return shard.isForked() ? forks.isWorkingOn(shard, batch) : line.isWorkingOn(batch, shard.lane());
     }
 
+    /** The same for all the slices that one pass would serve. */
+    public ShardId servedAs(ShardId shard) {
+        return shard.isForked() ? forks.servedAs(shard) : shard;
+    }
+
     /** Whether there is memory for more work for forks. */
     public boolean hasRoomForForks() {
         return forks.hasRoom();

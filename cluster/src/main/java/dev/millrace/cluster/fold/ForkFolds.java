@@ -96,6 +96,12 @@ final class ForkFolds {
         }
     }
 
+    ShardId servedAs(ShardId shard) {
+        regroup();
+        Family family = familyOfShard.get(shard);
+        return family == null ? shard : family.servedWith(shard).get(0);
+    }
+
     boolean isWorkingOn(ShardId shard, BatchRef batch) {
         Family family = familyOfShard.get(shard);
         return family != null && family.line.isWorkingOn(batch, shard.lane());

@@ -1,24 +1,24 @@
 package dev.millrace.cluster.placement;
 
-import java.util.ArrayList;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
-import java.util.stream.Collectors;
-import java.util.function.Consumer;
-import dev.millrace.sql.plan.Expr;
 import dev.millrace.cluster.view.Fork;
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.ShardMap;
+import dev.millrace.cluster.view.Submission;
+import dev.millrace.engine.RegisteredQuery;
+import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.QueryPlan;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.millrace.cluster.view.QueryInfo;
-import dev.millrace.sql.plan.QueryPlan;
-import dev.millrace.engine.RegisteredQuery;
 import java.util.Set;
-import dev.millrace.cluster.view.ShardId;
-import dev.millrace.cluster.view.ShardMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import dev.millrace.cluster.view.Submission;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Splits off, in the tick that creates it, a query that is grouped like one in a fork. Its number of groups follows from its keys more
@@ -57,18 +57,21 @@ public final class Lookalikes {
             return;
         }
         Set<Grouping> costly = working.stream()
-                .flatMap(fork -> map.foldedAfter(fork.shard(), fork.queryIds(), view.time()).stream().limit(1))
+                .flatMap(fork -> map.foldedAfter(fork.shard(), fork.queryIds(), view.time()).stream()
+                        .limit(1))
                 .flatMap(query -> Stream.ofNullable(Grouping.of(query)))
                 .collect(Collectors.toSet());
         Map<ShardId, List<Submission.Load>> byShard = new LinkedHashMap<>();
         for (QueryInfo query : costly.isEmpty() ? List.<QueryInfo>of() : created) {
             if (costly.contains(Grouping.of(query))) {
-                byShard.computeIfAbsent(query.shard(), shard -> new ArrayList<>()).add(new Submission.Load(new long[] {query.id()}, 1));
+                byShard.computeIfAbsent(query.shard(), shard -> new ArrayList<>())
+                        .add(new Submission.Load(new long[] {query.id()}, 1));
             }
         }
         byShard.forEach((shard, loads) -> {
             long budget = 2L * (1 + (loads.size() - 1) / FORKS_FOR_A_SHARD);
-            split.accept(new Submission.Outgrown(shard, shard.lane().epochEnd(view.time()), budget, 0, false, loads, List.of()));
+            split.accept(new Submission.Outgrown(
+                    shard, shard.lane().epochEnd(view.time()), budget, 0, false, loads, List.of()));
         });
     }
 }

@@ -1,6 +1,5 @@
 package dev.millrace.cluster.reruns;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.log.BatchSource;
 import dev.millrace.cluster.runtime.Clock;
@@ -9,6 +8,7 @@ import dev.millrace.cluster.runtime.PeerHealth;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.ShardId;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -32,7 +32,7 @@ public final class RerunRequests {
     private static final long TURN_MS = 500;
 
     private static final int MOST_DOUBLINGS = 3;
-private static final int MOST_HELPERS = 48;
+    private static final int MOST_HELPERS = 48;
 
     /** Forks are background work, so their deadlines and turns are longer. */
     static final int FORKS_SLOWER = 4;
@@ -50,7 +50,8 @@ private static final int MOST_HELPERS = 48;
         long askAtMs = Long.MIN_VALUE;
         boolean insists;
         boolean gone;
-boolean isBacklog; }
+        boolean isBacklog;
+    }
 
     private final Messenger messenger;
     private final Clock clock;
@@ -85,7 +86,7 @@ boolean isBacklog; }
                         begun.insists =
                                 view.time() - shard.lane().epochEnd(group.get(0).acceptedAt()) > TURN_MS;
                         begun.isBacklog = shard.isForked() && begun.insists;
-return begun;
+                        return begun;
                     });
             // Shards that lack different runs from one batch on take turns, and the others' come up again.
             if (chase.partitions.isEmpty() || group.size() < chase.batches.size()) {
@@ -179,8 +180,11 @@ return begun;
         Set<String> holders = new LinkedHashSet<>();
         if (isBacklog) {
             List<Member> active = view.roles().active();
-            Member helper = active.get((batch.entryNode() + Math.floorMod(HashCommon.mix(batch.key()), MOST_HELPERS)) % active.size());
-            if (helper.up() && !view.isDegraded(helper) && active.size() > ClusterView.COPIES) { holders.add(helper.address()); }
+            Member helper = active.get(
+                    (batch.entryNode() + Math.floorMod(HashCommon.mix(batch.key()), MOST_HELPERS)) % active.size());
+            if (helper.up() && !view.isDegraded(helper) && active.size() > ClusterView.COPIES) {
+                holders.add(helper.address());
+            }
         }
         for (Member holder : source.holdersOf(batch.batch())) {
             if (holder.up()) {

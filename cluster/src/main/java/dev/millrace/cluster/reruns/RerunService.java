@@ -18,6 +18,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -47,6 +48,9 @@ public final class RerunService {
 
     private static final long KEEP_MS = 1000;
 
+    /** Slices that are catching up are a few seconds apart. */
+    private static final long KEEP_FOR_SLICES_MS = 6000;
+
     /** One batch, for the shards that one run serves. */
     private record Item(ShardId served, long key) {}
 
@@ -66,7 +70,13 @@ public final class RerunService {
     }
 
     /** A finished partial, which is null if there was no room to keep it. */
-    private record Kept(long[] covered, @Nullable LanePartial partial, Map<String, Long> sentAtMs) {}
+    private record Kept(
+            long[] covered,
+            Set<Integer> partitions,
+            @Nullable LanePartial partial,
+            Map<Recipient, Long> sentAtMs) {}
+
+    private record Recipient(String address, int partition) {}
 
     private final Environment environment;
     private final TickLink ticks;
@@ -119,7 +129,7 @@ public final class RerunService {
             ticks.hurry();
             return Rerun.Status.WORKING;
         }
-        ShardId served = Rerun.servedAs(new ShardId(rerun.lane(), rerun.partitions()[0]));
+        ShardId served = stage.servedAs(Rerun.servedAs(new ShardId(rerun.lane(), rerun.partitions()[0])));
         Set<Integer> partitions = Arrays.stream(rerun.partitions()).boxed().collect(Collectors.toSet());
         LongSet wanted = LongOpenHashSet.toSet(rerun.batches().stream().mapToLong(BatchRef::key));
         boolean anyGone = wanted.longStream().anyMatch(gone::contains);
@@ -156,15 +166,19 @@ public final class RerunService {
     /** A partial is of no use to a replica that has some of its batches. Those that it settles are wanted no longer. */
     private boolean sendKept(Item item, String asker, Set<Integer> partitions, LongSet wanted) {
         Kept earlier = kept.get(item);
-        if (earlier == null || !Arrays.stream(earlier.covered()).allMatch(wanted::contains)) {
+        if (earlier == null
+                || !earlier.partitions().containsAll(partitions)
+                || !Arrays.stream(earlier.covered()).allMatch(wanted::contains)) {
             return false;
         }
         long resendMs = RESEND_MS * (item.served().isForked() ? RerunRequests.FORKS_SLOWER : 1);
-        if (earlier.sentAtMs().getOrDefault(asker, Long.MIN_VALUE) <= nowMs() - resendMs) {
+        if (partitions.stream()
+                .anyMatch(partition -> earlier.sentAtMs().getOrDefault(new Recipient(asker, partition), Long.MIN_VALUE)
+                        <= nowMs() - resendMs)) {
             if (earlier.partial() == null) {
                 return false;
             }
-            earlier.sentAtMs().put(asker, nowMs());
+            noteSent(earlier, asker, partitions);
             mail.sendTo(List.of(asker), earlier.partial().only(partitions::contains));
         }
         Arrays.stream(earlier.covered()).forEach(wanted::remove);
@@ -244,11 +258,17 @@ public final class RerunService {
 
     private void deliver(Run run, LanePartial partial) {
         long bytes = stage.hasRoomForForks() ? partial.byteCount() : 0;
-        Kept result = new Kept(partial.covered(), bytes > 0 ? partial : null, new HashMap<>());
+        Kept result = new Kept(
+                partial.covered(),
+                partial.pieces().stream().map(LanePartial.Piece::partition).collect(Collectors.toSet()),
+                bytes > 0 ? partial : null,
+                new HashMap<>());
         Map<Set<Integer>, List<String>> alike = new LinkedHashMap<>();
         run.askers.forEach((asker, partitions) -> {
-            alike.computeIfAbsent(partitions, absent -> new ArrayList<>()).add(asker);
-            result.sentAtMs().put(asker, nowMs());
+            if (!Collections.disjoint(partitions, result.partitions())) {
+                alike.computeIfAbsent(partitions, absent -> new ArrayList<>()).add(asker);
+                noteSent(result, asker, partitions);
+            }
         });
         alike.forEach((partitions, askers) -> mail.sendTo(askers, partial.only(partitions::contains)));
         List<Item> items = Arrays.stream(partial.covered())
@@ -259,10 +279,17 @@ public final class RerunService {
             kept.put(item, result);
         });
         memory.take(bytes);
-        environment.loop().schedule(KEEP_MS, () -> {
-            memory.giveBack(bytes);
-            items.forEach(item -> kept.remove(item, result));
-        });
+        environment
+                .loop()
+                .schedule(
+                        result.partitions().size() > 1 && run.served.isForked() ? KEEP_FOR_SLICES_MS : KEEP_MS, () -> {
+                            memory.giveBack(bytes);
+                            items.forEach(item -> kept.remove(item, result));
+                        });
+    }
+
+    private void noteSent(Kept result, String asker, Set<Integer> partitions) {
+        partitions.forEach(partition -> result.sentAtMs().put(new Recipient(asker, partition), nowMs()));
     }
 
     private void forget(Run run) {

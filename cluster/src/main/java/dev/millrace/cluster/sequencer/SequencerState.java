@@ -1,7 +1,6 @@
 package dev.millrace.cluster.sequencer;
 
 import dev.millrace.cluster.placement.Lookalikes;
-
 import dev.millrace.cluster.placement.SplitRule;
 import dev.millrace.cluster.ticks.Envelope;
 import dev.millrace.cluster.view.Caller;
@@ -129,7 +128,7 @@ public final class SequencerState {
         registry.watermarks().move(time, this::make);
         others.forEach(envelope -> receipts.add(receipt(envelope, carryOut(envelope.submission()))));
         Lookalikes.splitOff(changes, view, this::split);
-proposal.decisions().forEach(this::carryOut);
+        proposal.decisions().forEach(this::carryOut);
         registry.finishMoves(this::make);
         producers.forgetIdle(time, view.running());
         points.forgetOld(view.tickIndex());

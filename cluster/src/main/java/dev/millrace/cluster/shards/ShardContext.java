@@ -1,7 +1,5 @@
 package dev.millrace.cluster.shards;
 
-import java.util.concurrent.atomic.AtomicLong;
-
 import dev.millrace.cluster.log.TickHistory;
 import dev.millrace.cluster.placement.ShardBudget;
 import dev.millrace.cluster.runtime.Environment;
@@ -10,14 +8,15 @@ import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.tables.TableHost;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * What all of a node's replicas share.
  *
  * @param pulls for the forks that ask for batches to be folded again
  * @param copies for the forks that load or make a checkpoint
-  * @param mergingBytes of the partials that have been handed to any shard's windows and not yet merged
-* @param workBudget see {@link ShardBudget}
+ * @param mergingBytes of the partials that have been handed to any shard's windows and not yet merged
+ * @param workBudget see {@link ShardBudget}
  */
 record ShardContext(
         Environment environment,
@@ -27,7 +26,8 @@ record ShardContext(
         CheckpointTransfer transfer,
         Allowance pulls,
         Allowance copies,
-        AtomicLong mergingBytes, long workBudget) {
+        AtomicLong mergingBytes,
+        long workBudget) {
     ClusterView view() {
         return ticks.view();
     }

@@ -1,7 +1,5 @@
 package dev.millrace.cluster.shards;
 
-import java.util.concurrent.atomic.AtomicLong;
-
 import dev.millrace.cluster.coverage.LanePartial;
 import dev.millrace.cluster.delivery.Delivery;
 import dev.millrace.cluster.log.Log;
@@ -31,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -74,7 +73,8 @@ public final class ShardHost implements Ticks.Listener {
         MemoryAccount memory = environment.memory();
         Allowance pulls = new Allowance(() -> memory.share(MemoryUse.INBOXES).limitBytes() / 4);
         Allowance copies = new Allowance(() -> memory.share(MemoryUse.WINDOWS).limitBytes() / 4);
-        context = new ShardContext(environment, ticks, log.history(), tables, transfer, pulls, copies, new AtomicLong(), shardBudget);
+        context = new ShardContext(
+                environment, ticks, log.history(), tables, transfer, pulls, copies, new AtomicLong(), shardBudget);
         tables.onProgress(() -> replicas.values().stream()
                 .map(Replica::run)
                 .filter(Objects::nonNull)

@@ -51,8 +51,8 @@ final class ShardRun {
     /** One advance gives no more than this much time's windows, however long the stretch with no records. */
     private static final long LONGEST_STEP_MS = 1000;
 
-/** An alarm's new key takes some 20 bytes in a partial, and some 300 as state. */
-private static final long STATE_PER_PARTIAL_BYTE = 16;
+    /** An alarm's new key takes some 20 bytes in a partial, and some 300 as state. */
+    private static final long STATE_PER_PARTIAL_BYTE = 16;
 
     /** What a run needs of its replica. */
     interface Host extends Windows.Output {
@@ -378,7 +378,8 @@ private static final long STATE_PER_PARTIAL_BYTE = 16;
         if (mergesEarly && advanceIfLater(emptyUntil)) {
             return true;
         }
-        if (epoch.heldBytes() > 0 && waitsForRoom(epoch.heldBytes())) { return false;
+        if (epoch.heldBytes() > 0 && waitsForRoom(epoch.heldBytes())) {
+            return false;
         }
         if (covered || mergesEarly) {
 
@@ -411,7 +412,9 @@ private static final long STATE_PER_PARTIAL_BYTE = 16;
         long merging = context.mergingBytes().get();
         return windows.retainedBytes() + STATE_PER_PARTIAL_BYTE * partialBytes > budget.stateBytes() / 16
                 && ((isNewWork && budget.isFullWith(room.usedBytes()))
-                        || (merging > 0 && budget.isFullWith(room.usedBytes() + STATE_PER_PARTIAL_BYTE * (merging + partialBytes))));
+                        || (merging > 0
+                                && budget.isFullWith(
+                                        room.usedBytes() + STATE_PER_PARTIAL_BYTE * (merging + partialBytes))));
     }
 
     private boolean isOurTurnFor(long epochEnd) {

@@ -1,7 +1,5 @@
 package dev.millrace.cluster.shards;
 
-import java.util.concurrent.atomic.AtomicLong;
-
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.MemoryAccount;
@@ -24,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -53,7 +52,7 @@ final class Windows {
     private final Stops stops;
     private final StepLimits limiter;
     private final MemoryAccount.Share inboxes;
-private final AtomicLong mergingBytes;
+    private final AtomicLong mergingBytes;
 
     /** The queue's own, as is the next. */
     private final MemoryAccount.Share.Holding state;
@@ -79,7 +78,7 @@ private final AtomicLong mergingBytes;
                 ? context.environment().newBackgroundQueue()
                 : context.environment().newCpuQueue();
         inboxes = context.share(MemoryUse.INBOXES);
-mergingBytes = context.mergingBytes();
+        mergingBytes = context.mergingBytes();
         state = context.share(MemoryUse.WINDOWS).newHolding();
         reportedThrough = startTime;
         shard = Engine.newShard(id.lane(), context.view().shardMap().keysOf(id));
@@ -145,13 +144,13 @@ mergingBytes = context.mergingBytes();
 
     void merge(long epochEnd, Bytes partial, StepLimits.Limits limits) {
         inboxes.take(partial.length());
-mergingBytes.addAndGet(partial.length());
+        mergingBytes.addAndGet(partial.length());
         step(() -> {
             limits.applyTo(shard);
             shard.merge(epochEnd, partial);
             inboxes.giveBack(partial.length());
-chargeState();
-mergingBytes.addAndGet(-partial.length());
+            chargeState();
+            mergingBytes.addAndGet(-partial.length());
         });
     }
 

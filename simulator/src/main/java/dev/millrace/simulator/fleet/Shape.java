@@ -35,6 +35,11 @@ public record Shape(
                 nodes, racks, dice.between(1, 4), Math.min(memoryBytes, heapBytes), heapBytes, shardBudget, reserves);
     }
 
+    /** With less memory a node has none to spare for forks' live partials, so they ask for every batch once it is overdue. */
+    public boolean feedsForksLive() {
+        return memoryBytes >= 16 << 20;
+    }
+
     /** Such a run has greedy queries too. */
     public boolean hasSmallHeap() {
         return heapBytes < AMPLE_HEAP_BYTES;

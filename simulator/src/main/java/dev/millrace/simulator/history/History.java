@@ -86,6 +86,7 @@ public final class History {
     public final NavigableMap<Long, Long> shutdowns = new TreeMap<>();
 
     public boolean disksWereFilled;
+    public boolean forksAreFedLive = true;
 
     /** From then on, every node was healthy. */
     public long calmFrom = Long.MAX_VALUE;
@@ -106,14 +107,16 @@ public final class History {
         }
     }
 
-    /** A fork begins by working the log again, so a query may be late from its split until a moment after. So may a greedy one, always. */
+    /** A fork begins by working the log again, so a query may be late from its split until a moment after. So may a greedy one, always,
+     * and any fork by a little if it is sent no live partials. */
     public boolean excusesDelay(ResultLine.Window window, long heardAt) {
         String name = window.query().name().written();
         return livesOf(name).stream().anyMatch(life -> life.spec().isGreedy())
                 || forks.stream()
                         .anyMatch(fork -> fork.has(window.query().id())
                                 && fork.splitAt() <= heardAt
-                                && fork.splitAt() > window.end() - CATCH_UP_MS);
+                                && (fork.splitAt() > window.end() - CATCH_UP_MS
+                                        || (!forksAreFedLive && heardAt - window.end() < CATCH_UP_MS)));
     }
 
     public boolean hasGapIn(long from, long to) {
