@@ -1,0 +1,47 @@
+# Splitting shards
+
+## The problem
+
+Window state was pinned to 8 partitions, and a query was never split. A costly query was measured, and then moved to a heavy lane
+through an understudy, which took a whole window. Nothing bounded one step: 300 alerts and one 12 MB request made 5 GB of partials, and
+every node died again at each replay. Isolation, bounded steps and scale-out each had, or needed, a mechanism of their own.
+
+## One mechanism
+
+A shard that passes a budget splits. That bounds every step without making any resumable, isolates the costly query, and spreads it.
+The open question was how a child gets its state, given that a greedy fold must leave in the very epoch in which it blows up.
+
+| Option | Why not |
+|---|---|
+| A future edge, where each replica divides its state | The parent is stuck before that edge |
+| A past edge, with a fork in memory | A stuck parent has merged part of the next epoch, so it has no state as of the edge. A replica past the edge must copy results between stores, and a store whose gap was filled from a replica that had shed the query would copy a silent hole. Stored results have no keys, so a split by key could not be dated in the past at all |
+| Restart parent and child from a checkpoint | The bystanders would wait while up to 10 s of the log was folded again |
+| Date the split at the epoch that overflowed | Two folders can overflow in different epochs. If the later one asks first, the parent must still do the earlier one, and cannot |
+| **Date every split at the parent's floor, and let the child work the log again** | Chosen |
+
+The floor is the newest time of which a replica may have a checkpoint. A replica asks the log to raise it before it saves, which costs
+one tick every 10 s. So a checkpoint at or before the edge is always on two disks, and it stays until the child has its own. Nothing that
+changes is ever handed over, and the child may start on any node. To the parent and the folders a split is a DROP with an earlier date.
+The price is that the child is late by the age of the floor. A shard that comes to be over budget saves at once, which makes that short.
+
+None of these options but the last was built. They were ruled out by reading the code.
+
+## What went wrong on the way
+
+- **A repeated request stopped a query.** A fork of two queries asks to split, one leaves, and the repeat finds a lone query over budget.
+  Requests now say whether they are at the limit.
+- **Keys that keep rising** split the last slice with every window: 394 forks in one simulated run. Slices are now bounded by the nodes.
+- **A replica that had just restarted** reported no progress, so a dropped query was given up from its first window. No stop is now
+  dated before the floor.
+- **Greedy windows locked out tables**, since both drew on the same room. Windows now count for at most half of it against the others.
+- **Measuring is too slow for a flood.** With 120 new per-meter queries, the founding shards were 1.4 s late before the first report
+  was acted on. The old rule, that a query grouped like a heavy one starts apart, had been removed as unneeded, and came back.
+- **A fork that fell behind stayed behind.** On 24 machines the flood advanced 0.13 s a second, since its reruns all went to the few
+  nodes that held the hot region. Backlogs now go to any node, chosen by the batch. The whale then did no better, on 1.2 cores a node:
+  its 47 slices each had their own pass, one after the other on the same node. One pass now serves all the slices.
+
+## What is not done
+
+- State that does not fit could be kept on disk and worked in turns. Such a query is stopped instead.
+- Slices never merge with each other. A query rejoins whole, through an understudy, so alarms and measured time stay in their forks.
+- A shard splits by counted work and state, and moves by backlog. Lateness alone splits nothing: it does not say which fold to move.
