@@ -7,21 +7,32 @@ import dev.millrace.client.transport.Json;
 import dev.millrace.client.transport.LineFeed;
 import dev.millrace.client.transport.Request;
 import dev.millrace.client.transport.Route;
+import dev.millrace.records.WindowFrames;
+import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Reads a subscription's lines, keeps its positions, and calls its listener. */
 final class ResultReader implements LineFeed.Reader {
-    /** Four missed progress lines. */
-    private static final long SILENCE_MS = 400;
+    /** Two missed progress lines. The subscribers of a node that freezes then have their results from another within 300 ms. */
+    private static final long SILENCE_MS = 200;
+
+    private record Named(int index, List<String> columns) {}
 
     private final Positions positions;
     private final SubscriptionListener listener;
     private final LineFeed feed;
     private final Window window = new Window();
+
+    /** Those that the present reply has named in frames. */
+    private final List<Named> named = new ArrayList<>();
+
     private volatile boolean stale;
+    private boolean refused;
     private long logProgress = ResultLine.ABSENT;
 
     ResultReader(Route route, Positions positions, SubscriptionListener listener) {
@@ -40,6 +51,7 @@ final class ResultReader implements LineFeed.Reader {
 
     @Override
     public Request nextRequest() {
+        named.clear();
         ByteArrayOutputStream body = new ByteArrayOutputStream();
         try (JsonGenerator json = Json.FACTORY.createGenerator(body)) {
             json.writeStartObject();
@@ -59,26 +71,72 @@ final class ResultReader implements LineFeed.Reader {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return Request.post("/v1/subscribe", "application/json", Bytes.of(body.toByteArray()));
+        return Request.post(Request.SUBSCRIBE_PATH, "application/json", Bytes.of(body.toByteArray()));
     }
 
     @Override
     public boolean onLines(Bytes lines) throws IOException {
         boolean news = false;
-        try (JsonParser parser = Json.FACTORY.createParser(lines.array(), lines.offset(), lines.length())) {
-            while (!feed.done().isDone() && parser.nextToken() == JsonToken.START_OBJECT) {
-                ResultLine line = ResultLine.read(parser, window);
-                if (line.query != null) {
-                    news |= onQueryLine(positions.indexOf(line.query), line);
-                } else if (line.progress != ResultLine.ABSENT) {
-                    news |= onProgress(line);
-                } else if (line.error != null) {
-                    feed.onRefused(line.error);
-                    break;
+        refused = false;
+        for (ByteReader in = new ByteReader(lines);
+                in.remaining() > 0 && !refused && !feed.done().isDone(); ) {
+            int start = lines.offset() + lines.length() - in.remaining();
+            if (WindowFrames.isKind(lines.array()[start])) {
+                news |= onFrame(in.getByte(), new ByteReader(in.getRaw(in.getInt())));
+            } else {
+                int end = start;
+                while (lines.array()[end] != '\n') {
+                    end++;
                 }
+                news |= onText(in.getRaw(end + 1 - start));
             }
         }
         return news;
+    }
+
+    private boolean onFrame(int kind, ByteReader body) {
+        if (kind == WindowFrames.QUERY) {
+            WindowFrames.Query query = WindowFrames.Query.read(body);
+            named.add(new Named(positions.indexOf(query.name()), query.columns()));
+            return false;
+        }
+        WindowFrames.Head head = WindowFrames.Head.read(body);
+        if (head.query() < 0 || head.query() >= named.size()) {
+            throw Json.malformed("a window came before its query");
+        }
+        Named query = named.get(head.query());
+        window.readRows(query.columns(), head.rowCount(), body);
+        return onWindow(query.index(), head.start(), head.end(), head.partial(), head.gap());
+    }
+
+    private boolean onText(Bytes text) throws IOException {
+        try (JsonParser parser = Json.FACTORY.createParser(text.array(), text.offset(), text.length())) {
+            if (parser.nextToken() != JsonToken.START_OBJECT) {
+                return false;
+            }
+            ResultLine line = ResultLine.read(parser, window);
+            if (line.query != null) {
+                return onQueryLine(positions.indexOf(line.query), line);
+            } else if (line.progress != ResultLine.ABSENT) {
+                return onProgress(line);
+            } else if (line.error != null) {
+                refused = true;
+                feed.onRefused(line.error);
+            }
+            return false;
+        }
+    }
+
+    private boolean onWindow(int index, long start, long end, boolean partial, boolean gap) {
+        if (!positions.isNew(index, end)) {
+            listener.onRepeatedWindow(positions.name(index), end);
+            return false;
+        }
+        markLive();
+        window.describe(positions.name(index), index, start, end, partial, gap);
+        listener.onWindow(window);
+        positions.onWindowHandled(index, end);
+        return true;
     }
 
     private boolean onQueryLine(int index, ResultLine line) {
@@ -90,15 +148,7 @@ final class ResultReader implements LineFeed.Reader {
             return true;
         }
         if (line.hasRows) {
-            if (!positions.isNew(index, line.windowEnd)) {
-                listener.onRepeatedWindow(query, line.windowEnd);
-                return false;
-            }
-            markLive();
-            window.describe(query, index, line.windowStart, line.windowEnd, line.partial, line.gap);
-            listener.onWindow(window);
-            positions.onWindowHandled(index, line.windowEnd);
-            return true;
+            return onWindow(index, line.windowStart, line.windowEnd, line.partial, line.gap);
         }
         if (!line.lost.isEmpty()) {
             return onLoss(index, Json.field(line.lost, "from", Long.class), Json.field(line.lost, "to", Long.class));

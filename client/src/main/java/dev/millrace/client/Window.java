@@ -3,6 +3,9 @@ package dev.millrace.client;
 import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import dev.millrace.records.ResultValues;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.MalformedBytesException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,9 +33,14 @@ public final class Window {
     private static final int USUAL_CAPACITY = 64;
     private static final int MOST_KEPT_CAPACITY = 1 << 14;
 
-    private final List<String> columns = new ArrayList<>();
+    private static final Kind[] KINDS = Kind.values();
+
+    private List<String> columns = List.of();
+    private int columnCount;
     private final List<String> texts = new ArrayList<>();
-    private Kind[] kinds = new Kind[USUAL_CAPACITY];
+
+    /** Places in {@link #KINDS}, since the collector would have to go through millions of references. */
+    private byte[] kinds = new byte[USUAL_CAPACITY];
 
     /** Row after row: a number's bits, or a text's place in {@link #texts}. */
     private long[] values = new long[USUAL_CAPACITY];
@@ -77,11 +85,11 @@ public final class Window {
     }
 
     public List<String> columns() {
-        return Collections.unmodifiableList(columns);
+        return columns;
     }
 
     public int columnCount() {
-        return columns.size();
+        return columnCount;
     }
 
     public int rowCount() {
@@ -89,7 +97,7 @@ public final class Window {
     }
 
     public Kind kind(int row, int column) {
-        return kinds[indexOf(row, column)];
+        return KINDS[kinds[indexOf(row, column)]];
     }
 
     public boolean isNull(int row, int column) {
@@ -138,15 +146,15 @@ public final class Window {
 
     private long bits(int row, int column, Kind expected) {
         int index = indexOf(row, column);
-        if (kinds[index] != expected) {
+        if (KINDS[kinds[index]] != expected) {
             throw new IllegalStateException(
-                    columns.get(column) + " in row " + row + " is " + kinds[index] + ", not " + expected);
+                    columns.get(column) + " in row " + row + " is " + KINDS[kinds[index]] + ", not " + expected);
         }
         return values[index];
     }
 
     private int indexOf(int row, int column) {
-        return Objects.checkIndex(row, rowCount) * columns.size() + Objects.checkIndex(column, columns.size());
+        return Objects.checkIndex(row, rowCount) * columnCount + Objects.checkIndex(column, columnCount);
     }
 
     void describe(String queryName, int index, long windowStart, long windowEnd, boolean isPartial, boolean hasGap) {
@@ -160,23 +168,56 @@ public final class Window {
 
     /** Replaces the rows with the array at which the parser stands. */
     void readRows(JsonParser parser) throws IOException {
-        if (values.length > MOST_KEPT_CAPACITY && valueCount < values.length / 4) {
-            resize(USUAL_CAPACITY);
-        }
-        columns.clear();
-        texts.clear();
-        valueCount = 0;
+        clear();
+        List<String> names = new ArrayList<>();
         for (rowCount = 0; parser.nextToken() == JsonToken.START_OBJECT; rowCount++) {
             for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
                 if (rowCount == 0) {
-                    columns.add(name);
+                    names.add(name);
                 }
                 readValue(parser);
             }
         }
-        if (valueCount != rowCount * columns.size()) {
+        columns = Collections.unmodifiableList(names);
+        columnCount = names.size();
+        if (valueCount != rowCount * columnCount) {
             throw new JsonParseException(parser, "a window's rows have different columns");
         }
+    }
+
+    /** Replaces the rows with some {@link ResultValues}. The list must be immutable. */
+    void readRows(List<String> names, int count, ByteReader in) {
+        clear();
+        columns = names;
+        columnCount = names.size();
+        rowCount = count;
+        while (in.remaining() > 0) {
+            int tag = in.getByte();
+            switch (tag) {
+                case ResultValues.NULL -> add(Kind.NULL, 0);
+                case ResultValues.FALSE, ResultValues.TRUE -> add(Kind.BOOLEAN, tag == ResultValues.TRUE ? 1 : 0);
+                case ResultValues.INTEGER -> add(Kind.LONG, in.getSigned());
+                case ResultValues.DOUBLE -> add(Kind.DOUBLE, in.getLong());
+                case ResultValues.TEXT -> addText(in.getText());
+                default -> throw new MalformedBytesException("unknown value tag " + tag);
+            }
+        }
+        if (valueCount != (long) rowCount * columnCount) {
+            throw new MalformedBytesException("a window's values do not make its rows");
+        }
+    }
+
+    private void clear() {
+        if (values.length > MOST_KEPT_CAPACITY && valueCount < values.length / 4) {
+            resize(USUAL_CAPACITY);
+        }
+        texts.clear();
+        valueCount = 0;
+    }
+
+    private void addText(String text) {
+        add(Kind.TEXT, texts.size());
+        texts.add(text);
     }
 
     private void readValue(JsonParser parser) throws IOException {
@@ -186,19 +227,17 @@ public final class Window {
             case VALUE_TRUE -> add(Kind.BOOLEAN, 1);
             case VALUE_NUMBER_INT -> add(Kind.LONG, parser.getLongValue());
             case VALUE_NUMBER_FLOAT -> add(Kind.DOUBLE, Double.doubleToRawLongBits(parser.getDoubleValue()));
-            case VALUE_STRING -> {
-                add(Kind.TEXT, texts.size());
-                texts.add(parser.getText());
-            }
+            case VALUE_STRING -> addText(parser.getText());
             default -> throw new JsonParseException(parser, "a row holds something other than a value");
         }
     }
 
+    @SuppressWarnings("EnumOrdinal") // The numbers never leave this object.
     private void add(Kind kind, long bits) {
         if (valueCount == values.length) {
             resize(2 * valueCount);
         }
-        kinds[valueCount] = kind;
+        kinds[valueCount] = (byte) kind.ordinal();
         values[valueCount++] = bits;
     }
 

@@ -6,7 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.millrace.client.FakeNode.Received;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
+import dev.millrace.records.ResultValues;
+import dev.millrace.records.WindowFrames;
+import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
@@ -50,6 +55,35 @@ class SubscriptionTest {
 
     private static String window(String query, long end) {
         return "{'query':'%s','window_start':0,'window_end':%d,'rows':[{'n':1}]}\n".formatted(query, end);
+    }
+
+    @Test
+    void framesStandBetweenLinesHoweverTheyAreSplit() throws Exception {
+        Bytes row = new ByteWriter()
+                .putByte(ResultValues.INTEGER)
+                .putSigned(5)
+                .putByte(ResultValues.TEXT)
+                .putText("\n")
+                .putByte(ResultValues.DOUBLE)
+                .putDouble(0.5)
+                .putByte(ResultValues.NULL)
+                .view();
+        ByteWriter reply = new ByteWriter();
+        new WindowFrames.Query("q", List.of("n", "s", "d", "x")).write(reply);
+        new WindowFrames.Head(0, 0, 10, true, false, 1).write(row.length(), reply);
+        reply.putRaw(row).putRaw(Bytes.of("{\"query\":\"q\",\"ends_at\":10}\n".getBytes(StandardCharsets.UTF_8)));
+        try (FakeCluster cluster = new FakeCluster(1)) {
+            Subscription subscription = cluster.client.subscribe(List.of(Cursor.fromStart("q")), recorder);
+            Received request = cluster.next();
+            assertThat(request.header("Accept")).contains(WindowFrames.MEDIA_TYPE);
+            request.write("");
+            for (byte each : reply.toArray()) {
+                request.exchange().getResponseBody().write(each);
+                request.exchange().getResponseBody().flush();
+            }
+            subscription.await();
+            assertThat(events).containsExactly("q 10 partial [{n=5, s=\n, d=0.5, x=null}]", "q ended 10");
+        }
     }
 
     @Test

@@ -34,10 +34,10 @@ public final class LineFeed {
         void onInterrupted(String reason);
     }
 
-    private static final long CHECK_MS = 100;
-    private static final int CHECKS_FOR_FIRST_LINE = 10;
-    private static final int CHECKS_FOR_NEWS = 20;
-    private static final int CHECKS_TO_FORGIVE = 50;
+    private static final long CHECK_MS = 50;
+    private static final int CHECKS_FOR_FIRST_LINE = 20;
+    private static final int CHECKS_FOR_NEWS = 40;
+    private static final int CHECKS_TO_FORGIVE = 100;
     private static final int MOST_DOUBLINGS = 5;
 
     private final Route route;
@@ -184,10 +184,12 @@ public final class LineFeed {
         public void onContent(ByteBuf content) {
             begun = true;
             silentChecks = 0;
-            buffer.append(content);
-            if (status == 200) {
-                guarded(this::readLines);
-            }
+            guarded(() -> {
+                buffer.append(content);
+                if (status == 200) {
+                    readLines();
+                }
+            });
         }
 
         private void readLines() {

@@ -1,6 +1,8 @@
 package dev.millrace.client.transport;
 
 import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.WindowFrames;
+import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
@@ -24,6 +26,8 @@ public record Request(
         Bytes body,
         @Nullable ProducerNumber number,
         boolean follows) {
+    public static final String SUBSCRIBE_PATH = "/v1/subscribe";
+
     public static Request get(String path) {
         return new Request(path, null, Bytes.EMPTY, null, false);
     }
@@ -75,6 +79,9 @@ public record Request(
         }
         if (number != null) {
             headers.add("Producer-Id", number.producerId()).add("Producer-Seq", Long.toString(number.sequence()));
+        }
+        if (path.equals(SUBSCRIBE_PATH)) {
+            headers.add(HttpHeaderNames.ACCEPT, WindowFrames.MEDIA_TYPE + ", " + RecordFormat.NDJSON.mediaType());
         }
         if (follows) {
             headers.add("Follows-Next-Node", "true");

@@ -10,6 +10,7 @@ import java.util.function.IntSupplier;
  */
 final class Allowance {
     private static final int LEAST_BYTES = 4 << 10;
+
     private static final int MOST_BYTES = 8 << 20;
 
     /** A socket's buffers take the first few hundred kB whether anybody reads or not. */

@@ -25,9 +25,6 @@ final class HostedShard implements ShardResults {
     private final ClusterView view;
     private final Timings timings;
 
-    /** A slice's windows wait for the other slices, so even its silence is news. */
-    private final boolean isSlice;
-
     private final Map<String, Watch> watches = new LinkedHashMap<>();
     private final QueryIndex<Watch> watchesByQuery = new QueryIndex<>();
     private @Nullable String dataLost;
@@ -35,7 +32,7 @@ final class HostedShard implements ShardResults {
     HostedShard(ShardId shard, ResultStore store, Publisher publisher, ClusterView view, Timings timings) {
         this.view = view;
         this.timings = timings;
-        isSlice = !view.shardMap().keysOf(shard).isAll();
+
         this.shard = shard;
         this.store = store;
         this.publisher = publisher;
@@ -56,7 +53,8 @@ final class HostedShard implements ShardResults {
         }
         for (Watch watch : watches.values()) {
             watch.cover(from, to);
-            if (isSlice && !isLocal(watch)) {
+            // Other slices wait for a fork, and so does a query that leaves it, so even its silence is news.
+            if (shard.isForked() && !isLocal(watch)) {
                 publisher.sendSoon(watch.follower);
             }
         }

@@ -204,6 +204,7 @@ final class LineOutbox {
         unsent.add(new Handover(clock.steadyMs(), readyLineBytes, readyPieceBytes));
         readyLineBytes = readyPieceBytes = 0;
         ResultLine first = batch.get(0);
+        boolean isAwaited = bytes() >= allowance.bytes();
         subscriber.deliver(batch, () -> {
             if (first instanceof ResultLine.Window window
                     && window.query().measured() == null
@@ -211,7 +212,11 @@ final class LineOutbox {
                 timings.reach(
                         Timings.Stage.WRITTEN, window.query().registration().lane(), window.end());
             }
-            loop.execute(this::sent);
+            if (isAwaited) {
+                loop.execute(this::sent);
+            } else {
+                loop.executeSoon(this::sent);
+            }
         });
     }
 

@@ -176,6 +176,7 @@ final class OpenSubscription implements Subscription {
 
     void watchForEnd(Track track) {
         ending.add(track);
+        all.settleAtNextTick(this);
     }
 
     /** Ends the lives whose windows have all been sent, and begins those that follow them. */
@@ -191,6 +192,10 @@ final class OpenSubscription implements Subscription {
         }
         legs.removeIf(Leg::isClosed);
         openLegs(candidates);
+        // One that is behind its feeds settles after each page.
+        if (!ending.isEmpty() && !isBacklogged()) {
+            all.settleAtNextTick(this);
+        }
     }
 
     /** Runs about every 100 ms. */

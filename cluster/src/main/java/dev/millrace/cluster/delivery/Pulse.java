@@ -2,15 +2,20 @@ package dev.millrace.cluster.delivery;
 
 import dev.millrace.cluster.runtime.Loop;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /** Repeats a task for as long as it returns true, so that an idle node has no timer. */
 final class Pulse {
     private final Loop loop;
-    private final long gapMs;
+    private final LongSupplier gapMs;
     private final BooleanSupplier task;
     private boolean running;
 
     Pulse(Loop loop, long gapMs, BooleanSupplier task) {
+        this(loop, () -> gapMs, task);
+    }
+
+    Pulse(Loop loop, LongSupplier gapMs, BooleanSupplier task) {
         this.loop = loop;
         this.gapMs = gapMs;
         this.task = task;
@@ -20,7 +25,7 @@ final class Pulse {
     void start() {
         if (!running) {
             running = true;
-            loop.schedule(gapMs, () -> {
+            loop.schedule(gapMs.getAsLong(), () -> {
                 running = false;
                 if (task.getAsBoolean()) {
                     start();

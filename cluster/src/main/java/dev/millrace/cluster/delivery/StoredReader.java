@@ -18,10 +18,14 @@ import java.util.function.Consumer;
 /** Reads stored results for a subscriber: it keeps trying for a while, and names what went wrong. */
 final class StoredReader {
 
+    /** A read that has waited long for its turn still gets this long. */
+    private static final long LEAST_PATIENCE_MS = 500;
+
     private final Environment environment;
     private final ClusterView view;
     private final Feeds feeds;
     private final Messenger messenger;
+    private final ReadTurns turns = new ReadTurns();
 
     StoredReader(Environment environment, Messenger messenger, ClusterView view, Feeds feeds) {
         this.environment = environment;
@@ -63,12 +67,17 @@ final class StoredReader {
             }
             onPage.accept(page);
         };
-        ask(shard, request, reply -> checked.accept((ReadReply.Page) reply), onError);
+        ask(shard, request.start(), request, reply -> checked.accept((ReadReply.Page) reply), onError);
     }
 
     /** Rows that have been deleted since their stub was sent count as out of reach. The subscriber learns more when it resumes. */
     void read(ReadRows request, Consumer<Bytes> onPiece, Consumer<MillraceException> onError) {
-        ask(request.shard(), request, reply -> onPiece.accept(((ReadReply.Piece) reply).bytes()), onError);
+        ask(
+                request.shard(),
+                request.place(),
+                request,
+                reply -> onPiece.accept(((ReadReply.Piece) reply).bytes()),
+                onError);
     }
 
     static MillraceException pastRetention(QueryInfo query, long after) {
@@ -78,10 +87,32 @@ final class StoredReader {
                         + " were deleted, by a PURGE or as past its retention of " + query.retentionMs() + " ms");
     }
 
-    private void ask(ShardId shard, Record request, Consumer<ReadReply> then, Consumer<MillraceException> onError) {
+    private void ask(
+            ShardId shard, long place, Record request, Consumer<ReadReply> then, Consumer<MillraceException> onError) {
+        long deadlineMs = environment.clock().steadyMs() + Delivery.CUT_OFF_MS;
+        turns.await(
+                shard,
+                place,
+                () -> askNow(
+                        shard,
+                        request,
+                        Math.max(
+                                LEAST_PATIENCE_MS,
+                                deadlineMs - environment.clock().steadyMs()),
+                        then,
+                        onError));
+    }
+
+    private void askNow(
+            ShardId shard,
+            Record request,
+            long patienceMs,
+            Consumer<ReadReply> then,
+            Consumer<MillraceException> onError) {
         ReplicaRead.Context context =
                 new ReplicaRead.Context(environment, messenger, view, () -> feeds.rankedReplicas(shard));
-        ReplicaRead.start(context, request, Delivery.CUT_OFF_MS, reply -> {
+        ReplicaRead.start(context, request, patienceMs, reply -> {
+            turns.finish(shard);
             if (reply instanceof ReadReply.Missing missing
                     && !view.replicas(shard.partition()).isEmpty()) {
                 onError.accept(new MillraceException(

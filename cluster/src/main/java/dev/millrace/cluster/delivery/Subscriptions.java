@@ -35,6 +35,9 @@ import java.util.function.Consumer;
 final class Subscriptions implements Ticks.Listener {
     private static final long PROGRESS_MS = 100;
 
+    /** Most windows end on a tenth of a second. So long after one they are out, and progress is not in their way. */
+    private static final long PROGRESS_PHASE_MS = 70;
+
     private static final long RETRY_AFTER_MS = 1_000;
 
     private final Environment environment;
@@ -46,6 +49,7 @@ final class Subscriptions implements Ticks.Listener {
     private final MemoryAccount.Share memory;
     private final Set<OpenSubscription> open = new LinkedHashSet<>();
     private final Map<String, List<Track>> tracksByName = new HashMap<>();
+    private final Set<OpenSubscription> unsettled = new LinkedHashSet<>();
     private final Pulse progress;
     private long trackCount;
     private long lastTickTime = Long.MAX_VALUE;
@@ -59,7 +63,7 @@ final class Subscriptions implements Ticks.Listener {
         this.feeds = feeds;
         reader = new StoredReader(environment, messenger, view, feeds);
         memory = environment.memory().share(MemoryUse.SUBSCRIBERS);
-        progress = new Pulse(environment.loop(), PROGRESS_MS, this::beat);
+        progress = new Pulse(environment.loop(), this::untilNextBeatMs, this::beat);
     }
 
     /** The view must be fresh. */
@@ -88,7 +92,7 @@ final class Subscriptions implements Ticks.Listener {
         if (open.isEmpty()) {
             return;
         }
-        Set<OpenSubscription> touched = new LinkedHashSet<>();
+
         for (Change change : tick.changes()) {
             for (long queryId : queriesIn(change)) {
                 QueryInfo query = view.catalog().query(queryId);
@@ -96,11 +100,14 @@ final class Subscriptions implements Ticks.Listener {
                         ? List.<Track>of()
                         : List.copyOf(tracksByName.getOrDefault(query.name().key(), List.of()))) {
                     track.refresh(view.catalog());
-                    touched.add(track.subscription());
                 }
             }
         }
-        touched.forEach(OpenSubscription::settle);
+        if (!unsettled.isEmpty()) {
+            List<OpenSubscription> due = List.copyOf(unsettled);
+            unsettled.clear();
+            due.forEach(OpenSubscription::settle);
+        }
         feeds.onViewAdvanced();
     }
 
@@ -125,6 +132,7 @@ final class Subscriptions implements Ticks.Listener {
 
     void remove(OpenSubscription subscription) {
         open.remove(subscription);
+        unsettled.remove(subscription);
         trackCount -= subscription.tracks().size();
         for (Track track : subscription.tracks()) {
             tracksByName.computeIfPresent(track.key(), (key, named) -> {
@@ -132,6 +140,10 @@ final class Subscriptions implements Ticks.Listener {
                 return named.isEmpty() ? null : named;
             });
         }
+    }
+
+    void settleAtNextTick(OpenSubscription subscription) {
+        unsettled.add(subscription);
     }
 
     Leg newLeg(OpenSubscription subscription, List<Strand> strands) {
@@ -235,6 +247,13 @@ final class Subscriptions implements Ticks.Listener {
                 1,
                 page -> tryEach(shards, then, otherwise),
                 otherwise);
+    }
+
+    private long untilNextBeatMs() {
+        long leastMs = PROGRESS_MS / 2;
+        return leastMs
+                + Math.floorMod(
+                        PROGRESS_PHASE_MS - leastMs - environment.clock().wallMs(), PROGRESS_MS);
     }
 
     private boolean beat() {

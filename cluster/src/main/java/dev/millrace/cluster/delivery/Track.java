@@ -47,10 +47,6 @@ final class Track {
         beginLife();
     }
 
-    OpenSubscription subscription() {
-        return subscription;
-    }
-
     String key() {
         return key;
     }

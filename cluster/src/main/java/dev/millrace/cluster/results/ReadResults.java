@@ -12,7 +12,7 @@ import java.util.Arrays;
  */
 public record ReadResults(ShardId shard, long[] queryIds, long[] afters, int maxBytes) {
     /** The earliest of the cursors. */
-    long start() {
+    public long start() {
         return Arrays.stream(afters).min().orElseThrow();
     }
 

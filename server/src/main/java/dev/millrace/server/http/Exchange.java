@@ -1,7 +1,6 @@
 package dev.millrace.server.http;
 
 import dev.millrace.records.MillraceException;
-import dev.millrace.records.text.RecordFormat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -93,9 +92,9 @@ final class Exchange {
         return withConnectionHeader(response);
     }
 
-    HttpResponse streamHead() {
+    HttpResponse streamHead(String contentType) {
         HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
-        head.headers().set(HttpHeaderNames.CONTENT_TYPE, RecordFormat.NDJSON.mediaType());
+        head.headers().set(HttpHeaderNames.CONTENT_TYPE, contentType);
         if (request.protocolVersion().equals(HttpVersion.HTTP_1_0)) {
             closeAfterwards();
         } else {

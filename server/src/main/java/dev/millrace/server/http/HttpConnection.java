@@ -250,7 +250,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private void startStream(Exchange exchange, Reply.Streamed reply) {
         streaming = true;
-        channel.write(exchange.streamHead());
+        channel.write(exchange.streamHead(reply.contentType()));
         takesRequests &= exchange.keepsConnection();
         try {
             reply.start(new LineStream(channel, this::endStream));

@@ -3,6 +3,7 @@ package dev.millrace.server.http;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.text.JsonValues;
+import dev.millrace.records.wire.Bytes;
 import dev.millrace.server.runtime.Sockets;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -23,8 +24,12 @@ import java.util.concurrent.TimeUnit;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, and that is handled.
 final class LineStream {
-    private static final int CHUNK_BYTES = 128 << 10;
-    private static final int FIRST_CHUNK_BYTES = 4 << 10;
+    private static final int CHUNK_BYTES = 64 << 10;
+
+    /** The kernel would take megabytes for a client that does not read, and each would have to be rendered. */
+    private static final int UNSENT_BYTES = 128 << 10;
+
+    private static final int FIRST_CHUNK_BYTES = 1 << 10;
     private static final long LAST_LINES_MS = 2_000;
 
     /** Text that is rendered a little at a time. */
@@ -37,6 +42,8 @@ final class LineStream {
 
     private final Channel channel;
     private final Runnable onEnd;
+    private final WritingTurns turns;
+    private final WritingTurns.Writer turn = new WritingTurns.Writer(this::writeChunk);
     private final Sink sink = new Sink();
     private final JsonGenerator json;
     private final ArrayDeque<Sending> waiting = new ArrayDeque<>();
@@ -47,6 +54,8 @@ final class LineStream {
         this.channel = channel;
         this.onEnd = onEnd;
         json = JsonValues.newGenerator(sink);
+        turns = WritingTurns.of(channel.eventLoop());
+        Sockets.limitUnsent(channel, UNSENT_BYTES);
     }
 
     /** The connection's thread, on which everything else here must be called. */
@@ -59,8 +68,16 @@ final class LineStream {
         waiting.add(new Sending(source, sent));
         if (!writing) {
             writing = true;
-            channel.eventLoop().execute(this::writeChunk);
+            turns.await(turn);
         }
+    }
+
+    /** For a source to put bytes between two lines. */
+    void writeRaw(Bytes bytes) throws IOException {
+        if (json.getOutputBuffered() > 0) {
+            json.flush();
+        }
+        sink.write(bytes.array(), bytes.offset(), bytes.length());
     }
 
     /** Marks the reply as whole. Nothing may be waiting. */
@@ -125,7 +142,7 @@ final class LineStream {
     private void onWritten(List<Runnable> finished) {
         writing = !waiting.isEmpty();
         if (writing) {
-            Sockets.afterPolling(channel.eventLoop(), this::writeChunk);
+            turns.await(turn);
         }
         try {
             finished.forEach(Runnable::run);

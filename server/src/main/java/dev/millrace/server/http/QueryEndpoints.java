@@ -2,6 +2,8 @@ package dev.millrace.server.http;
 
 import dev.millrace.records.Limits;
 import dev.millrace.records.ProducerNumber;
+import dev.millrace.records.WindowFrames;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.List;
 
 /** Defining queries, and following their results. */
@@ -20,7 +22,10 @@ final class QueryEndpoints {
         return new Call(
                 Limits.SQL_REQUEST_BYTES,
                 body -> SubscriptionReply.open(
-                        request.node(), SubscribeBody.parse(Requests.utf8(body)), request.thread()));
+                        request.node(),
+                        SubscribeBody.parse(Requests.utf8(body)),
+                        request.thread(),
+                        request.headers().containsValue(HttpHeaderNames.ACCEPT, WindowFrames.MEDIA_TYPE, true)));
     }
 
     static Call raised(Request request) {

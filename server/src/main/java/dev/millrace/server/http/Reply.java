@@ -3,6 +3,7 @@ package dev.millrace.server.http;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Futures;
 import dev.millrace.records.MillraceException;
+import dev.millrace.records.text.RecordFormat;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.util.AsciiString;
@@ -23,6 +24,10 @@ sealed interface Reply {
 
     /** NDJSON of unknown length, with status 200. Both methods are called on the connection's thread. */
     non-sealed interface Streamed extends Reply {
+        default String contentType() {
+            return RecordFormat.NDJSON.mediaType();
+        }
+
         /** The head has been written. */
         void start(LineStream out);
 

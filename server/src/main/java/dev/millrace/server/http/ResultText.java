@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Renders the lines of a subscription. A window is written row by row, as it may hold millions, and may come in several deliveries. */
 final class ResultText {
     private static final SerializableString ROWS = new SerializedString("rows");
+    private static final SerializableString PROGRESS = new SerializedString("progress");
 
     record ProgressLine(
             long progress,
@@ -39,6 +40,18 @@ final class ResultText {
     /** Null between lines. */
     private @Nullable RowPieces pieces;
 
+    private final @Nullable ResultFrames frames;
+
+    /** With frames, they take the windows. */
+    ResultText(@Nullable ResultFrames frames) {
+        this.frames = frames;
+    }
+
+    /** There is no way to tell the error inside a window, so the connection closes. */
+    static IOException cutOff() {
+        return new IOException("the subscription failed in the middle of a window");
+    }
+
     /** The sources must be written in the order in which they were made. */
     LineStream.Source sourceOf(List<ResultLine> lines) {
         Iterator<ResultLine> next = lines.iterator();
@@ -49,7 +62,10 @@ final class ResultText {
         if (values.remaining() > 0) {
             JsonValues.writeResultRow(columns, values, out);
         } else if (lines.hasNext()) {
-            begin(lines.next(), out);
+            ResultLine line = lines.next();
+            if (frames == null || pieces != null || !frames.write(line)) {
+                begin(line, out);
+            }
         } else {
             return false;
         }
@@ -66,7 +82,7 @@ final class ResultText {
         if (line instanceof ResultLine.MoreRows more) {
             values = new ByteReader(Objects.requireNonNull(pieces).add(more.rows()));
         } else if (pieces != null) {
-            throw new IOException("the subscription failed in the middle of a window");
+            throw cutOff();
         } else if (line instanceof ResultLine.Window window) {
             WindowJson.startWindow(
                     window.query().name().written(),
@@ -88,6 +104,12 @@ final class ResultText {
             beginRows(raised.query(), raised.keys().rows(), 0, out);
         } else if (line instanceof ResultLine.Lost lost) {
             WindowJson.writeLoss(lost.query().name().written(), lost.from(), lost.to(), out);
+            out.writeRaw('\n');
+        } else if (line instanceof ResultLine.Progress progress && progress.logTime() == null) {
+            out.writeStartObject();
+            out.writeFieldName(PROGRESS);
+            out.writeNumber(progress.time());
+            out.writeEndObject();
             out.writeRaw('\n');
         } else {
             Json.writeLine(documentOf(line), out);

@@ -5,6 +5,7 @@ import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.delivery.Subscription;
+import dev.millrace.records.WindowFrames;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -14,21 +15,30 @@ import org.jspecify.annotations.Nullable;
 /** Carries a subscription's lines from the node's loop to the connection's thread, and out. */
 final class SubscriptionReply implements Reply.Streamed, Subscriber {
     private final Executor thread;
-    private final ResultText text = new ResultText();
+    private final boolean framed;
+    private @Nullable ResultText text;
     private @Nullable Subscription subscription;
     private @Nullable LineStream stream;
 
-    private SubscriptionReply(Executor thread) {
+    private SubscriptionReply(Executor thread, boolean framed) {
+        this.framed = framed;
         this.thread = thread;
     }
 
-    static CompletableFuture<SubscriptionReply> open(NodeApi node, List<Cursor> cursors, Executor thread) {
-        SubscriptionReply reply = new SubscriptionReply(thread);
+    static CompletableFuture<SubscriptionReply> open(
+            NodeApi node, List<Cursor> cursors, Executor thread, boolean framed) {
+        SubscriptionReply reply = new SubscriptionReply(thread, framed);
         return node.subscribe(cursors, reply).thenApplyAsync(reply::attach, thread);
     }
 
     @Override
+    public String contentType() {
+        return framed ? WindowFrames.MEDIA_TYPE : Reply.Streamed.super.contentType();
+    }
+
+    @Override
     public void start(LineStream out) {
+        text = new ResultText(framed ? new ResultFrames(out) : null);
         stream = out;
         Objects.requireNonNull(subscription).start();
     }
@@ -46,7 +56,7 @@ final class SubscriptionReply implements Reply.Streamed, Subscriber {
             if (isLast) {
                 out.closeUnlessEndedSoon();
             }
-            out.send(text.sourceOf(lines), () -> {
+            out.send(Objects.requireNonNull(text).sourceOf(lines), () -> {
                 sent.run();
                 if (isLast) {
                     out.end();

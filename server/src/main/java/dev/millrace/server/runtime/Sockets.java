@@ -12,6 +12,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
@@ -33,6 +34,7 @@ import java.util.function.Consumer;
 public final class Sockets {
     private static final boolean EPOLL = Epoll.isAvailable();
     private static final int ACCEPT_BACKLOG = 4096;
+    private static final int ACCEPTS_PER_POLL = 256;
 
     /** Reads grow well past Netty's usual 64 KiB, which saves system calls on bulk data. */
     private static final AdaptiveRecvByteBufAllocator READ_SIZES =
@@ -68,6 +70,10 @@ public final class Sockets {
                 .channelFactory(() -> EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel())
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+                // Netty would accept 16 at each poll, so a newcomer behind a crowd would wait for many polls.
+                .option(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_POLL))
                 .option(ChannelOption.AUTO_READ, false)
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childOption(ChannelOption.RECVBUF_ALLOCATOR, READ_SIZES)
@@ -103,6 +109,13 @@ public final class Sockets {
                 .option(ChannelOption.TCP_NODELAY, true)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, patienceMs);
         return EPOLL ? dialer.option(EpollChannelOption.TCP_USER_TIMEOUT, patienceMs) : dialer;
+    }
+
+    /** Keeps the kernel from taking much more than it can send at once. It does nothing with NIO. */
+    public static void limitUnsent(Channel channel, int bytes) {
+        if (channel instanceof EpollSocketChannel socket && socket.isOpen()) {
+            socket.config().setTcpNotSentLowAt(bytes);
+        }
     }
 
     /** Runs the task after the loop has polled its sockets, which it may not do for a second while tasks keep coming. */

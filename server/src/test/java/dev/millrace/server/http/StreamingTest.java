@@ -16,6 +16,7 @@ import dev.millrace.records.Name;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.encoding.RowsWriter;
 import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -71,6 +72,39 @@ class StreamingTest extends HttpFixture {
         assertThat(line.chars().filter(character -> character == '{').count()).isEqualTo(1 + Limits.WINDOW_ROWS);
         assertThat(line.substring(line.lastIndexOf('{'))).isEqualTo(json("{'n':999999,'a\\'b':0.5}]}"));
         assertThat(sent).isTrue();
+    }
+
+    @Test
+    void aWindowInPiecesIsOneLine() throws Exception {
+        FakeNode.Feed feed = subscribe("{'queries':[{'name':'q'}]}");
+        ResultLine.Window whole = (ResultLine.Window) window(300, 200);
+        feed.subscriber().deliver(List.of(whole, headOf(whole)), () -> {});
+        for (int at = 0; at < whole.rows().length(); at += 7) {
+            Bytes piece = whole.rows().slice(at, Math.min(7, whole.rows().length() - at));
+            feed.subscriber().deliver(List.of(new ResultLine.MoreRows(piece)), () -> {});
+        }
+        feed.subscriber().deliver(List.of(CUT_OFF), () -> {});
+        List<String> lines = client.readChunks();
+        assertThat(lines).hasSize(3);
+        assertThat(lines.get(1)).isEqualTo(lines.get(0));
+    }
+
+    @Test
+    void aFailureInsideAWindowClosesTheConnection() throws Exception {
+        FakeNode.Feed feed = subscribe("{'queries':[{'name':'q'}]}");
+        feed.subscriber().deliver(List.of(headOf((ResultLine.Window) window(300, 200)), CUT_OFF), () -> {});
+        assertThat(client.wasClosedByServer()).isTrue();
+    }
+
+    private static ResultLine headOf(ResultLine.Window whole) {
+        return new ResultLine.Window(
+                QUERY,
+                whole.start(),
+                whole.end(),
+                false,
+                whole.rowCount(),
+                Bytes.EMPTY,
+                whole.rows().length());
     }
 
     @Test

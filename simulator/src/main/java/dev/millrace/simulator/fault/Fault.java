@@ -27,5 +27,6 @@ public enum Fault {
     DEATH,
     RETURN_FROM_LOST,
     CANCELLED_DRAIN,
-    CRASH_MID_SPLIT
+    CRASH_MID_SPLIT,
+    SMALL_DISKS
 }

@@ -149,6 +149,18 @@ final class MachineFaults {
                 () -> disk.setCapacityBytes(1L << 40));
     }
 
+    /** Each use gives way in its turn, and there is room for ticks. */
+    void shrinkEveryDisk() {
+        long roomBytes = dice.anyScale(2 << 20, 256 << 20);
+        List<FakeDisk> disks =
+                fleet.hosts().stream().map(host -> host.machine().disk()).toList();
+        spells.cast(
+                "small disks",
+                "with " + roomBytes + " bytes left",
+                () -> disks.forEach(disk -> disk.setCapacityBytes(disk.usedBytes() + roomBytes)),
+                () -> disks.forEach(disk -> disk.setCapacityBytes(1L << 40)));
+    }
+
     void failDisk(Host victim) {
         FakeDisk disk = victim.machine().disk();
         spells.cast("failing disk " + victim, "", () -> disk.setBroken(true), () -> disk.setBroken(false));

@@ -116,6 +116,7 @@ public final class Nemesis {
             case SLOW_CPU -> machines.slowCpu(victim);
             case SLOW_DISK -> machines.slowDisk(victim);
             case FULL_DISK -> machines.fillDisk(victim);
+            case SMALL_DISKS -> machines.shrinkEveryDisk();
             case FAILING_DISK -> machines.failDisk(victim);
             case CORRUPT_DISK -> losses.corruptDisk(victim);
             case EMPTY_DISK -> losses.emptyDisk(victim);

@@ -1,5 +1,6 @@
 package dev.millrace.simulator.workload;
 
+import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.simulator.fleet.Dice;
 import dev.millrace.simulator.fleet.Fleet;
 import dev.millrace.simulator.fleet.Host;
@@ -105,8 +106,31 @@ public final class Workload {
         }
     }
 
+    /** A crowd that takes nothing off its sockets, and leaves after a while. */
+    private void addIdlers() {
+        Host host = fleet.anyHost();
+        List<Cursor> cursors = lastingNames.stream()
+                .map(name -> new Cursor(name, dice.chance(0.5) ? null : Long.valueOf(0)))
+                .toList();
+        long stayMs = dice.anyScale(1_000, 30_000);
+        for (long idlers = dice.anyScale(1, 100); idlers > 0; idlers--) {
+            fleet.call(
+                    "idle",
+                    host,
+                    node -> node.subscribe(cursors, (lines, sent) -> {}),
+                    opened -> {
+                        opened.start();
+                        world.after(stayMs, opened::cancel);
+                    },
+                    refusal -> {});
+        }
+    }
+
     private void begin() {
         defined = true;
+        if (dice.chance(0.25)) {
+            world.after(dice.between(1_000, 10_000), this::addIdlers);
+        }
         for (int i = dice.between(2, 7); i > 0; i--) {
             String name = "q" + i;
             definer.create(queries.draw(name, StreamSpec.DEFAULT_RETENTION_MS), () -> onNewName(name));
