@@ -74,11 +74,18 @@ class LocalCluster:
 
     def start(self):
         """Starts each node that is not running, and waits until no data is short of copies."""
-        _millrace(self.launcher, "cluster", "start", "--dir", self.folder, *self._options)
+        try:
+            _millrace(self.launcher, "cluster", "start", "--dir", self.folder, *self._options)
+        finally:
+            self._find_nodes()
         if self._secure:
             keys = self.folder / "security"
             os.environ.update(MILLRACE_CA=str(keys / "ca.pem"), MILLRACE_TOKEN_FILE=str(keys / "admin.token"))
-        described = json.loads((self.folder / "cluster.json").read_text())["nodes"]
+
+    def _find_nodes(self):
+        """A start that fails may still have begun new processes."""
+        path = self.folder / "cluster.json"
+        described = json.loads(path.read_text())["nodes"] if path.exists() else []
         self.nodes = [Node(node["url"], node["pid"], Path(node["data_dir"])) for node in described]
 
     def operate(self, command, node):

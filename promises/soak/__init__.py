@@ -3,6 +3,7 @@
 import multiprocessing
 import time
 from contextlib import suppress
+from itertools import count
 from random import Random
 
 from .. import api
@@ -13,6 +14,8 @@ from .episodes import EPISODES
 from .user import User
 
 _LAST_WORDS = 3
+_CRASH_LOOP_EXITS = 6
+_CRASH_LOOP_MS = 180_000
 
 
 def run(cluster, seed, seconds, users, names):
@@ -20,40 +23,55 @@ def run(cluster, seed, seconds, users, names):
     bystander = Bystander(cluster.urls)
     deadline = time.time() + seconds
     exits = []
-    with multiprocessing.get_context("spawn").Pool(users) as pool, bystander:
-        work = [(cluster.urls, f"{seed}_{user}", names, deadline) for user in range(users)]
-        pending = pool.starmap_async(_act, work)
-        while not pending.ready():
-            pending.wait(1)
-            exits += _restart_the_dead(cluster)
-        episodes = [episode for done in pending.get() for episode in done]
-    exits += _restart_the_dead(cluster)
-    return verdict.judge(bystander, episodes, exits)
+    processes = multiprocessing.get_context("spawn")
+    with processes.Manager() as shared:
+        episodes = shared.dict()
+        with bystander, processes.Pool(users) as pool:
+            work = [(cluster.urls, f"{seed}_{user}", names, deadline, episodes) for user in range(users)]
+            pending = pool.starmap_async(_act, work)
+            while not pending.ready() and not _is_crash_loop(exits):
+                pending.wait(1)
+                _restart_the_dead(cluster, exits)
+            if pending.ready():
+                pending.get()
+            else:
+                print(f"Nodes keep stopping, so the soak ends with {deadline - time.time():.0f} s to go")
+        return verdict.judge(bystander, episodes.values(), exits + _exits(cluster))
 
 
-def _act(urls, seed, names, deadline):
+def _act(urls, seed, names, deadline, episodes):
     """Goes through the named episodes in shuffled rounds."""
     random = Random(seed)
-    done = []
     round_ = []
-    while time.time() < deadline:
+    for number in count():
+        if time.time() > deadline:
+            return
         round_ = round_ or random.sample(names, len(names))
         name = round_.pop()
-        with User(urls, f"{name}_{seed}_{len(done)}") as user:
+        with User(urls, f"{name}_{seed}_{number}") as user:
+            episodes[user.name] = user.episode
             EPISODES[name](user, Random(user.name))
+        episodes[user.name] = user.episode
         print(user.episode, flush=True)
-        done.append(user.episode)
-    return done
 
 
-def _restart_the_dead(cluster):
-    exits = []
-    for node in cluster.nodes:
-        if not node.is_running():
-            words = node.data_dir.with_suffix(".log").read_text().splitlines()[-_LAST_WORDS:]
-            exits.append((api.now(), f"{node.address} exited after {words}"))
-            print(*exits[-1], flush=True)
-    if exits:
+def _is_crash_loop(exits):
+    return sum(time > api.now() - _CRASH_LOOP_MS for time, _ in exits) >= _CRASH_LOOP_EXITS
+
+
+def _exits(cluster):
+    def last_words(node):
+        return node.data_dir.with_suffix(".log").read_text().splitlines()[-_LAST_WORDS:]
+
+    dead = [node for node in cluster.nodes if not node.is_running()]
+    return [(api.now(), f"{node.address} exited after {last_words(node)}") for node in dead]
+
+
+def _restart_the_dead(cluster, exits):
+    new = _exits(cluster)
+    for time_and_words in new:
+        print(*time_and_words, flush=True)
+    if new:
+        exits += new
         with suppress(ClusterError):  # The next look finds the node that exited meanwhile.
             cluster.start()
-    return exits

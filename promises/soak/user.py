@@ -1,6 +1,7 @@
 """One greedy user's means. It drops all that it made when it leaves."""
 
 import json
+import math
 import socket
 import threading
 import time
@@ -18,7 +19,7 @@ RETENTION = "WITH (retention = '20 seconds')"
 class Episode:
     name: str
     began: int
-    ended: int = 0
+    ended: float = math.inf
     notes: list = field(default_factory=list)
     rejections: list = field(default_factory=list)
     drop: api.Reply | None = None
