@@ -11,7 +11,7 @@ const MEASURES = [
   { title: "backlog", of: (node) => node.backlog_ms, show: duration, steps: [5, 20, 50, HIGH_BACKLOG_MS] },
   { title: "records in", of: (node) => rate([node], "records_entered"), show: perSecond },
   { title: "records folded", of: (node) => work([node], "fold").done, show: perSecond },
-  { title: "records routed on", of: (node) => work([node], "fold").sent, show: perSecond },
+  { title: "records routed on", of: (node) => work([node], "ingest").sent, show: perSecond },
   { title: "CPU", of: (node) => rate([node], "cpu_ms"), show: (ms) => `${(ms / 1000).toFixed(2)} cores` },
   { title: "copies short", of: (node) => node.copies_short, show: whole },
 ];

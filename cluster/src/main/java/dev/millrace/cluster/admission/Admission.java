@@ -20,7 +20,7 @@ public final class Admission implements Ticks.Listener {
     public static final int REQUEST_OVERHEAD_BYTES = 512;
 
     /** How long a request may wait while others finish. A burst is better queued than refused. */
-    private static final long PATIENCE_MS = 100;
+    private static final long PATIENCE_MS = 200;
 
     /** In an overload, waiting would only add to the delay of the requests that do get in. */
     private static final long OVERLOAD_PATIENCE_MS = 15;
@@ -43,12 +43,6 @@ public final class Admission implements Ticks.Listener {
 
     /** The rest of the requests' memory is for those that wait, and for parsing. */
     private static final int CREDIT_SHARE = 4;
-
-    /**
-     * A wait for CPU counts against the credit only as far as the requests' own work explains it. The rest is the compiler's or
-     * the shards', or another process's, and taking fewer records would not shorten it.
-     */
-    private static final double CPU_WAIT_PER_CPU_MS = 2;
 
     private static final int BATCHES_IN_CREDIT = 5;
 
@@ -253,18 +247,12 @@ public final class Admission implements Ticks.Listener {
             loan = credit.lend(bytes);
         }
 
-        /**
-         * The request has been acknowledged and folded.
-         *
-         * @param copyMs about how long it took to become durable
-         * @param cpuMs about how much CPU time its parsing and folding took
-         */
+        /** The request has been acknowledged and folded. The times are as in {@link Credit.Times}. */
         public void finish(double copyMs, double cpuMs) {
             long nowMs = clock.steadyMs();
             boolean clusterIsSlack = clusterRows.at(nowMs) < peakClusterRows.at(nowMs) / 2;
             double tookMs = (clock.steadyNanos() - startedNanos) / 1e6;
-            double explainedMs = copyMs + paceMs() + CPU_WAIT_PER_CPU_MS * cpuMs * loan.loadBytes() / loan.bytes();
-            credit.learn(loan, Math.min(tookMs, explainedMs), (double) paceMs(), clusterIsSlack);
+            credit.learn(loan, new Credit.Times(tookMs, copyMs, cpuMs), (double) paceMs(), clusterIsSlack);
             progressMs = progressNowMs();
             finishedAtMs = nowMs;
             abandon();

@@ -9,7 +9,7 @@ final class Credit {
     static final long FIRST_BYTES = 256 << 10;
 
     /** Refusing a small request costs about as much as taking it, so a node that refused nearly all would not recover. */
-    static final long LEAST_BYTES = 64 << 10;
+    static final long LEAST_BYTES = 32 << 10;
 
     /** The queue that is allowed. It must cover the scatter of finishing times, or the stages would run dry. */
     static final double QUEUE_MS = 40;
@@ -18,6 +18,14 @@ final class Credit {
 
     /** Above 1, so that credit still grows quickly where disks or links are far away. */
     private static final double FLOOR_WEIGHT = 1.5;
+
+    /**
+     * A wait for CPU counts only as far as the requests' own work explains it. The rest is the compiler's or the shards', or
+     * another process's, and taking fewer records would not shorten it.
+     */
+    private static final double CPU_WAIT_PER_CPU_MS = 3;
+
+    private static final double DEEPEST_CUT = 0.1;
 
     /** A large request gets this much longer, since its own work is no sign of a queue. */
     private static final double BYTES_PER_EXTRA_MS = 50_000;
@@ -28,12 +36,20 @@ final class Credit {
     /** @param loadBytes what it met on its way, itself included */
     record Loan(long bytes, long loadBytes) {}
 
+    /**
+     * How one request went.
+     *
+     * @param copyMs about how long it took to become durable
+     * @param cpuMs about how much CPU time its parsing and folding took
+     */
+    record Times(double tookMs, double copyMs, double cpuMs) {}
+
     private final long mostBytes;
     private double limitBytes;
     private long lentBytes;
     private int loans;
 
-    /** How long a request takes that meets no queue. Only such a one can raise it, so a lasting queue does not. */
+    /** How long a copy takes that meets no queue. Only such a one can raise it, so a lasting queue does not. */
     private double floorMs = FIRST_FLOOR_MS;
 
     Credit(long mostBytes) {
@@ -71,16 +87,16 @@ final class Credit {
      * @param paceMs how long a request may wait for its batch and its tick
      * @param clusterIsSlack the cluster is taking far less than it lately has, so others' requests make no queue
      */
-    void learn(Loan loan, double tookMs, double paceMs, boolean clusterIsSlack) {
-        double ownMs = loan.bytes() / BYTES_PER_EXTRA_MS;
-        double netMs = Math.max(0, tookMs - ownMs);
-        if (netMs < floorMs) {
-            floorMs = netMs;
+    void learn(Loan loan, Times times, double paceMs, boolean clusterIsSlack) {
+        if (times.copyMs() < floorMs) {
+            floorMs = times.copyMs();
         } else if (clusterIsSlack && loan.loadBytes() - loan.bytes() < LEAST_BYTES) {
-            floorMs += (netMs - floorMs) / 2;
+            floorMs += (times.copyMs() - floorMs) / 2;
         }
-        double spare = (targetMs(paceMs) + ownMs) / Math.max(1, tookMs);
         double load = (double) loan.loadBytes();
+        double explainedMs = times.copyMs() + paceMs + CPU_WAIT_PER_CPU_MS * times.cpuMs() * load / loan.bytes();
+        double allowedMs = Math.max(targetMs(paceMs) + loan.bytes() / BYTES_PER_EXTRA_MS, FLOOR_WEIGHT * times.cpuMs());
+        double spare = allowedMs / Math.max(1, Math.min(times.tookMs(), explainedMs));
         if (spare >= 1) {
             double grown = Math.max(limitBytes, load) + loan.bytes() * (spare - 1);
             // One request more in each round, whatever the limit, evens out the shares of nodes that queue for the same
@@ -88,7 +104,7 @@ final class Credit {
             double evening = load + loan.bytes() > limitBytes ? loan.bytes() * (loan.bytes() / load) : 0;
             limitBytes = Math.max(limitBytes, Math.min(grown, load * spare)) + evening;
         } else {
-            limitBytes *= StrictMath.pow(Math.max(0.25, spare), loan.bytes() / Math.max(load, limitBytes));
+            limitBytes *= StrictMath.pow(Math.max(DEEPEST_CUT, spare), loan.bytes() / Math.max(load, limitBytes));
         }
         limitBytes = Math.max(LEAST_BYTES, Math.min((double) mostBytes, limitBytes));
     }

@@ -67,7 +67,7 @@ public final class Entrance {
         this.memory = memory;
         address = environment.address();
         homes = new Homes(ticks.view(), address);
-        peers = new PeerDelays(environment.clock(), messenger.health());
+        peers = new PeerDelays(environment.clock(), messenger.health(), local::copyDelayMs);
         producers = new Producers(environment);
         router = rule.apply(new Router.Context(environment, messenger, ticks, homes, peers, local::delayMs));
         forwarding = new Forwarding(messenger, ticks, this::route);

@@ -33,6 +33,10 @@ public final class LocalEntry {
         return delayMs;
     }
 
+    double copyDelayMs() {
+        return log.copyDelayMs();
+    }
+
     /** As of the last request or report. Safe from any thread. */
     public long lastDelayMs() {
         return lastDelayMs;

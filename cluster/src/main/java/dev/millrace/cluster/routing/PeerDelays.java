@@ -6,6 +6,7 @@ import dev.millrace.cluster.runtime.PeerHealth;
 import dev.millrace.cluster.runtime.StageDelay;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.DoubleSupplier;
 
 /** The delay that a request would meet by way of each peer, judged from this node's own dealings with it. */
 public final class PeerDelays {
@@ -31,12 +32,15 @@ public final class PeerDelays {
 
     private final Clock clock;
     private final PeerHealth health;
+    private final DoubleSupplier copyMs;
     private final Map<String, Peer> peers = new HashMap<>();
 
     /** How long the quicker peers take to answer, which is mostly the wait for a batch and a tick. */
     private double usualMs = 25;
 
-    public PeerDelays(Clock clock, PeerHealth health) {
+    /** {@code copyMs} is how long this node's own batches take to reach their quickest holder. */
+    public PeerDelays(Clock clock, PeerHealth health, DoubleSupplier copyMs) {
+        this.copyMs = copyMs;
         this.clock = clock;
         this.health = health;
     }
@@ -80,10 +84,11 @@ public final class PeerDelays {
         void settle(boolean accepted, double delayMs);
     }
 
-    /** A node that has stalled, or whose link is slow, does not say so itself. */
+    /** A node that has stalled, or whose link is slow, does not say so itself. What all peers seem to add is this node's own link. */
     private double lateMs(String address) {
         Peer peer = peers.get(address);
         double overdueMs = peer == null ? 0 : peer.answers.expectedMs() - 2 * usualMs;
-        return Math.max(overdueMs, health.isPrompt(address) ? 0 : (double) health.expectedDelayMs(address));
+        double slowMs = health.isPrompt(address) ? 0 : (double) health.expectedDelayMs(address);
+        return Math.max(0, Math.max(overdueMs, slowMs) - copyMs.getAsDouble());
     }
 }

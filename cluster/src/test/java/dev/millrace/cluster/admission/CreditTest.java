@@ -48,6 +48,19 @@ class CreditTest {
     }
 
     @Test
+    void onlyAWaitThatItsOwnWorkExplainsCountsAgainstIt() {
+        for (int round = 0; round < 20; round++) {
+            finishRound(new Credit.Times(400, 2, 0.01));
+        }
+        assertThat(credit.limitBytes()).isGreaterThanOrEqualTo(Credit.FIRST_BYTES);
+
+        for (int round = 0; round < 3; round++) {
+            finishRound(new Credit.Times(400, 2, 10));
+        }
+        assertThat(credit.limitBytes()).isLessThan(Credit.FIRST_BYTES);
+    }
+
+    @Test
     void aLargeRequestHoldsUpOnlyOtherLargeOnes() {
         assertThat(credit.covers(16 << 20, 0)).isTrue();
         credit.lend(16 << 20);
@@ -64,6 +77,17 @@ class CreditTest {
         assertThat(credit.covers(Credit.FIRST_BYTES, 400)).isFalse();
     }
 
+    private void finishRound(Credit.Times times) {
+        Deque<Credit.Loan> loans = new ArrayDeque<>();
+        while (credit.covers(4000, 0)) {
+            loans.add(credit.lend(4000));
+        }
+        for (Credit.Loan loan : loans) {
+            credit.learn(loan, times, PACE_MS, false);
+            credit.takeBack(loan);
+        }
+    }
+
     /** Offers all that credit allows to one stage, with a fixed way to travel besides. */
     private Steady flood(long bytes, double bytesPerMs, double travelMs, double forMs, boolean slack) {
         double fromMs = nowMs;
@@ -76,7 +100,8 @@ class CreditTest {
             }
             UnderWay first = underWay.remove();
             nowMs = first.endMs();
-            credit.learn(first.loan(), nowMs - first.startMs(), PACE_MS, slack);
+            double copyMs = nowMs - first.startMs();
+            credit.learn(first.loan(), new Credit.Times(copyMs, copyMs, 0), PACE_MS, slack);
             credit.takeBack(first.loan());
             tookMs += nowMs - first.startMs();
             finished++;

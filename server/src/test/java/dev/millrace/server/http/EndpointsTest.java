@@ -29,6 +29,13 @@ class EndpointsTest extends HttpFixture {
     }
 
     @Test
+    void aReplyNamesTheNodeForTheProducersNextRequest() throws Exception {
+        client.request(INGEST, "", CSV, "Producer-Id: p", "Producer-Seq: 7", "Follows-Next-Node: true");
+        node.ingests.take().ack().complete(ACK);
+        assertThat(client.read().headers()).containsEntry("next-node", "n7:7400");
+    }
+
+    @Test
     void aRefusalSaysWhenToRetry() throws Exception {
         client.request(INGEST, "", CSV);
         node.ingests.take().ack().completeExceptionally(new MillraceException(ErrorCode.OVERLOADED, "busy", 1200));

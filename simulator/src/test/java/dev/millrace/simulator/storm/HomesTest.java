@@ -8,6 +8,7 @@ import dev.millrace.cluster.ticks.StepCounts;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.text.RecordFormat;
+import dev.millrace.simulator.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
@@ -26,6 +27,7 @@ class HomesTest {
     private final int[] entries =
             IntStream.range(0, PRODUCERS).map(producer -> producer % NODES).toArray();
     private final List<MillraceException> errors = new ArrayList<>();
+    private final List<Long> acksMs = new ArrayList<>();
     private long sequence;
 
     @ParameterizedTest
@@ -70,6 +72,27 @@ class HomesTest {
         assertThat(errors).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"link", "disk"})
+    void aHomeWithASlowLinkOrDiskIsRoutedRound(String slowPart) {
+        offer(4500, true, producer -> 7);
+        Machine home = cluster.machine(entries[0]);
+        if (slowPart.equals("link")) {
+            cluster.world().network().setSlowLinks((from, to) -> from.equals(home.address()), 150);
+        } else {
+            home.disk().setLatencyMicros(300_000, 20);
+        }
+        acksMs.clear();
+        offer(1000, true, producer -> 7);
+        assertThat(acksMs).allMatch(ms -> ms < 450);
+        acksMs.clear();
+        offer(1500, true, producer -> 7);
+        cluster.settleAndCheck();
+
+        assertThat(errors).isEmpty();
+        assertThat(acksMs).isNotEmpty().allMatch(ms -> ms < 100);
+    }
+
     /** Each producer sends every 100 ms. */
     private void offer(long forMs, boolean follow, IntUnaryOperator regions) {
         for (long ms = 0; ms < forMs; ms += 100, sequence++) {
@@ -82,17 +105,18 @@ class HomesTest {
                         RecordFormat.BINARY,
                         CountingCluster.rowsOf(regions.applyAsInt(producer), ROWS),
                         number);
+                long dueAt = cluster.world().wallMs() + 2L * producer;
                 cluster.world()
                         .after(
                                 2L * producer,
-                                () -> cluster.send(
-                                        node, request, ROWS, cluster.world().wallMs(), error -> {
-                                            if (error != null) {
-                                                errors.add(error);
-                                            } else if (follow) {
-                                                entries[producer] = cluster.nextNode(node, number);
-                                            }
-                                        }));
+                                () -> cluster.send(node, request, ROWS, dueAt, error -> {
+                                    acksMs.add(cluster.world().wallMs() - dueAt);
+                                    if (error != null) {
+                                        errors.add(error);
+                                    } else if (follow) {
+                                        entries[producer] = cluster.nextNode(node, number);
+                                    }
+                                }));
             }
             cluster.world().runFor(100);
         }
