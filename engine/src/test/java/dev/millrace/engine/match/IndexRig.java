@@ -32,8 +32,6 @@ final class IndexRig implements MatchSink {
     }
 
     final ColumnBatch batch;
-    long matchCount;
-    long faultCount;
 
     private final TestSchema schema;
     private final PredicateIndex index = new PredicateIndex();
@@ -86,8 +84,6 @@ final class IndexRig implements MatchSink {
                         .isEmpty();
                 assertThat(fold.faults).as("faults of %s", fold.text).isEqualTo(faults);
             }
-            matchCount += fold.rows.cardinality();
-            faultCount += faults;
         });
     }
 

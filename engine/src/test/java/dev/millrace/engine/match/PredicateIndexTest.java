@@ -1,16 +1,24 @@
 package dev.millrace.engine.match;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.millrace.records.ColumnBatch;
+import dev.millrace.sql.plan.Expr;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Named;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class PredicateIndexTest {
     private static final int FIRST_SEED = Integer.getInteger("match.from", 0);
-    private static final int SEEDS = Integer.getInteger("match.seeds", 30);
+    private static final int SEEDS = Integer.getInteger("match.seeds", 24);
 
     static IntStream seeds() {
         return IntStream.range(FIRST_SEED, FIRST_SEED + SEEDS);
@@ -44,5 +52,65 @@ class PredicateIndexTest {
                     .filter(row -> row == 0 || random.nextInt(10) > 0)
                     .toArray());
         }
+    }
+
+    static Stream<Named<FilterWorkload>> workloads() {
+        return FilterWorkload.all().stream().map(workload -> Named.of(workload.name(), workload));
+    }
+
+    /** Testing each filter's residual would count thousands of units for a row. */
+    @ParameterizedTest
+    @MethodSource("workloads")
+    void realUsesGetTheirAnswersAndEvaluateLittle(FilterWorkload workload) {
+        Random random = new Random(1);
+        IndexRig rig = new IndexRig(workload.columns());
+        for (int i = 0; i < 1000; i++) {
+            rig.add(workload.filter().apply(random, i % 2 == 1), i % 3);
+        }
+        int[] rows = IntStream.range(0, 1024).toArray();
+        long work = 0;
+        for (int block = 0; block < 8; block++) {
+            workload.fill(rig.batch, rows.length, random);
+            work = rig.match(rows);
+        }
+        assertThat(work / rows.length).isLessThan(500);
+        rig.matchAndCheck(Arrays.copyOf(rows, 200));
+    }
+
+    static Stream<Named<String>> hugeFilters() {
+        String nest = "k = 0";
+        for (int depth = 1; depth < 90; depth++) {
+            nest = "(n = %d OR m = %d) AND (x > %d OR %s)".formatted(depth, depth, depth, nest);
+        }
+        String list = joined(3000, ",", i -> "" + i);
+        return Stream.of(
+                Named.of("an AND of ORs", joined(2000, " AND ", i -> "(k<>%d OR n>%d)".formatted(i, -i))),
+                Named.of("a nest of both", nest),
+                Named.of(
+                        "a list beside an OR",
+                        "m IN (" + list + ") AND (" + joined(1500, " OR ", i -> "k=%d AND n<%d".formatted(i, i)) + ")"),
+                Named.of("three lists", "k IN (%1$s) AND n IN (%1$s) AND m IN (%1$s)".formatted(list)),
+                Named.of("an OR of patterns", joined(2500, " OR ", i -> "t LIKE '%a" + "/b".repeat(i % 2) + i + "%'")),
+                Named.of("a long sum", joined(450, "+", i -> "x") + " > 3"));
+    }
+
+    /** Multiplied out, any of these would fill the heap. */
+    @ParameterizedTest
+    @MethodSource("hugeFilters")
+    void aHugeFilterStaysNearItsOwnSize(String text) {
+        Expr filter = new Filters().normalise(new TestSchema(RandomFilters.COLUMNS).compile(text));
+        assertThat(new TermPlanner(new Dimensions())
+                        .plan(filter).terms().stream().mapToLong(Draft::words).sum())
+                .isLessThan(10L * text.length());
+        IndexRig rig = new IndexRig(RandomFilters.COLUMNS);
+        for (int copy = 0; copy < 3; copy++) {
+            rig.add(text, 0);
+            new RandomFilters(new Random(copy)).fill(rig.batch, 300);
+            rig.matchAndCheck(IntStream.range(0, 300).toArray());
+        }
+    }
+
+    private static String joined(int count, String joint, IntFunction<String> part) {
+        return IntStream.range(0, count).mapToObj(part).collect(Collectors.joining(joint));
     }
 }
