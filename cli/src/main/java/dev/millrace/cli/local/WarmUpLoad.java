@@ -71,7 +71,13 @@ final class WarmUpLoad {
             new Kind(
                     40,
                     AREAS,
-                    "id, name, amount / level AS a FROM s WHERE amount BETWEEN # AND #.1 AND ABS(level - 500) < ?"));
+                    "id, name, amount / level AS a FROM s WHERE amount BETWEEN # AND #.1 AND ABS(level - 500) < ?"),
+            new Kind(100, AREAS, "id FROM s WHERE POWER(amount - #, 2) + (level - ?) * 0.5 < 0.1"),
+            new Kind(100, SITES, "id FROM s WHERE id BETWEEN #00 AND #99 AND level + amount < ?"),
+            new Kind(
+                    40,
+                    SITES,
+                    "id FROM s WHERE (name LIKE '%/#' OR name LIKE '%/#/%' OR area IN (#, -1)) AND level < ?"));
 
     private record Body(Bytes bytes, RecordFormat format) {}
 
