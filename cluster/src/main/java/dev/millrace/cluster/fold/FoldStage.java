@@ -31,6 +31,9 @@ public final class FoldStage {
     /** With jobs in hand, a folder need not stand idle until the loop has heard of the last. */
     private static final int MOST_JOBS_IN_HAND = 8;
 
+    /** A job in hand is folded with the queries as they were, so none must wait behind one that may lead to a split. */
+    private static final long MOST_BYTES_IN_HAND = 1 << 20;
+
     private final Environment environment;
     private final ClusterView view;
     private final FoldLine line;
@@ -160,7 +163,8 @@ public final class FoldStage {
         }
         while (true) {
             Folder leastBusy = Collections.min(needed, Comparator.comparingInt(Folder::taskCount));
-            FoldJob job = leastBusy.taskCount() < MOST_JOBS_IN_HAND ? line.queue.takeAhead() : null;
+            boolean hasRoom = leastBusy.taskCount() < MOST_JOBS_IN_HAND && leastBusy.bytesInHand() < MOST_BYTES_IN_HAND;
+            FoldJob job = hasRoom ? line.queue.takeAhead() : null;
             if (job == null) {
                 return;
             }

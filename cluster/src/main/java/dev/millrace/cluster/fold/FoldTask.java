@@ -93,6 +93,14 @@ final class FoldTask {
         return true;
     }
 
+    long inputBytes() {
+        long bytes = 0;
+        for (Input input : inputs) {
+            bytes += input.rows() == null ? 0 : input.rows().rows().length();
+        }
+        return bytes;
+    }
+
     void forEachEpochEnd(LongConsumer action) {
         for (Input input : inputs) {
             for (Lane lane : LANES) {

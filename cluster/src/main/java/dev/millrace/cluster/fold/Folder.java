@@ -29,6 +29,7 @@ final class Folder {
     private final LongSet openEnds = new LongOpenHashSet();
 
     private final long workspaceBytes;
+    private long bytesInHand;
     private boolean retired;
 
     Folder(WorkQueue queue, int partitions, LongSupplier cpuNanos, MemoryAccount memory) {
@@ -41,6 +42,10 @@ final class Folder {
 
     int taskCount() {
         return queue.size();
+    }
+
+    long bytesInHand() {
+        return bytesInHand;
     }
 
     void change(Consumer<MegaGraph> change) {
@@ -78,6 +83,8 @@ final class Folder {
     /** A task that is not done after a step must have the folder to itself. */
     void step(FoldTask task, long work, Consumer<Step> then) {
         catchUp(Integer.MAX_VALUE);
+        long inputBytes = task.inputBytes();
+        bytesInHand += inputBytes;
         queue.submit(
                 () -> {
                     long beganNanos = cpuNanos.getAsLong();
@@ -91,6 +98,7 @@ final class Folder {
                             Math.max(0, heldBytes - heldBefore) + task.takePassingBytes());
                 },
                 step -> {
+                    bytesInHand -= inputBytes;
                     holding.resize(retired ? 0 : workspaceBytes + step.heldBytes());
                     then.accept(step);
                 });

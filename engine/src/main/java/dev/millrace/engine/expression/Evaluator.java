@@ -190,7 +190,7 @@ public final class Evaluator {
         ColumnVector right = evaluate(second, batch, known, knownCount);
         knownCount = Vectors.selectKnown(right, known, knownCount, passed, unknown);
         return call.operator() == Operator.LIKE
-                ? Patterns.select(call, left, right, passed, knownCount)
+                ? Patterns.select(call, left, right, passed, knownCount, effort)
                 : Predicates.compare(call.operator(), left, right, passed, knownCount);
     }
 

@@ -24,6 +24,7 @@ public final class Like {
     private final int[] symbols;
     private final int firstSegmentEnd;
     private final int lastSegmentStart;
+    private final boolean searchesWithWildcards;
 
     public Like(String pattern, int escape) {
         symbols = symbols(pattern, escape);
@@ -33,6 +34,11 @@ public final class Like {
             start--;
         }
         lastSegmentStart = start;
+        boolean wildcards = false;
+        for (int at = firstSegmentEnd; at < lastSegmentStart; at++) {
+            wildcards |= symbols[at] == ANY_ONE;
+        }
+        searchesWithWildcards = wildcards;
     }
 
     public static boolean matches(String text, String pattern, int escape) {
@@ -69,6 +75,11 @@ public final class Like {
             from = to + 1;
         }
         return at >= 0 && at <= tail;
+    }
+
+    /** What {@link #matches} may cost besides one pass over the text. Only a search for {@code _} among other characters does. */
+    long searchWork(String text) {
+        return searchesWithWildcards ? (long) COMPARISONS_A_CHARACTER * text.length() : 0;
     }
 
     private int segmentEnd(int from) {

@@ -12,7 +12,7 @@ public final class Patterns {
     }
 
     /** Narrows {@code rows} in place. */
-    static int select(Expr.Call call, ColumnVector texts, ColumnVector patterns, int[] rows, int count) {
+    static int select(Expr.Call call, ColumnVector texts, ColumnVector patterns, int[] rows, int count, Effort effort) {
         int escape = escapeOf(call);
         String pattern = "";
         Like like = new Like(pattern, escape);
@@ -23,8 +23,9 @@ public final class Patterns {
                 pattern = patterns.texts[row];
                 like = new Like(pattern, escape);
             }
+            effort.add(like.searchWork(texts.texts[row]));
             rows[passedCount] = row;
-            passedCount += like.matches(texts.texts[row]) ? 1 : 0;
+            passedCount += !effort.isSpent() && like.matches(texts.texts[row]) ? 1 : 0;
         }
         return passedCount;
     }

@@ -40,15 +40,22 @@ final class BatchPass implements MegaGraph.Pass {
             if (nextBlock.getAsBoolean()) {
                 if (work.effort.isSpent()) {
                     onSpent.accept(work.rowsRead);
-                    return true;
+                    return end();
                 }
             } else if (streams.hasNext()) {
                 work.rowsRead = 0;
                 nextBlock = streams.next().begin(batch, tables, into, work);
             } else {
-                return true;
+                return end();
             }
         }
         return false;
+    }
+
+    private boolean end() {
+        if (batch.rows().length() > RowBlock.LARGE_BYTES) {
+            work.forgetText();
+        }
+        return true;
     }
 }

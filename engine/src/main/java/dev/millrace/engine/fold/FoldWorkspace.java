@@ -27,7 +27,7 @@ final class FoldWorkspace {
     /** Of the batch in hand. */
     long rowsRead;
 
-    final MatchWorkspace matching = new MatchWorkspace(evaluator);
+    MatchWorkspace matching = new MatchWorkspace(evaluator);
 
     /** Some of the rows in hand, each with its entry, group or cell. */
     final Pairs known = new Pairs();
@@ -60,6 +60,11 @@ final class FoldWorkspace {
         return (long) keys.view().array().length
                 + body.view().array().length
                 + item.view().array().length;
+    }
+
+    /** Matching keeps the text of the last rows that it saw. */
+    void forgetText() {
+        matching = new MatchWorkspace(evaluator);
     }
 
     /** Lets go of buffers that one fold has made huge. */

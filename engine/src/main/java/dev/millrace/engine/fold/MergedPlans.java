@@ -58,7 +58,7 @@ public final class MergedPlans implements MegaGraph {
     /** The index is right for rows that were accepted at this time. */
     private long indexedAt = Long.MIN_VALUE;
 
-    /** The scratch space may still hold its text. */
+    /** The scratch space holds its text, or did until it ended. */
     private long lastBatchBytes;
 
     private @Nullable Slicer slicer;
@@ -202,6 +202,8 @@ public final class MergedPlans implements MegaGraph {
         } else if (rowsRead == 0 || work.effort.roomBytes() < 0) {
             Blame bytes = new Blame();
             open.forEach(fold -> fold.blameBytes(bytes));
+            // Those that had yet to take their rows, and would have read as much text as that, would be the next round.
+            bytes.raiseTo(work.workBlame, rowsRead == 0 ? Long.MAX_VALUE : work.limits.bytes() / 4);
             overflow = new Overflow(Overflow.Cause.BYTES, rowsRead, loadsOf(bytes.beyond(0), acceptedAt));
         } else {
             long tolerated = Math.max(work.allowance.earnedInDebt() / 2, WorkAllowance.BURST / 16);

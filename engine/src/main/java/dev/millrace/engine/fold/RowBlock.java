@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Walks through a batch of the log as blocks of record rows. */
 final class RowBlock {
-    private static final int LARGE_BYTES = 256 << 10;
+    /** No scratch space keeps any of a batch that is larger. */
+    static final int LARGE_BYTES = 1 << 20;
 
     final ColumnBatch batch;
 

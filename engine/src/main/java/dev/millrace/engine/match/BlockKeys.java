@@ -97,7 +97,16 @@ final class BlockKeys {
     /** Null for a NULL text. A text is searched only if some row that has it gets this far. */
     int @Nullable [] parts(int dimension, int row) {
         BlockParts found = parts[dimension];
-        return (found != null ? found : findParts(dimensions.get(dimension))).of(row);
+        found = found != null ? found : findParts(dimensions.get(dimension));
+        long before = evaluator.effort.work();
+        int[] ids = found.of(row, evaluator.effort);
+        long searched = evaluator.effort.work() - before;
+        if (searched > 0) {
+            evaluator.effort.takeUncharged();
+            works[dimension] += searched;
+            work += searched;
+        }
+        return ids;
     }
 
     /** Whether it satisfies the constraints from some place on. */

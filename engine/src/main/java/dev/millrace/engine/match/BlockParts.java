@@ -1,5 +1,6 @@
 package dev.millrace.engine.match;
 
+import dev.millrace.engine.expression.Effort;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
@@ -40,13 +41,13 @@ final class BlockParts {
         texts = copied;
     }
 
-    int @Nullable [] of(int row) {
+    int @Nullable [] of(int row, Effort effort) {
         if (texts == null || texts.isNull(row)) {
             return null;
         }
         int first = isKnown(row) ? row : distinct.firstOf(texts.texts, row);
         if (!isKnown(first)) {
-            byRow[first] = ids.partsOf(texts.texts[first]);
+            byRow[first] = ids.partsOf(texts.texts[first], effort);
             knownRows[first / Long.SIZE] |= 1L << first;
         }
         return byRow[first];

@@ -1,5 +1,6 @@
 package dev.millrace.engine.match;
 
+import dev.millrace.engine.expression.Effort;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
@@ -24,6 +25,7 @@ final class PartTrie {
     /** Where the root's place is kept, as a child's is in its parent. */
     private static final int ROOT_LINK = 0;
 
+    private static final int SEARCH_WORK = 8;
     private static final int SIEVE_BITS = 16;
     private static final int LONGEST_GRAM = Long.SIZE / Character.SIZE;
 
@@ -77,12 +79,12 @@ final class PartTrie {
         }
     }
 
-    /** Rising. */
-    int[] partsOf(String text) {
+    /** Rising. Some may be missing once the effort is spent. */
+    int[] partsOf(String text, Effort effort) {
         if (kind == Dimension.Kind.INSIDE) {
             for (int gram = 1; gram <= LONGEST_GRAM; gram++) {
                 if ((grams & (1 << gram)) != 0) {
-                    searchEverywhere(text, gram);
+                    searchEverywhere(text, gram, effort);
                 }
             }
         } else {
@@ -100,25 +102,31 @@ final class PartTrie {
         return ids;
     }
 
-    private void searchEverywhere(String text, int gram) {
+    private void searchEverywhere(String text, int gram, Effort effort) {
+        effort.add(text.length());
         long window = 0;
-        for (int at = 0; at < text.length(); at++) {
+        for (int at = effort.isSpent() ? text.length() : 0; at < text.length(); at++) {
             window = window << Character.SIZE | text.charAt(at);
             int bit = sieveBit(window, gram);
             if ((sieve[bit >>> 6] & (1L << bit)) != 0 && at + 1 >= gram) {
-                search(text, at + 1 - gram);
+                effort.add(SEARCH_WORK + search(text, at + 1 - gram));
+                if (effort.isSpent()) {
+                    return;
+                }
             }
         }
     }
 
-    private void search(String text, int start) {
+    /** Returns how many characters it read. */
+    private int search(String text, int start) {
         int link = ROOT_LINK;
         int depth = 0;
         do {
             int node = nodes[link];
             int length = nodes[node + LABEL_LENGTH];
-            if (agreement(node, text, start, depth) < length) {
-                return;
+            int agreed = agreement(node, text, start, depth);
+            if (agreed < length) {
+                return depth + agreed;
             }
             int id = nodes[node + PART];
             if (id != NO_PART && (kind != Dimension.Kind.INSIDE || markFound(id))) {
@@ -127,6 +135,7 @@ final class PartTrie {
             depth += length;
             link = start + depth < text.length() ? linkOf(node, charOf(text, start, depth++)) : 0;
         } while (link != 0);
+        return depth;
     }
 
     private boolean markFound(int id) {

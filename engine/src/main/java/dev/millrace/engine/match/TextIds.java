@@ -1,5 +1,6 @@
 package dev.millrace.engine.match;
 
+import dev.millrace.engine.expression.Effort;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 
@@ -60,7 +61,7 @@ final class TextIds {
     }
 
     /** The ids of the parts that a text has, rising. */
-    int[] partsOf(String text) {
-        return trie.partsOf(text);
+    int[] partsOf(String text, Effort effort) {
+        return trie.partsOf(text, effort);
     }
 }
