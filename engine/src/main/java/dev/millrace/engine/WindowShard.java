@@ -136,6 +136,12 @@ public interface WindowShard {
      */
     void limitTo(long stateBytes, long outputBytes);
 
+    /**
+     * Whether the rows that each alarm reads count as its output. A burst that many alarms would take seconds to judge then sheds them before
+     * they start, which suits a shard whose other queries must not wait.
+     */
+    void countReadingsAsOutput(boolean counted);
+
     /** The folds that the limits have shed since the last call. Blocks lack all their windows from the last advance before that. */
     List<Outgrowth> takeOutgrown();
 

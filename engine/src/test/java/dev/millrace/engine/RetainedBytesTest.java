@@ -28,6 +28,7 @@ class RetainedBytesTest {
     private final List<RegisteredQuery> queries = new ArrayList<>();
     private final Random random = new Random(1);
     private long offset;
+    private int textLength = 100;
 
     static List<String> kindsOfState() {
         return List.of(
@@ -112,6 +113,34 @@ class RetainedBytesTest {
     }
 
     @Test
+    void alarmsWhoseReadingsCountAreShedBeforeTheyJudgeABurst() {
+        List<String> texts = new ArrayList<>(Collections.nCopies(100, "ON s PER k RAISE WHEN v > 2"));
+        texts.add("ON s PER k WHERE k = 7 RAISE WHEN v > 0");
+        WindowShard shard = shardOf(texts);
+        shard.limitTo(1 << 30, 1 << 20);
+        shard.countReadingsAsOutput(true);
+        assertThat(send(shard, 0, KEYS).queryIds()).containsExactly(100);
+        assertThat(shard.takeOutgrown()).singleElement().satisfies(outgrowth -> {
+            assertThat(outgrowth.cost().queryIds()).hasSize(100);
+            assertThat(outgrowth.cost().work()).isLessThan(KEYS);
+        });
+    }
+
+    @Test
+    void longTextsLeaveNothingBehindOnceTheirWindowsHaveClosed() {
+        String second = TestStream.hop(1000, 2000) + "GROUP BY window_end, ";
+        WindowShard shard = shardOf(List.of(
+                "SELECT UPPER(t) AS u, MAX(t) AS m" + second + "t",
+                "SELECT COUNT(DISTINCT t)" + second + "k",
+                "ON TUMBLE(s, accepted_at, INTERVAL '1' SECOND) PER t RAISE WHEN COUNT(*) > 5"));
+        textLength = 100_000;
+        send(shard, 0, 100);
+        send(shard, 1, 100);
+        shard.advanceTo(START + 10_000);
+        assertThat(heapBytesOf(shard)).isLessThan(1 << 20);
+    }
+
+    @Test
     void fixedLimitsHoldOnlyUnderTheOldRules() {
         for (long changeAt : new long[] {START + 999, START + 1000}) {
             WindowShard shard = new TwoClockShard(Lane.WHOLE_SECONDS, KeyRange.ALL, new WindowLimits(5, 10, 20));
@@ -140,7 +169,8 @@ class RetainedBytesTest {
         long time = START + 1000L * second;
         Lane lane = queries.get(0).lane();
         List<Object[]> rows = LongStream.range(0, keys)
-                .mapToObj(key -> new Object[] {key, "%0100d".formatted(key), random.nextDouble(), time})
+                .mapToObj(key ->
+                        new Object[] {key, "0".repeat(textLength - 4) + (1000 + key), random.nextDouble(), time})
                 .toList();
         MegaGraph.Fold fold = graph.open(lane, lane.epochEnd(time));
         graph.fold(new LoggedRows(0, STREAM.schema(), time, offset, STREAM.encode(rows), new int[0], 0), List.of(fold));

@@ -55,4 +55,11 @@ public final class ColumnBatch {
             column.mayHaveNulls = false;
         }
     }
+
+    /** Lets go of the texts in so many rows, for a batch that will be kept while it is idle. */
+    public void releaseTexts(int rows) {
+        for (ColumnVector column : columns) {
+            Arrays.fill(column.texts, 0, Math.min(rows, column.texts.length), "");
+        }
+    }
 }

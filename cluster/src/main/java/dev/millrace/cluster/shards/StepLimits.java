@@ -29,12 +29,13 @@ final class StepLimits {
     private static final long RELAXED_MS = 60_000;
 
     /** The most that a step may leave and give. */
-    record Limits(long stateBytes, long outputBytes, boolean isFinal) {
+    record Limits(long stateBytes, long outputBytes, boolean isFinal, boolean hasBystanders) {
         /** For an epoch that some replica has closed before. A block and a checkpoint are each one array. */
-        static final Limits NONE = new Limits(1 << 30, 1 << 30, false);
+        static final Limits NONE = new Limits(1 << 30, 1 << 30, false, false);
 
         void applyTo(WindowShard windows) {
             windows.limitTo(stateBytes, outputBytes);
+            windows.countReadingsAsOutput(hasBystanders && !isFinal);
         }
     }
 
@@ -77,7 +78,8 @@ final class StepLimits {
         return new Limits(
                 context.budget().indivisibleStateBytes(),
                 isFinal ? memory.indivisiblePieceBytes() : memory.pieceBytes(),
-                isFinal);
+                isFinal,
+                !shard.isForked());
     }
 
     boolean isHolding() {

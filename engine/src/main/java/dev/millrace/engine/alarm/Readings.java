@@ -18,6 +18,7 @@ public final class Readings {
 
     private final int[] hashes = new int[CAPACITY];
     private int hashed;
+    private int mostRows;
 
     private long end;
 
@@ -40,6 +41,13 @@ public final class Readings {
             ResultValues.read(in, batch.column(column), row);
         }
         batch.setRowCount(row + 1);
+        mostRows = Math.max(mostRows, row + 1);
+    }
+
+    /** Lets go of its texts, which may be long. */
+    public void release() {
+        batch.releaseTexts(mostRows);
+        mostRows = 0;
     }
 
     public boolean isFull() {

@@ -9,7 +9,7 @@ import java.util.TreeSet;
 /** An even sample of the distinct keys in a range: those whose hashes end in enough zeros. */
 final class KeySample {
     private static final int MOST_KEYS = 2048;
-    static final int LONGEST_BOUND = 1024;
+    static final int LONGEST_BOUND = KeyBounds.LONGEST_BOUND;
 
     private final KeyRange range;
     private final TreeSet<Bytes> keys = new TreeSet<>(KeyRange::compare);

@@ -10,12 +10,20 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /** The scratch space that all the groups of one thread share. */
 public final class GroupScratch {
+    private static final int MOST_IDLE_BYTES = 1 << 18;
+
     final PackedCells packer = new PackedCells();
-    final ByteWriter packed = new ByteWriter();
+    ByteWriter packed = new ByteWriter();
     final IntArrayList numbers = new IntArrayList();
     private final Cells spare = new Cells(0);
     private final int[] fromCells = new int[Tile.SLOTS];
     private final int[] intoCells = new int[Tile.SLOTS];
+
+    /** Lets go of what long texts have left in it. */
+    public void release() {
+        spare.detachAll();
+        packed = packed.view().array().length > MOST_IDLE_BYTES ? new ByteWriter() : packed;
+    }
 
     /** A tile to unpack into. It lasts until the next call. */
     Tile spareTile(CellLayout layout) {

@@ -9,6 +9,9 @@ import java.util.List;
 public final class KeyBounds {
     private static final int SAMPLED = 4096;
 
+    /** Bounds go in reports and in the log. */
+    public static final int LONGEST_BOUND = 1024;
+
     /** Bounds travel in reports and stay in every node's view. */
     private static final int LONGEST_BOUND_BYTES = 1024;
 
@@ -52,7 +55,9 @@ public final class KeyBounds {
                     differsAt++;
                 }
                 if (differsAt < LONGEST_BOUND_BYTES) {
-                    bounds.add(Bytes.of(key.slice(0, differsAt + 1).toArray()));
+                    if (differsAt < LONGEST_BOUND) {
+                        bounds.add(Bytes.of(key.slice(0, differsAt + 1).toArray()));
+                    }
                 }
             }
         }

@@ -75,6 +75,7 @@ public final class PaneGroups extends GroupRecords {
                     onGrowth.accept(pane.retainedBytes() - bytesBefore);
                 }
                 Arrays.fill(keys, 0, count, Bytes.EMPTY);
+                run.detachAll();
             }
             return added;
         }

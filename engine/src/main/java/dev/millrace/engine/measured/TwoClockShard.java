@@ -276,6 +276,11 @@ public final class TwoClockShard implements WindowShard {
     }
 
     @Override
+    public void countReadingsAsOutput(boolean counted) {
+        room.countReadings(counted);
+    }
+
+    @Override
     public List<Outgrowth> takeOutgrown() {
         List<Outgrowth> taken = List.copyOf(outgrown);
         outgrown.clear();

@@ -154,6 +154,10 @@ final class Alarms {
                 readers.add(query.alarm);
             }
         }
+        if (!results.room.addReadings(readers, rows.bytes())) {
+            readers.clear();
+            return;
+        }
         OptionalInt stampColumn = readers.get(0).stampColumn;
         if (stampColumn.isPresent() && results.rules.appliesToClose(end)) {
             rows.sortByTime(stampColumn.getAsInt());
@@ -163,6 +167,7 @@ final class Alarms {
         while (!readers.isEmpty()) {
             Readings readings = readers.get(0).readings;
             takeRecords(readings, end, rows);
+            readings.release();
             readers.removeIf(alarm -> alarm.readings.equals(readings));
         }
     }
@@ -183,13 +188,14 @@ final class Alarms {
     /** Gives the alarm the rows of its oldest open window, unless that began before the alarm did. */
     void takeWindow(StandingAlarm alarm, Bytes rows) {
         StandingQuery query = alarm.query;
-        if (!query.isPartial()) {
+        if (!query.isPartial() && results.room.addReadings(List.of(alarm), rows.length())) {
             for (ByteReader in = new ByteReader(rows); in.remaining() > 0; feed(alarm)) {
                 alarm.readings.begin(query.nextEnd);
                 while (in.remaining() > 0 && !alarm.readings.isFull()) {
                     alarm.readings.add(in);
                 }
             }
+            alarm.readings.release();
         }
     }
 

@@ -8,11 +8,14 @@ final class GroupBlock {
     final int[] groups = new int[GroupRows.CAPACITY];
     int count;
 
+    /** The most that it takes. */
+    int limit = GroupRows.CAPACITY;
+
     /** Goes through the groups in this order, or else in their own. Returns where to go on from. */
     int fill(WindowGroups window, int @Nullable [] order, int from, int to) {
         int found = 0;
         int next = from;
-        for (; next < to && found < groups.length; next++) {
+        for (; next < to && found < limit; next++) {
             int group = order == null ? next : order[next];
             groups[found] = group;
             found += window.oneIfHasRows(group);

@@ -48,6 +48,10 @@ final class GroupRows {
         }
     }
 
+    /** Keeps its place among those that are shared. */
+    final Shape shape;
+
+    final boolean hasText;
     final ColumnBatch batch;
     final CellLayout layout;
     private final ColumnVector[] keys;
@@ -62,11 +66,20 @@ final class GroupRows {
         List<ColumnType> types = new ArrayList<>(Collections.nCopies(FIRST_KEY, ColumnType.TIMESTAMP));
         types.addAll(shape.keyTypes);
         shape.finishers.forEach(finisher -> types.add(finisher.type));
+        this.shape = shape;
+        hasText = types.contains(ColumnType.VARCHAR);
         batch = new ColumnBatch(types, CAPACITY);
         layout = new CellLayout(shape.states);
         keys = new ColumnVector[shape.keyTypes.size()];
         Arrays.setAll(keys, key -> batch.column(FIRST_KEY + key));
         finishers = shape.finishers.toArray(Finisher[]::new);
+    }
+
+    /** Follows a window of so many groups. */
+    void release(int groups) {
+        if (hasText) {
+            batch.releaseTexts(groups);
+        }
     }
 
     int keyCount() {

@@ -3,13 +3,20 @@ package dev.millrace.engine.window;
 import java.lang.ref.WeakReference;
 import java.util.Map;
 import java.util.WeakHashMap;
+import java.util.function.Function;
 
-/** Lets equal values be one object, which then stays in the cache, for as long as any query uses it. */
-final class Interner<T> {
-    private final Map<T, WeakReference<T>> values = new WeakHashMap<>();
+/** Lets equal keys share one value, which then stays in the cache, for as long as any query uses it. A value must hold its key. */
+final class Interner<K, V> {
+    private final Map<K, WeakReference<V>> values = new WeakHashMap<>();
 
-    T share(T value) {
-        T shared = values.computeIfAbsent(value, WeakReference::new).get();
-        return shared != null ? shared : value;
+    V share(K key, Function<K, V> make) {
+        WeakReference<V> known = values.get(key);
+        V value = known == null ? null : known.get();
+        if (value == null) {
+            value = make.apply(key);
+            values.remove(key);
+            values.put(key, new WeakReference<>(value));
+        }
+        return value;
     }
 }

@@ -1,6 +1,9 @@
 package dev.millrace.engine.window;
 
+import dev.millrace.engine.group.WindowGroups;
+import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
+import dev.millrace.records.Limits;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.QueryPlan;
@@ -9,10 +12,16 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** How a windowed query makes result rows of its groups. Only the keys that an expression needs are decoded. */
 final class Projection {
+    private static final int LARGE_NODES = 64;
+
+    /** About what the texts of one block may take. */
+    private static final long BLOCK_BYTES = 4 << 20;
+
     final @Nullable Rollup rollup;
     final GroupRows groupRows;
     final @Nullable Expr having;
@@ -23,6 +32,12 @@ final class Projection {
 
     /** For each output, the key that it is if that is text, or else -1. Such text goes from the key to the result as bytes. */
     final int[] textKeys;
+
+    /** How many texts it makes for a row. */
+    private final int textCount;
+
+    /** It leaves an evaluator with much scratch space. */
+    final boolean isLarge;
 
     Projection(@Nullable Rollup rollup, GroupRows groupRows, QueryPlan.Windowed plan) {
         this.rollup = rollup;
@@ -39,6 +54,34 @@ final class Projection {
         keysToWrite = groupRows.keysReadBy(outputs.stream()
                 .filter(output -> groupRows.textKeyOf(output) < 0)
                 .toList());
+        textCount = (int) Stream.concat(selecting.stream(), outputs.stream())
+                .filter(expr -> expr instanceof Expr.Call && expr.type() == ColumnType.VARCHAR)
+                .count();
+        isLarge = Stream.concat(selecting.stream(), outputs.stream())
+                        .mapToInt(Projection::countNodes)
+                        .sum()
+                > LARGE_NODES;
+    }
+
+    /** Fewer than usual, where texts could be long. */
+    int rowsInBlock(WindowGroups window) {
+        if (textCount == 0 && !foldRows().hasText) {
+            return GroupRows.CAPACITY;
+        }
+        long groupBytes =
+                (window.keys().retainedBytes() + window.totals().retainedBytes()) / Math.max(1, window.size());
+        long rowBytes = 1 + groupBytes + textCount * Math.max(groupBytes, Limits.CONCATENATED_CHARS);
+        return (int) Math.max(1, Math.min(GroupRows.CAPACITY, BLOCK_BYTES / rowBytes));
+    }
+
+    private static int countNodes(Expr expr) {
+        int count = 1;
+        if (expr instanceof Expr.Call call) {
+            for (Expr operand : call.operands()) {
+                count += countNodes(operand);
+            }
+        }
+        return count;
     }
 
     /** The groups as its fold keeps them. */

@@ -57,7 +57,7 @@ final class Rollup {
     }
 
     final GroupRows fine;
-    private final Shape shape;
+    final Shape shape;
     private final GroupBlock block = new GroupBlock();
     private final @Nullable ColumnVector[] keptValues;
     private final int[] rowCells = new int[GroupRows.CAPACITY];
@@ -70,7 +70,9 @@ final class Rollup {
     }
 
     /** The query's own groups in its oldest open window. The layout is the fold's, and then a MAX for each summary. */
-    WindowGroups of(WindowGroups window, int @Nullable [] order, CellLayout layout, StandingQuery query) {
+    WindowGroups of(
+            WindowGroups window, int @Nullable [] order, CellLayout layout, StandingQuery query, int rowsInBlock) {
+        block.limit = rowsInBlock;
         Gathering gathering = new Gathering(layout);
         for (int next = 0; next < window.size(); ) {
             next = block.fill(window, order, next, window.size());
@@ -81,6 +83,7 @@ final class Rollup {
             fine.mergeInto(window, gathering.coarse, rowCells, block.count);
         }
         gathering.finishGroup();
+        fine.release(window.size());
         return gathering.coarse.asWindow();
     }
 

@@ -1,7 +1,7 @@
 package dev.millrace.engine.window;
 
 import dev.millrace.engine.FoldCost;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -20,6 +20,11 @@ public final class Room {
 
     /** Since the last advance. */
     private long outputBytes;
+
+    /** For each alarm, the bytes that it has read since then, if those count as output. */
+    private final Long2LongOpenHashMap readings = new Long2LongOpenHashMap(0);
+
+    private boolean countsReadings;
 
     /** The action sheds queries until there is room again. */
     public Room(Runnable onFull) {
@@ -53,6 +58,21 @@ public final class Room {
 
     public void clearOutput() {
         outputBytes = 0;
+        readings.clear();
+    }
+
+    public void countReadings(boolean counted) {
+        countsReadings = counted;
+    }
+
+    /** Returns false if these alarms of one fold would alone pass the limit by reading so much each. The fold is then about to be shed. */
+    boolean addReadings(List<StandingAlarm> alarms, long bytesEach) {
+        if (!countsReadings) {
+            return true;
+        }
+        alarms.forEach(alarm -> readings.addTo(alarm.query.id, bytesEach));
+        outputBytes += bytesEach * alarms.size();
+        return bytesEach * alarms.size() <= mostOutputBytes;
     }
 
     public void check() {
@@ -66,7 +86,8 @@ public final class Room {
      *
      * @param output the bytes of each query's windows since the last advance
      */
-    public List<FoldCost> chooseToShed(List<FoldCost> folds, Long2LongMap output) {
+    public List<FoldCost> chooseToShed(List<FoldCost> folds, Long2LongOpenHashMap output) {
+        readings.forEach(output::addTo);
         ToLongFunction<FoldCost> outputOf =
                 fold -> Arrays.stream(fold.queryIds()).map(output::get).sum();
         outputBytes = output.values().longStream().sum();
@@ -76,6 +97,7 @@ public final class Room {
         List<FoldCost> forOutput = takeCostliest(kept, outputOf, outputBytes, mostOutputBytes);
         outputBytes -= forOutput.stream().mapToLong(outputOf).sum();
         chosen.addAll(forOutput);
+        chosen.forEach(fold -> Arrays.stream(fold.queryIds()).forEach(readings::remove));
         chosen.replaceAll(fold -> {
             // The queries that have yet to close are taken to be like those that have.
             long closed = Math.max(

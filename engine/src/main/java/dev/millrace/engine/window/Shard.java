@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +45,7 @@ public final class Shard {
     private final Results results;
     private final WindowWriter writer = new WindowWriter();
     private final Schedule schedule = new Schedule();
-    private final Interner<WindowGrid> grids = new Interner<>();
+    private final Interner<WindowGrid, WindowGrid> grids = new Interner<>();
     private final Long2ObjectOpenHashMap<StandingQuery> queries = new Long2ObjectOpenHashMap<>();
     private final Map<FoldIdentity, FoldState> folds = new LinkedHashMap<>();
     private final PriorityQueue<StandingQuery> ending =
@@ -96,7 +97,8 @@ public final class Shard {
                 identity -> projection == null
                         ? new AlertState(identity)
                         : new PaneState(identity, projection.foldRows(), writer, results.limits));
-        StandingQuery query = new StandingQuery(registered, grids.share(WindowGrid.of(plan)), fold, projection);
+        StandingQuery query =
+                new StandingQuery(registered, grids.share(WindowGrid.of(plan), Function.identity()), fold, projection);
         Invariants.check(queries.put(query.id, query) == null, "a query is added once");
         fold.queries.add(query);
         if (whole instanceof QueryPlan.Alarm alarm) {
@@ -214,6 +216,7 @@ public final class Shard {
         closeThrough(time);
         merging = false;
         results.gaps.passTime(time);
+        writer.release();
     }
 
     public ResultBlock takeWindows() {

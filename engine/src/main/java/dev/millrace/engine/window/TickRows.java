@@ -54,6 +54,10 @@ final class TickRows {
         }
     }
 
+    int bytes() {
+        return entries.length();
+    }
+
     int count() {
         return places.size();
     }

@@ -13,9 +13,8 @@ import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.QueryPlan;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.objects.ObjectArrays;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,13 +27,14 @@ final class WindowWriter {
     /** Only written, so that the compiler keeps the reads that warm the cache. */
     long warmed;
 
-    private final Evaluator evaluator = new Evaluator();
-    private final Map<GroupRows.Shape, GroupRows> groupRowsByShape = new HashMap<>();
+    private Evaluator evaluator = new Evaluator();
+    private boolean hasLargeScratch;
+    private final Interner<GroupRows.Shape, GroupRows> groupRowsByShape = new Interner<>();
 
-    private final Map<Rollup.Shape, Rollup> rollupsByShape = new HashMap<>();
+    private final Interner<Rollup.Shape, Rollup> rollupsByShape = new Interner<>();
 
     /** Queries with equal projections share one, which then stays in the cache. */
-    private final Interner<Projection> projections = new Interner<>();
+    private final Interner<Projection, Projection> projections = new Interner<>();
 
     private final int[] everyRow = IntStream.range(0, GroupRows.CAPACITY).toArray();
     private final int[] passed = new int[GroupRows.CAPACITY];
@@ -48,12 +48,10 @@ final class WindowWriter {
 
     Projection projectionOf(QueryPlan.Windowed plan, FoldShape shape) {
         Projection projection = new Projection(
-                plan.keptValues().isEmpty()
-                        ? null
-                        : rollupsByShape.computeIfAbsent(Rollup.Shape.of(plan, shape), Rollup::new),
-                groupRowsByShape.computeIfAbsent(GroupRows.Shape.of(plan, shape), GroupRows::new),
+                plan.keptValues().isEmpty() ? null : rollupsByShape.share(Rollup.Shape.of(plan, shape), Rollup::new),
+                groupRowsByShape.share(GroupRows.Shape.of(plan, shape), GroupRows::new),
                 plan);
-        return projections.share(projection);
+        return projections.share(projection, Function.identity());
     }
 
     /**
@@ -64,7 +62,10 @@ final class WindowWriter {
     boolean write(StandingQuery query, WindowGroups kept, int @Nullable [] order, Results results) {
         Projection projection = Objects.requireNonNull(query.projection);
         Rollup rollup = projection.rollup;
-        WindowGroups window = rollup == null ? kept : rollup.of(kept, order, projection.groupRows.layout, query);
+        block.limit = projection.rowsInBlock(kept);
+        hasLargeScratch |= projection.isLarge;
+        WindowGroups window =
+                rollup == null ? kept : rollup.of(kept, order, projection.groupRows.layout, query, block.limit);
         boolean anyGroup;
         if (projection.selects()) {
             Standings passing = new Standings(projection.ranking);
@@ -78,7 +79,18 @@ final class WindowWriter {
         }
         results.addFaults(query, evaluator.takeFaults());
         overflows = 0;
+        projection.groupRows.release(window.size());
         return anyGroup;
+    }
+
+    /** Follows an advance. What is kept until the next is in no account, so it must be small. */
+    void release() {
+        scratch.release();
+        if (hasLargeScratch) {
+            evaluator = new Evaluator();
+            columns = new ColumnVector[0];
+            hasLargeScratch = false;
+        }
     }
 
     private boolean select(StandingQuery query, Projection projection, WindowGroups window, Standings passing) {
