@@ -1,5 +1,7 @@
 # Windows: suffixes of shared panes
 
+The layout and the way of sliding have since been [replaced](packed-panes.md), and so have [the limits](bounded-window-steps.md).
+
 ## Problem
 
 Queries that differ only in window or HAVING should share state, although each has its own size, slide and `starts_at`. A slide
