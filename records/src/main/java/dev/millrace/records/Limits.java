@@ -68,15 +68,11 @@ public final class Limits {
     public static final long MIN_SLIDE_MS = 10;
     public static final long MAX_SIZE_MS = 31L * 24 * 3_600_000;
     public static final int SLIDES_IN_SIZE = 10_000;
+
+    /** No count limits a window's rows below this. Release 0.1.0 allowed no more. */
     public static final int WINDOW_ROWS = 1_000_000;
 
-    /** Groups in one window, before HAVING. */
-    public static final int WINDOW_GROUPS = 4_000_000;
-
-    /** Pairs of a group and a slide in which it has records, in one window. This bounds a query's memory. */
-    public static final int WINDOW_GROUP_SLIDES = 16_000_000;
-
-    /** The changes of one alarm in one result, and also the raised rows that one shard gives for one request. */
+    /** The raised rows that one shard gives for one request. In release 0.1.0, also one alarm's changes in one result. */
     public static final int ALARM_RESULT_BYTES = 128 << 20;
 
     public static final long MAX_RETENTION_MS = 36_500L * 24 * 3_600_000;

@@ -14,8 +14,7 @@ import dev.millrace.records.Limits;
  * @param alarmBytes of an alarm's changes in one result
  */
 public record WindowLimits(int rows, int groups, int groupSlides, int alarmBytes) {
-    public static final WindowLimits DEFAULT =
-            new WindowLimits(Limits.WINDOW_ROWS, Limits.WINDOW_GROUPS, Limits.WINDOW_GROUP_SLIDES);
+    public static final WindowLimits DEFAULT = new WindowLimits(Limits.WINDOW_ROWS, 4_000_000, 16_000_000);
 
     static final WindowLimits NONE =
             new WindowLimits(Integer.MAX_VALUE, Integer.MAX_VALUE, Integer.MAX_VALUE, Changes.MOST_BYTES);
