@@ -30,37 +30,7 @@ public record LoadedBatch(BatchRef ref, Bytes rows) {
             long lossAcceptedThrough,
             Consumer<List<LoadedBatch>> then,
             BiConsumer<BatchRef, BatchSource.Fetched> otherwise) {
-        loadRest(refs, new ArrayList<>(refs.size()), source, lossAcceptedThrough, then, otherwise);
-    }
-
-    private static void loadRest(
-            List<BatchRef> refs,
-            List<LoadedBatch> loaded,
-            BatchSource source,
-            long lossAcceptedThrough,
-            Consumer<List<LoadedBatch>> then,
-            BiConsumer<BatchRef, BatchSource.Fetched> otherwise) {
-        while (loaded.size() < refs.size()) {
-            BatchRef ref = refs.get(loaded.size());
-            Bytes cached = source.cached(ref.batch().id());
-            if (cached == null) {
-                source.fetch(ref.batch(), fetched -> {
-                    if (fetched instanceof BatchSource.Fetched.Found found) {
-                        loaded.add(new LoadedBatch(ref, found.rows()));
-                    } else if (fetched instanceof BatchSource.Fetched.Gone && ref.tickIndex() <= lossAcceptedThrough) {
-                        loaded.add(new LoadedBatch(ref, Bytes.EMPTY));
-                    } else {
-                        otherwise.accept(ref, fetched);
-                        return;
-                    }
-                    loadRest(refs, loaded, source, lossAcceptedThrough, then, otherwise);
-                });
-                return;
-            }
-            loaded.add(new LoadedBatch(ref, cached));
-        }
-        then.accept(loaded);
-    }
+        new Loading(refs, source, lossAcceptedThrough, then, otherwise).goOn(); }
 
     boolean isWrittenOff() {
         return rows.length() == 0;
