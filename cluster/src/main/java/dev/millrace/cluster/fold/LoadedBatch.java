@@ -7,7 +7,6 @@ import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.engine.LoggedRows;
 import dev.millrace.records.Schema;
 import dev.millrace.records.wire.Bytes;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -30,7 +29,8 @@ public record LoadedBatch(BatchRef ref, Bytes rows) {
             long lossAcceptedThrough,
             Consumer<List<LoadedBatch>> then,
             BiConsumer<BatchRef, BatchSource.Fetched> otherwise) {
-        new Loading(refs, source, lossAcceptedThrough, then, otherwise).goOn(); }
+        new Loading(refs, source, lossAcceptedThrough, then, otherwise).goOn();
+    }
 
     boolean isWrittenOff() {
         return rows.length() == 0;

@@ -2,10 +2,10 @@ package dev.millrace.cluster.fold;
 
 import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.log.BatchSource;
-import java.util.function.BiConsumer;
 import dev.millrace.records.wire.Bytes;
-import java.util.function.Consumer;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** Fetches some batches, several at a time. A second of one node's batches may be hundreds, each a round trip away. */
 final class Loading {
@@ -21,7 +21,12 @@ final class Loading {
     private int underWay;
     private boolean failed;
 
-    Loading(List<BatchRef> refs, BatchSource source, long lossAcceptedThrough, Consumer<List<LoadedBatch>> then, BiConsumer<BatchRef, BatchSource.Fetched> otherwise) {
+    Loading(
+            List<BatchRef> refs,
+            BatchSource source,
+            long lossAcceptedThrough,
+            Consumer<List<LoadedBatch>> then,
+            BiConsumer<BatchRef, BatchSource.Fetched> otherwise) {
         this.refs = refs;
         this.source = source;
         this.lossAcceptedThrough = lossAcceptedThrough;
@@ -51,7 +56,9 @@ final class Loading {
         BatchRef ref = refs.get(place);
         Bytes rows = fetched instanceof BatchSource.Fetched.Found found
                 ? found.rows()
-                : fetched instanceof BatchSource.Fetched.Gone && ref.tickIndex() <= lossAcceptedThrough ? Bytes.EMPTY : null;
+                : fetched instanceof BatchSource.Fetched.Gone && ref.tickIndex() <= lossAcceptedThrough
+                        ? Bytes.EMPTY
+                        : null;
         if (failed) {
             return;
         }

@@ -13,6 +13,9 @@ public final class Accounted {
     /** Pieces that are at work count where they are, even past the share's limit: this many of the largest kind. */
     private static final int PIECES_AT_WORK = 4;
 
+    /** The graphs that always work, one for each processor and one for the forks, keep scratch space that does not shrink with the heap. */
+    private static final long SCRATCH_BYTES = 2 << 20;
+
     /** The others set aside room for the largest page or request, which is more than a small heap. */
     private static final List<MemoryUse> GROW_WITH_QUERIES =
             List.of(MemoryUse.FOLDS, MemoryUse.INBOXES, MemoryUse.WINDOWS, MemoryUse.RESULTS, MemoryUse.SUBSCRIBERS);
@@ -36,7 +39,9 @@ public final class Accounted {
         MemoryAccount memory = host.machine().memory();
         for (MemoryUse use : GROW_WITH_QUERIES) {
             MemoryAccount.Share share = memory.share(use);
-            long slackBytes = PIECES_AT_WORK * memory.indivisiblePieceBytes();
+            // One shard may take a quarter of the windows' room in a step.
+            long slackBytes = PIECES_AT_WORK * memory.indivisiblePieceBytes()
+                    + (use == MemoryUse.FOLDS ? SCRATCH_BYTES : use == MemoryUse.WINDOWS ? share.limitBytes() / 4 : 0);
             if (host.machine().isUp() && share.usedBytes() > share.limitBytes() + slackBytes) {
                 throw new Violation(
                         "Accounted",
