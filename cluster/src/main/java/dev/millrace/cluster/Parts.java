@@ -109,7 +109,7 @@ final class Parts {
 
         consensus = sequencer.start(
                 ticks, replicated -> new RaftConsensus(environment, messenger, options.join(), replicated));
-        status = new StatusService(messenger, ticks, sequencer, control, consensus::problem);
+        status = new StatusService(environment.loop(), messenger, ticks, sequencer, control, consensus::problem);
         overview = new OverviewService(
                 messenger, environment.clock(), ticks, sequencer, control.reports(), status, shards::takeTallies);
         standings = new StandingChanges(environment.loop(), messenger, ticks, consensus);

@@ -2,9 +2,37 @@ package dev.millrace.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.cluster.status.ClusterStatus;
+import dev.millrace.simulator.fleet.Fleet;
+import dev.millrace.simulator.fleet.Shape;
+import dev.millrace.simulator.world.World;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class ReadinessTest {
+    @Test
+    void aNewClusterThatHasSaidReadyGoesOnSayingSo() {
+        for (int seed = 1; seed <= 10; seed++) {
+            World world = new World(seed);
+            Fleet fleet = new Fleet(world, Shape.ofNodes(1), line -> {});
+            fleet.anyHost().machine().disk().setLatencyMicros(10_000, 100);
+            world.runFor(200);
+            boolean wasReady = false;
+            while (world.nowMs() < 6000) {
+                CompletableFuture<ClusterStatus> status =
+                        Objects.requireNonNull(fleet.anyHost().node()).status();
+                world.runFor(20);
+                boolean ready = status.isDone()
+                        && !status.isCompletedExceptionally()
+                        && status.join().ready();
+                assertThat(ready || !wasReady).as("%s", world).isTrue();
+                wasReady = ready;
+            }
+            assertThat(wasReady).isTrue();
+        }
+    }
+
     @Test
     void aReplicaThatSavesItsCheckpointLastStaysReady() {
         Scene scene = new Scene(

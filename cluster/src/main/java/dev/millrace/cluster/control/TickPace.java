@@ -20,6 +20,9 @@ final class TickPace {
     /** A period costs a busy node about a dozen messages. With this much CPU to each, they take under a tenth of it. */
     private static final long CORE_MS_A_PERIOD = 15;
 
+    /** Late windows gain nothing from quick ticks, and may need the CPU that those take. */
+    private static final long WHILE_LATE_MS = 25;
+
     private static final long QUICKEN_AFTER_MS = 2000;
 
     private final ClusterView view;
@@ -43,6 +46,9 @@ final class TickPace {
                 reports.median(view, NodeReport::cores),
                 reports.median(view, report -> report.health().slownessMs()));
         senders.clear();
+        if (view.shardsLateMs() > 0) {
+            periodMs = Math.max(periodMs, WHILE_LATE_MS);
+        }
         long currentMs = view.roles().tickPeriodMs();
         if (periodMs >= currentMs) {
             neededAt = view.time();

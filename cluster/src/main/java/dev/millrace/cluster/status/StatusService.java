@@ -1,6 +1,7 @@
 package dev.millrace.cluster.status;
 
 import dev.millrace.cluster.control.Controllers;
+import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.sequencer.Sequencer;
 import dev.millrace.cluster.ticks.NodeReport;
@@ -25,10 +26,12 @@ import org.jspecify.annotations.Nullable;
 /** Answers for the whole cluster, from the reports that the leader has. */
 public final class StatusService {
     private static final long LEADER_REPLY_WITHIN_MS = 2000;
+    private static final long LEADER_CHECK_GAP_MS = 200;
     private static final int MOST_FAULTY_QUERIES = 100;
 
     record StatusRequest(String askedOf) {}
 
+    private final Loop loop;
     private final Messenger messenger;
     private final TickLink ticks;
     private final ClusterView view;
@@ -38,12 +41,14 @@ public final class StatusService {
     private final Supplier<@Nullable String> whyNoLeader;
 
     public StatusService(
+            Loop loop,
             Messenger messenger,
             TickLink ticks,
             Sequencer sequencer,
             Controllers control,
             Supplier<@Nullable String> whyNoLeader) {
         this.whyNoLeader = whyNoLeader;
+        this.loop = loop;
         this.messenger = messenger;
         this.ticks = ticks;
         this.sequencer = sequencer;
@@ -72,7 +77,21 @@ public final class StatusService {
             fail.run();
         } else {
             messenger.ask(leader, request, replyType, LEADER_REPLY_WITHIN_MS, reply::complete, fail);
+            askSuccessorToo(leader, request, replyType, reply);
         }
+    }
+
+    /** The leader may be handing over just as it is asked. */
+    private <R> void askSuccessorToo(String asked, Record request, Class<R> replyType, CompletableFuture<R> reply) {
+        loop.schedule(LEADER_CHECK_GAP_MS, () -> {
+            String leader = Objects.requireNonNullElse(ticks.leader(), asked);
+            if (!reply.isDone()) {
+                if (!leader.equals(asked)) {
+                    messenger.ask(leader, request, replyType, LEADER_REPLY_WITHIN_MS, reply::complete, () -> {});
+                }
+                askSuccessorToo(leader, request, replyType, reply);
+            }
+        });
     }
 
     /** Only on the leader. The nodes are in the order of the view's members. */
@@ -84,6 +103,7 @@ public final class StatusService {
         boolean ready = !view.roles().active().isEmpty()
                 && view.roles().active().stream()
                         .allMatch(member -> stateOf(member).equals("up"))
+                && haveAllReplicasReported()
                 && control.isSettled()
                 && sequencer.areVotersRecorded();
         return new ClusterStatus(
@@ -132,6 +152,13 @@ public final class StatusService {
                 .toList();
         return new ClusterStatus.ShardStatus(
                 shard.toString(), replicas, control.reports().lagMs(shard, view).orElse(-1));
+    }
+
+    /** A node's word that it is ready may be from before it was given its shards. */
+    private boolean haveAllReplicasReported() {
+        return ShardId.ORDINARY.stream()
+                .allMatch(shard -> view.replicaMembers(shard.partition()).stream()
+                        .allMatch(member -> control.reports().progressOf(member, shard) != null));
     }
 
     private String stateOf(Member member) {
