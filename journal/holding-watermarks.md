@@ -52,7 +52,7 @@ every hold going to the bound. One that is always much later still does.
 
 ## What it costs
 
-Nobody can tell a dead node from a paused one with rows in its sockets, or know which streams those are for. So a death delays all results
+Silence does not tell a dead node from a paused one with rows in its sockets, or know which streams those are for. So a silent node delays all results
 on measured time by about 23 s and marks them. Results on `accepted_at` do not wait. Marking for as long as a node is away was rejected: three nodes
 with one down would mark everything, and blind every alarm on a low sum.
 
@@ -63,3 +63,20 @@ past the bound. Stopping those timers would let one greedy producer blind a sile
 once the spell is over, so only a timer that runs out inside the spell can be wrong, and no history is needed beyond the log's cut. The mark goes on
 every line of such an alarm in the spell. Marking only the lines that a timer caused was rejected: a restored shard sets its timers afresh, so
 replicas would disagree.
+
+## A process that has ended
+
+A port that refuses connections has no rows waiting behind it, so the plan was to end the hold then. That brings the first bug back. A producer that
+knows one node keeps its rows through that node's restart, and they land late and unmarked. `HeldUpRowsTest` stages it as `ENTRY_KILLED`.
+
+| Option | Verdict |
+|---|---|
+| End the hold on a refusal or a reset | Short sums for a producer with one URL. A reset proves nothing at all |
+| End it, and mark | Every death would blind alarms on a low sum, as before |
+| **End it once each of that node's producers has been seen elsewhere** | Built. Each report carries hashes of the producers that sent the node such rows in the last 5 minutes |
+
+The leader also waits out 4 s of silence, since a firewall can refuse for a node that runs, and by then that node has answered all that it held. So the
+hold ends after about 7 s where it took 23 s. Producers with no id, as in line protocol, still cost the whole bound. The leader sends its own report
+to the other voters, or its own death would too.
+
+The nodes that are no longer waited for are in the view, so a new leader does not wait again.

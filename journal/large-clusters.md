@@ -73,3 +73,60 @@ tick of 40,000 queries on their loops for each joiner, and newcomers were the fi
 
 Drivers could have talked to each other, or had their clocks worked out afterwards from their fastest acks. Instead each measures its
 clock against the cluster's before it starts. Then due times line up too, and merging is only a subtraction.
+
+## The figures of release 0.1.0
+
+They were taken with the crew and the tree of √N relays, which are gone.
+
+### 300 machines
+
+The machines were shared cloud VMs (AMD EPYC, 4 GiB a core), joined by user-space tunnels that use the nodes' cores. Speeds vary by up to
+twice. 66 four-core machines were started first, and so had the roles. The other 234 had two cores. They stood in three sites, about
+3 ms apart, and in racks of ten. Six 8-core machines [shared](../docs/benchmark.md#several-drivers) the 1,000 producers and 600 subscribers.
+Only the first row passed. Nodes ran with `-Xms1500m -Xmn400m -XX:+AlwaysPreTouch`, and were warm. Each row is one run from 2M to 10M/s.
+
+| Machines | Calm + storm, s | p99 ms: hot | cold | alerts | per-meter sums | worst 5 s | ack | Windows checked |
+|---|---|---|---|---|---|---|---|---|
+| **289**, after 11 of 300 were lost | 20 + 30 | 231 | 248 | 184 | 245 | 267 | 73 | 1,454,560 |
+| The same, 20 ms between sites | 10 + 15 | 367 | 394 | 328 | 443 | 447 | 136 | 766,232 |
+| 300 † | 60 + 30 | 297 | 436 | 235 | 501 | 445 | 57 | 2,482,783 |
+
+† Before reruns were bounded, and while other machines were being added to the same network. 25 of the 30 seconds were under 300 ms.
+
+| Trial | Result |
+|---|---|
+| A ramp from 10M to 80M/s, before reruns were bounded | 22M/s held. At about 25M/s some results fell up to 33 s behind, **and no record was refused**. Ingest and the drivers kept up to the end |
+| At 10M/s the leader is frozen, and 13 s later a rack of ten with a voter and five owners | The worst second's p99 was 611 ms after the first, and 863 ms after the second. But **the slowest ack took 10 s**, which is the client's limit for one attempt |
+| A new cluster is given 2M/s at once, before reruns were bounded | **Results stopped for 30 to 35 s**, in two runs of two. In one, a partition was still three minutes behind afterwards. With the bound, only a third of that load has been tried, which was prompt from the fifth second |
+
+So raise the load on a large new cluster gradually.
+
+### What grows with the cluster
+
+![Rate, CPU, messages and peers by the size of the cluster](../docs/plots/scaling.svg)
+
+At 33,000 records a second for each machine: 30 two-core machines, and the run marked † above. Cores are the node's process alone. Peers
+are the nodes heard from in 30 s, each of which costs a connection each way.
+
+| Machines | Role | Cores | Messages sent a second | Peers |
+|---|---|---|---|---|
+| 30 | any | 0.26 | 540 | 29 |
+| | sequencer's leader | 0.36 | 977 | 29 |
+| 300 | any | 0.18 | 554 | 166 |
+| | none | 0.16 | 395 | 155 |
+| | relay | 0.22 | 1,260 | 147 |
+| | folding | 0.27 | 1,021 | 299 |
+| | shard owner | 0.23 | 1,186 | 210 |
+| | sequencer's leader | 0.44 | 1,594 | 153 |
+
+One-core machines, with 120 producers, 60 subscribers and a load that doubles every 10 s:
+
+| Machines | Busiest 5 s that held |
+|---|---|
+| 5 | None, from 25,000/s up. Every second's p99 was over 370 ms |
+| 30 | 2.0M/s, or 68,000 a machine. Single seconds missed 300 ms at lower rates too |
+
+### Growing in a storm
+
+Ten two-core machines were taking 2M/s when ten more joined. Within 5.2 s of the first joining, all ten had run work for others, and
+within 6.8 s all owned shards. Results were up to 5 s late for about 14 s. The p99 of a second was then about 180 ms, where it had been 450.

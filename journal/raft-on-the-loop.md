@@ -23,7 +23,7 @@ was not tried.
 
 ## Timeouts
 
-A leader beats every 50 ms, and a follower stands after 250 ms of silence. A voter's clock cuts short its own stalls, and runs up to
+At first a leader beat every 50 ms, and a follower stood after 250 ms of silence. [One pace](one-pace.md) has today's timers. A voter's clock cuts short its own stalls, and runs up to
 16 times slower after a stall or when elections come in quick succession.
 
 I guessed that this back-off would cover slow disks too. It did not. Five voters, time from start to the first commit, one seed:
@@ -50,6 +50,6 @@ Five voters exchange 971 frames a second at 50 commands a second. CPU cost was n
 ## Limits
 
 - A snapshot travels as one frame, so the replicated state must encode in under 256 MB.
-- A snapshot is taken every 1,000 commits, whatever their size. Taking one out of turn can move the start of the library's log
-  backwards, to judge from its source. So up to 1,100 commands stay in memory.
+- A snapshot is taken every 5,000 commits or 32 MB. Taking one out of turn can move the start of the library's log backwards, to judge
+  from its source.
 - The library still catches an exception in its own handlers, and only logs it.
