@@ -36,8 +36,32 @@ Charging each match to its fold would slow the inner loop. It is done only once 
 - **Scaling up a partial that other batches had filled.** Loads are extrapolated to the end of the batch, which would make innocent folds look 20 times their size. A batch that
   overflows a shared partial is first tried alone.
 - **Key bounds from the rows read so far.** Files are often sorted, so every bound would lie in the first hundredth of the keys. A second pass samples the whole batch's keys, and keeps no groups.
+- **Counting only the tables.** Nodes with 1 GiB still ran out. Heap dumps showed what no account knew of: buffers that one large partial had grown, the last batch's text in every graph's
+  scratch space, and 504 MB of batches that 214 forks had each finished with. Whatever grows to the largest job seen must be counted or let go.
+- **Jobs in hand.** A folder is handed up to eight jobs ahead, and changes to the queries wait behind them. With 16 MiB batches it went on overflowing on queries that had left seconds before.
+- **One unit for a character.** Searching for inner parts or for `_` can cost a hundred times that. With the last two put right, the bystander's worst delay beside 21 queries over values of 1 MiB fell from 9 s to 1.3 s.
 
 Slices are cut by row, before grouping, and not as a partial is written. That costs a key's encoding for each row, but it is the only way that one slice of
 1,000 aggregates over a million keys fits in memory.
 
 ## Results
+
+Three nodes shared four cores of a busy machine. Each row is one batch and one run. The bystander is an alert and a 1 s window on another stream.
+
+| Queries and batch | Heap | Bystander's worst delay | Their own results, all there after |
+|---|---|---|---|
+| 16 by meter, 1M keys | 8 GiB | 270 ms | 8 s |
+| The same | 1 GiB | 118 ms | 19 s |
+| 1,000 aggregates, 100,000 keys | 1 GiB | 113 ms | 11 s |
+| 20 with keys of 4 KB, 3,000 rows | 1 GiB | 192 ms | 3 s |
+| 200 `UPPER(s) LIKE`, 100 values of 100 KB | 1 GiB | 266 ms | 0.4 s |
+| 2,000 ORed expressions, 500,000 rows | 8 GiB | 319 ms | 7 s |
+| The same, on nodes that had not warmed up | 1 GiB | 1,486 ms | 3 s |
+| 1,000 alerts that all match 400,000 rows | 1 GiB | 637 ms | Not waited for |
+
+In the last, one round named all 1,000. It came 230 ms after the batch's stamp, and making 1,000 forks took 380 ms more.
+
+## What is left
+
+- Once a fold is spent, filters that had yet to run pass nothing. So the bytes of their queries show only in a later round, and each round holds the bystanders up again.
+- A lone alert's rows of one tick must exist whole. One that matches 8M rows is stopped on a 1 GiB heap, though it could have finished late.

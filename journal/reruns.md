@@ -30,3 +30,11 @@ folder, so the tree can be worked out from it alone. A combiner is then always a
 member id and not by rank among the tick's folders. Ranks would make fuller groups, but would change with every tick, and in the end link every node to every other.
 
 The mail that held other replicas' pieces back by 50 or 100 ms went too. With a 30 ms deadline those replicas would have asked for what was being kept from them.
+
+## What it costs
+
+Three nodes on one 8-core VM, with the driver on another. In the storm at 2M records/s, 2,324 of 52M rows were rerun. At 10M/s, 1% were.
+
+Over both runs a whole second's partial was finished 5.6 ms after its tick came, and had arrived 3.7 ms later. Closing the windows took 23 ms more. In a profile at 2M/s, folding and finishing were 6% of the
+nodes' CPU, and at 12M/s 13%. Exact sums are a quarter of that. Keeping a sum in registers through a run of one group's rows would not help, since the storm's rows have no runs.
+So we left the inner loops as they were.
