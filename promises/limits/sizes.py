@@ -134,14 +134,8 @@ def _send_keys(target, stream, start, end):
     return target.supply(stream, ("k\n" + "\n".join(map(str, range(start, end)))).encode(), api.CSV)
 
 
-def _stops(target, what, query, after, limit):
-    error = target.first_line(query, after=after).get("error", {})
-    return equal(
-        what, (error.get("code"), str(limit) in error.get("message", "").replace(",", "")), ("limit_exceeded", True)
-    )
-
-
 def rows_in_a_window(target):
+    """Only memory limits a window, so one just past the least limit is whole too."""
     for source in ["{}", f"TUMBLE({{}}, accepted_at, {_SECOND}) GROUP BY window_end, k"]:
         stream = target.stream("k INT")
         query = target.query(f"SELECT k FROM {source.format(stream)}")
@@ -150,7 +144,8 @@ def rows_in_a_window(target):
         line = target.first_line(query)
         yield equal("1,000,000 rows", [row["k"] for row in line.get("rows", [])], list(range(1_000_000)))
         _send_keys(target, stream, 0, 1_000_001)
-        yield _stops(target, "1,000,001 rows", query, line.get("window_end"), 1_000_000)
+        line = target.first_line(query, after=line.get("window_end"))
+        yield equal("1,000,001 rows", [row["k"] for row in line.get("rows", [])], list(range(1_000_001)))
         yield equal("another query on that stream", target.first_line(bystander).get("rows"), [{"k": 1_000_000}])
 
 
@@ -162,7 +157,8 @@ def groups_in_a_window(target):
         _send_keys(target, stream, start, start + 1_000_000)
     yield equal("4,000,000 groups", target.first_line(query).get("rows"), [{"k": 3_999_999}])
     at = _send_keys(target, stream, 4_000_000, 4_000_001)
-    yield _stops(target, "4,000,001 groups", query, at, 4_000_000)
+    rows = target.first_line(query, after=at).get("rows")
+    yield equal("4,000,001 groups", rows, [{"k": 3_999_999}, {"k": 4_000_000}])
 
 
 CHECKS = [
