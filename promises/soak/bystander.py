@@ -26,6 +26,7 @@ class Bystander:
     def __init__(self, urls):
         self.acks = {}
         self.heard = {url: [] for url in urls}
+        self.endings = set()
         self._urls = urls
         self._progress = dict.fromkeys(urls, 0)
         self._sent_all = threading.Event()
@@ -75,6 +76,8 @@ class Bystander:
                     if "rows" in line:
                         self.heard[url].append((api.now(), line))
                         cursors[line["query"]] = line["window_end"]
+                    elif "query" in line:
+                        self.endings.add(json.dumps(line))
                     elif "progress" in line:
                         self._progress[url] = line["progress"]
                         cursors = {name: max(after, line["progress"]) for name, after in cursors.items()}

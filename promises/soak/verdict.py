@@ -40,6 +40,7 @@ def judge(bystander, episodes, exits):
 
 
 def _differences(bystander):
+    yield from bystander.endings
     wanted = {"each": defaultdict(list), "sums": defaultdict(lambda: [0])}
     for n, reply in sorted(bystander.acks.items(), key=lambda ack: ack[1].body.get("first_offset", 0)):
         yield unless(reply.status == 200, lambda: f"record {n} got {reply}")
