@@ -6,8 +6,8 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 
 /**
- * The time by which a voter judges silence. It cuts short this node's own stalls, and slows down while the box is overloaded,
- * the leader falters or elections keep failing, so that every timeout backs off together.
+ * The time by which a voter judges silence. It cuts short this node's own stalls, and slows down after stalls
+ * on either side, or while elections keep failing, so that every timeout backs off together.
  */
 final class PatientClock extends java.time.Clock {
     /** The library's timeouts are whole seconds, so it sees this many of its milliseconds in each of ours. */
@@ -17,11 +17,19 @@ final class PatientClock extends java.time.Clock {
     private static final long STALL_MICROS = 70_000;
 
     private static final int MAX_SLOWDOWN = 16;
-    private static final int SLOWDOWN_AFTER_STALL = 2;
+    private static final int SLOWDOWN_AT_START = 2;
     private static final long CALM_MICROS = 2_000_000;
 
     /** A host that has stalled once is likely to again, and seconds may pass between two stalls. */
     private static final long WARY_MICROS = 60_000_000;
+
+    /** Three quarters of the time after which a leader is given up on. */
+    private static final long HARMLESS_STALL_MICROS = 75_000;
+
+    /** Past this, an election is over sooner than the stall. */
+    private static final double MOST_WARINESS = 2;
+
+    private static final long BYTES_APPLIED_IN_A_TIMEOUT = 128 << 10;
 
     /** Far from zero, which the library takes for "never". */
     private static final long ORIGIN_MICROS = 1_000_000_000;
@@ -29,11 +37,12 @@ final class PatientClock extends java.time.Clock {
     private final Clock steady;
     private long readAtMicros;
     private long nowMicros = ORIGIN_MICROS;
-    private int slowdown = SLOWDOWN_AFTER_STALL;
+    private int slowdown = SLOWDOWN_AT_START;
     private long troubledAtMicros;
     private long electedAtMicros;
     private long waryUntilMicros;
-    private long leaderHeardAtMs;
+    private double wariness = 1;
+    private long leaderHeardAtMicros = Long.MIN_VALUE;
 
     PatientClock(Clock steady) {
         this.steady = steady;
@@ -51,30 +60,44 @@ final class PatientClock extends java.time.Clock {
         long realMicros = steady.steadyNanos() / 1_000;
         long gapMicros = realMicros - readAtMicros;
         readAtMicros = realMicros;
-        if (gapMicros > STALL_MICROS) {
-            onStall();
+        if (realMicros >= waryUntilMicros) {
+            wariness = 1;
         }
-        nowMicros += Math.min(gapMicros, STALL_MICROS) / slowdown;
-        int leastSlowdown = realMicros < waryUntilMicros ? SLOWDOWN_AFTER_STALL : 1;
-        if (slowdown > leastSlowdown && realMicros - troubledAtMicros > CALM_MICROS) {
+        noteStall(gapMicros);
+        nowMicros += (long) (Math.min(gapMicros, STALL_MICROS) / Math.max(slowdown, wariness));
+        if (slowdown > 1 && realMicros - troubledAtMicros > CALM_MICROS) {
             slowDownTo(slowdown / 2);
         }
     }
 
-    /** A leader that was very nearly given up on may well stall for longer next time. */
-    void onLeaderHeard(long timeoutMs) {
-        long gapMs = nowMs() - leaderHeardAtMs;
-        leaderHeardAtMs += gapMs;
-        if (gapMs > timeoutMs * 2 / 3 && readAtMicros - electedAtMicros > gapMs * 1_000 * slowdown) {
-            slowDownTo(Math.min(MAX_SLOWDOWN, 2 * slowdown));
-            onStall();
+    /** The silence before this is a stall of the leader's, unless an election ended it. */
+    void onLeaderHeard() {
+        advance();
+        if (leaderHeardAtMicros > electedAtMicros) {
+            noteStall(readAtMicros - leaderHeardAtMicros);
+        }
+        leaderHeardAtMicros = readAtMicros;
+    }
+
+    /** A leader that was replaced has turned out to be alive. */
+    void onNeedlessElection() {
+        noteStall(Long.MAX_VALUE);
+    }
+
+    /** The leader is about to apply a command of this size, and will send nothing meanwhile. */
+    void onCommand(long bytes) {
+        long factor = Math.min(MAX_SLOWDOWN, 1 + bytes / BYTES_APPLIED_IN_A_TIMEOUT);
+        if (factor > slowdown) {
+            slowDownTo((int) factor);
         }
     }
 
-    /** This voter has stalled, or a leader has, and was not dead. */
-    void onStall() {
-        waryUntilMicros = readAtMicros + WARY_MICROS;
-        slowDownTo(Math.max(slowdown, SLOWDOWN_AFTER_STALL));
+    private void noteStall(long micros) {
+        double needed = Math.min(MOST_WARINESS, (double) micros / HARMLESS_STALL_MICROS);
+        if (needed >= wariness) {
+            wariness = needed;
+            waryUntilMicros = readAtMicros + WARY_MICROS;
+        }
     }
 
     /** One election is a failover. Another soon after it means that the timeouts are too short. */

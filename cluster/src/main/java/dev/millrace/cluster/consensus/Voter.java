@@ -184,9 +184,10 @@ final class Voter {
         RaftEnvelope.Body body = envelope.body();
         if (body instanceof RaftEnvelope.Append append) {
             if (from.equals(raft().leader())) {
-                clock.onLeaderHeard(LEADER_TIMEOUT_MS);
+                clock.onLeaderHeard();
+                append.entries().forEach(entry -> clock.onCommand(entry.approximateBytes()));
             } else if (term < raft().term()) {
-                clock.onStall();
+                clock.onNeedlessElection();
             }
             node.handle(RaftModels.append(from, term, append));
         } else if (body instanceof RaftEnvelope.SnapshotOffer offer) {

@@ -24,13 +24,18 @@ final class CatalogMeter implements Ticks.Listener {
         defined = memory.newHolding();
     }
 
-    /** Repeating the CREATE of a query that exists adds nothing. */
+    /**
+     * On their way into a tick, definitions are also in frames, Raft's log and the proposal, which costs half as much again. Repeating the
+     * CREATE of a query that exists adds nothing.
+     */
     long bytesOf(List<Definition> definitions) {
         return definitions.stream()
-                .mapToLong(each -> each instanceof Definition.OfQuery query && isNew(query)
-                        ? Catalog.bytesOfLive(query.encodedPlan())
-                        : 0)
-                .sum();
+                        .mapToLong(each -> each instanceof Definition.OfQuery query && isNew(query)
+                                ? Catalog.bytesOfLive(query.encodedPlan())
+                                : 0)
+                        .sum()
+                * 3
+                / 2;
     }
 
     /** Takes the bytes until {@link #release}, unless it gives a refusal. It never refuses none, so DROP always works. */
@@ -41,7 +46,7 @@ final class CatalogMeter implements Ticks.Listener {
                     ErrorCode.LIMIT_EXCEEDED,
                     "these queries need " + (bytes >> 10) + " KiB and the others have " + (memory.usedBytes() >> 10)
                             + ", past the limit of " + (memory.limitBytes() >> 10)
-                            + " KiB that this node's heap has for them; drop some, or give the nodes more memory");
+                            + " KiB that this node's heap has for them; send fewer at once, drop some, or give the nodes more memory");
         }
         memory.take(bytes);
         return null;

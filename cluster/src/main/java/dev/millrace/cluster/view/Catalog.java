@@ -118,7 +118,7 @@ public final class Catalog {
 
     /** A live query's plan is also held as text, decoded and indexed, and it has entries in the sequencer, a graph and a shard. */
     public static long bytesOfLive(byte[] encodedPlan) {
-        return 1000 + 8L * encodedPlan.length;
+        return 2000 + 8L * encodedPlan.length;
     }
 
     private static long bytesOf(@Nullable QueryInfo query) {
