@@ -45,7 +45,8 @@ Entries that name a query which started inside the epoch now wait for its end, s
 | `agg-distinct` | 275 to 61 | 96 to 72 | 220 to 126 | 77 to 94 |
 | `storm-2M`, median of three | 87 to 52 | 15 to 13 | 24 to 23 | 19 to 14 |
 
-Two got worse. `meters-sum` merges more slowly, since its groups are no longer renumbered in order of key, so sorted partials cannot be walked.
+Two got worse. `meters-sum` merges more slowly, and its groups are no longer renumbered in order of key. Walking sorted partials along the permutation,
+in place of hashing, did not help (69 ns against 64), and was taken out.
 `agg-distinct` closes more slowly, probably because it too reads its groups through the permutation. It was not profiled.
 
 A variance took big integers for every row. It is now worked to about 106 bits with a bound on the error, and takes the exact way only if two doubles
