@@ -200,7 +200,7 @@ paths:
       responses:
         "200":
           description: Lines without end
-          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/ResultLine"}}}
+          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/ResultLine"}}, application/x-millrace-results: {}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/alarms:

@@ -2,17 +2,24 @@
  * Takes results from the replicas that compute them to subscribers on any node.
  *
  * <pre>
- * HostedShard --spans--> Feed --windows--> Leg --lines--> LineOutbox --> Subscriber
- *      `------------------pages-------------^
+ * HostedShard --spans--> Feed --> Leg --> Strand --> Track --lines--> LineOutbox --> Subscriber
+ *      |---------pages-------------^                                      |
+ *      `---------the rows of large windows, a piece at a time-------------'
  * </pre>
  *
  * <p>A node has one {@link dev.millrace.cluster.delivery.Feed} for each shard that its subscribers need. A replica
  * pushes it <em>spans</em>: all the wanted results between two times. Replicas compute the same results, so the feed
- * takes any span that continues from its position, whoever sent it. That is all there is to failing over.
+ * takes any span that continues from its position, whoever sent it. It follows two, so failing over takes no time.
  *
  * <p>A {@link dev.millrace.cluster.delivery.Leg} is a subscription's queries on one shard. It is either live on the
  * feed, or behind it and reading stored pages at its subscriber's pace. Progress is the time of the slowest leg, and is
  * never ahead of this node's view.
+ *
+ * <h2>A query's stays</h2>
+ *
+ * <p>A {@link dev.millrace.cluster.delivery.Track} has a strand for each shard that gives its next window, and joins them if they are
+ * slices. A split is dated in the past, and the parent sheds the query as soon as it knows. So spans and pages say how new a view their
+ * reader needs, and by the time it has that view its tracks have moved on to the children.
  *
  * <h2>A name's lives</h2>
  *

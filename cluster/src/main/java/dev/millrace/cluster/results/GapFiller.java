@@ -65,10 +65,10 @@ final class GapFiller implements SpanCopy.Owner {
         if (isPastReporting()) {
             reported = Spans.NONE;
         }
-        for (QueryInfo query : context.view().catalog().queries()) {
+        for (QueryInfo query : context.view().shardMap().queriesOf(context.shard())) {
             long from = Math.max(part.from(), query.givesAfter());
             long to = Math.min(part.to(), query.endsAt());
-            if (from < to && context.view().shardMap().hasHad(context.shard(), query)) {
+            if (from < to) {
                 reported = reported.plus(from, to);
                 reportUntil = Math.max(reportUntil, context.view().running().at(to) + query.retentionMs());
             }

@@ -6,6 +6,7 @@ import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Fork;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.BlockBuilder;
@@ -15,6 +16,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Copies one span from the other replicas. A page may take only some queries forward, so pages gather until all have moved. */
 final class SpanCopy {
@@ -29,6 +32,18 @@ final class SpanCopy {
     record Context(ShardId shard, ResultStore store, Environment environment, Messenger messenger, ClusterView view) {
         Loop loop() {
             return environment.loop();
+        }
+
+        /** Those that the shard has or had, expired ones too, in order of id. There may be thousands of forks, so theirs take no search. */
+        Stream<QueryInfo> queries() {
+            Fork fork = view.shardMap().fork(shard);
+            return fork == null
+                    ? view.catalog()
+                            .rememberedQueries()
+                            .filter(query -> query.shard().equals(shard))
+                    : Arrays.stream(fork.queryIds())
+                            .mapToObj(view.catalog()::query)
+                            .filter(Objects::nonNull);
         }
 
         List<String> otherReplicas() {
@@ -74,11 +89,8 @@ final class SpanCopy {
         memory = context.environment().memory().share(MemoryUse.RESULTS).newHolding();
         from = span.from();
         to = span.to();
-        List<QueryInfo> queries = view.catalog()
-                .rememberedQueries()
-                .filter(query -> view.shardMap().hasHad(context.shard(), query)
-                        && query.registration().startsAt() < to
-                        && query.endsAt() > from)
+        List<QueryInfo> queries = context.queries()
+                .filter(query -> query.registration().startsAt() < to && query.endsAt() > from)
                 .toList();
         queryIds = queries.stream().mapToLong(QueryInfo::id).toArray();
         afters = queries.stream()
