@@ -8,6 +8,7 @@ import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.delivery.Subscription;
 import dev.millrace.simulator.fleet.Fleet;
 import dev.millrace.simulator.measured.SerialRun.Result;
+import dev.millrace.simulator.workload.WholeWindows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +59,7 @@ final class Watcher {
         fleet.call(
                 "subscribe",
                 fleet.anyHost(),
-                node -> node.subscribe(asked, subscriber),
+                node -> node.subscribe(asked, new WholeWindows(subscriber)),
                 opened -> {
                     if (current == connection) {
                         subscription = opened;
