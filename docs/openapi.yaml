@@ -76,7 +76,9 @@ paths:
       responses:
         "200":
           description: The records are saved
-          headers: {Backlog-Ms: {description: How long new work would wait on this node, schema: {type: integer}}}
+          headers:
+            Backlog-Ms: {description: How long new work would take on this node, schema: {type: integer}}
+            Next-Node: {description: "Where this producer's next request should go, as host:port. A client that goes there says so with Follows-Next-Node: true", schema: {type: string}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Ack"}}}
         default: {$ref: "#/components/responses/Error"}
     get:

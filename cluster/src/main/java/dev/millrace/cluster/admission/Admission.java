@@ -33,8 +33,10 @@ public final class Admission implements Ticks.Listener {
     private static final long LONGEST_WAIT_MS = 1000;
     private static final long CHECK_GAP_MS = 50;
 
-    /** Small requests of high priority have this much credit even while the shards are far behind. */
-    private static final long PROTECTED_BYTES = 16 << 10;
+    /** Small requests of high priority may have this much under way, whatever the credit and however late the shards are. */
+    private static final long PROTECTED_BYTES = 256 << 10;
+
+    private static final long SMALL_BYTES = 16 << 10;
 
     /** The leader's next word on the shards. */
     private static final long BEHIND_RETRY_MS = 250;
@@ -46,6 +48,12 @@ public final class Admission implements Ticks.Listener {
 
     private static final int BATCHES_IN_CREDIT = 5;
 
+    /**
+     * While requests use less of a core than this, they are not what keeps the CPU busy, and less and less of their wait for it is
+     * held against them.
+     */
+    private static final double BLAMED_SHARE_OF_CORE = 0.5;
+
     private static final double RATE_MEMORY_MS = 500;
     private static final double PEAK_MEMORY_MS = 30_000;
 
@@ -54,6 +62,7 @@ public final class Admission implements Ticks.Listener {
     private final ClusterView view;
     private final RequestMemory memory;
     private final Credit credit;
+    private final FadingSum spentCpuMs = new FadingSum(RATE_MEMORY_MS);
     private final FadingSum clusterRows = new FadingSum(RATE_MEMORY_MS);
     private final FadingSum peakClusterRows = new FadingSum(PEAK_MEMORY_MS);
 
@@ -66,6 +75,7 @@ public final class Admission implements Ticks.Listener {
     private long progressMs;
 
     private long finishedAtMs;
+    private long protectedBytes;
     private boolean serving;
     private boolean checking;
     private long requestsRefused;
@@ -104,12 +114,13 @@ public final class Admission implements Ticks.Listener {
             Consumer<MillraceException> refuse) {
         long bytes = (long) bodyBytes + REQUEST_OVERHEAD_BYTES;
         Rank rank = rankOf(priority);
-        if (view.isOverloaded() && !(priority == Priority.HIGH && credit.aheadOf(bytes) + bytes <= PROTECTED_BYTES)) {
+        boolean isProtected = priority == Priority.HIGH && bytes <= SMALL_BYTES && protectedBytes < PROTECTED_BYTES;
+        if (view.isOverloaded() && !isProtected) {
             refuse.accept(refusal(rank, "queries are far behind the log", BEHIND_RETRY_MS));
         } else if (!memory.tryTake(bytes, priority)) {
             refuse.accept(refusal(rank, "this node has no memory for more records", retryAfterMs()));
-        } else if (isNext(rank, producer) && isCovered(rank, bytes)) {
-            start.accept(new Pass(bytes));
+        } else if (isProtected || (isNext(rank, producer) && credit.covers(bytes, view.shardsLateMs()))) {
+            start.accept(new Pass(bytes, isProtected));
         } else {
             rank.line.add(new Waiter(producer, bytes, start, refuse));
             checkLater();
@@ -154,11 +165,6 @@ public final class Admission implements Ticks.Listener {
         return !rank.line.has(producer);
     }
 
-    private boolean isCovered(Rank rank, long bytes) {
-        return credit.covers(bytes, view.shardsLateMs())
-                || (rank.priority == Priority.HIGH && credit.aheadOf(bytes) < PROTECTED_BYTES);
-    }
-
     /** A whole tick's requests finish together, so all their credit is back before anybody is refused. */
     private void serveSoon() {
         if (!serving && checking) {
@@ -174,11 +180,11 @@ public final class Admission implements Ticks.Listener {
     private void serve() {
         for (Rank rank : ranks) {
             for (Waiter next = rank.line.next(); next != null; next = rank.line.next()) {
-                if (!isCovered(rank, next.bytes)) {
+                if (!credit.covers(next.bytes, view.shardsLateMs())) {
                     return;
                 }
                 rank.line.serve(next);
-                next.start.accept(new Pass(next.bytes));
+                next.start.accept(new Pass(next.bytes, false));
             }
         }
     }
@@ -241,9 +247,12 @@ public final class Admission implements Ticks.Listener {
     /** A started request's credit and memory. Call one of its methods, once. */
     public final class Pass {
         private final Credit.Loan loan;
+        private final long ownProtectedBytes;
         private final long startedNanos = clock.steadyNanos();
 
-        private Pass(long bytes) {
+        private Pass(long bytes, boolean isProtected) {
+            ownProtectedBytes = isProtected ? bytes : 0;
+            protectedBytes += ownProtectedBytes;
             loan = credit.lend(bytes);
         }
 
@@ -252,7 +261,10 @@ public final class Admission implements Ticks.Listener {
             long nowMs = clock.steadyMs();
             boolean clusterIsSlack = clusterRows.at(nowMs) < peakClusterRows.at(nowMs) / 2;
             double tookMs = (clock.steadyNanos() - startedNanos) / 1e6;
-            credit.learn(loan, new Credit.Times(tookMs, copyMs, cpuMs), (double) paceMs(), clusterIsSlack);
+            spentCpuMs.add(cpuMs, nowMs);
+            double blame = Math.min(1, spentCpuMs.perMsAt(nowMs) / BLAMED_SHARE_OF_CORE);
+            credit.learn(
+                    loan, new Credit.Times(tookMs, copyMs, blame * blame * cpuMs), (double) paceMs(), clusterIsSlack);
             progressMs = progressNowMs();
             finishedAtMs = nowMs;
             abandon();
@@ -261,6 +273,7 @@ public final class Admission implements Ticks.Listener {
         /** The request has failed, so its time says nothing of the queues. */
         public void abandon() {
             credit.takeBack(loan);
+            protectedBytes -= ownProtectedBytes;
             memory.giveBack(loan.bytes());
             serveSoon();
         }

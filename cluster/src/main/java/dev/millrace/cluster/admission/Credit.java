@@ -65,7 +65,7 @@ final class Credit {
     }
 
     /** No loan counts as larger than the request that asks, so small requests pass large ones. */
-    long aheadOf(long bytes) {
+    private long aheadOf(long bytes) {
         return Math.min(lentBytes, loans * bytes);
     }
 

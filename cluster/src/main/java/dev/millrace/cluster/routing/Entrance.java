@@ -37,7 +37,7 @@ public final class Entrance {
     /** What a request that got no answer says of the delay at the node that it was passed to. */
     private static final double SILENT_DELAY_MS = 1000;
 
-    private static final Leg FROM_CLIENT = new Leg(Reason.HOME, Homes.NO_TAG, 0);
+    private static final Leg FROM_CLIENT = new Leg(Reason.HOME, Homes.NO_TAG, 0, "", 0);
 
     private final String address;
     private final TickLink ticks;
@@ -87,7 +87,7 @@ public final class Entrance {
             return;
         }
         reply.thenAccept(ack -> rowsRoutedOn += newRowsIn(ack));
-        forwarding.send(request, new Leg(Reason.RESERVE, Homes.NO_TAG, 0), self, to, reply, answer -> {
+        forwarding.send(request, new Leg(Reason.RESERVE, Homes.NO_TAG, 0, address, 0), self, to, reply, answer -> {
             memory.giveBack(bytes);
             if (answer == null) {
                 onSilence.run();
@@ -107,6 +107,9 @@ public final class Entrance {
     private Supplier<Advice> route(Ingest request, Leg leg, CompletableFuture<Ack> reply) {
         if (leg.hops() == 0) {
             holdUps.watch(request.stream(), reply);
+        }
+        if (leg.reason() == Reason.SPILL) {
+            peers.onSpillFrom(leg.sender(), leg.senderDelayMs());
         }
         Arrival arrival = new Arrival(leg, producers.of(request.number()), reply);
         if (ticks.silenceMs() >= Ticks.CUT_OFF_MS) {
@@ -197,20 +200,28 @@ public final class Entrance {
         private void pass(Ingest request, Member self, Member to, Reason reason) {
             long bytes = memoryFor(request);
             PeerDelays.Outcome outcome = peers.onSent(to.address());
-            forwarding.send(request, new Leg(reason, job.tag(), leg.hops() + 1), self, to, reply, answer -> {
-                memory.giveBack(bytes);
-                Ack ack = answer == null ? null : answer.ack();
-                outcome.settle(
-                        ack != null,
-                        answer == null ? SILENT_DELAY_MS : answer.advice().delayMs());
-                if (answer != null && ack != null) {
-                    rowsRoutedOn += leg.hops() == 0 ? newRowsIn(ack) : 0;
-                    if (reason == Reason.HOME
-                            || router.keepsTaker(job, answer.advice().delayMs())) {
-                        heed(answer.advice());
-                    }
-                }
-            });
+            forwarding.send(
+                    request,
+                    new Leg(reason, job.tag(), leg.hops() + 1, address, router.advertised(job.ownDelayMs())),
+                    self,
+                    to,
+                    reply,
+                    answer -> {
+                        memory.giveBack(bytes);
+                        Ack ack = answer == null ? null : answer.ack();
+                        outcome.settle(
+                                ack != null,
+                                answer == null
+                                        ? SILENT_DELAY_MS
+                                        : answer.advice().delayMs());
+                        if (answer != null && ack != null) {
+                            rowsRoutedOn += leg.hops() == 0 ? newRowsIn(ack) : 0;
+                            if (reason == Reason.HOME
+                                    || router.keepsTaker(job, answer.advice().delayMs())) {
+                                heed(answer.advice());
+                            }
+                        }
+                    });
         }
 
         private void heed(Advice advice) {

@@ -36,8 +36,8 @@ final class Forwarding {
         RESERVE
     }
 
-    /** How a request comes to a node. */
-    record Leg(Reason reason, int tag, int hops) {}
+    /** How a request comes to a node, and the delay that its sender would have given it. */
+    record Leg(Reason reason, int tag, int hops, String sender, double senderDelayMs) {}
 
     /**
      * The word of the node that took a request.

@@ -14,6 +14,10 @@ public final class PeerDelays {
     private static final double UNPROVEN_MS = 4;
 
     private static final double PROOF_MEMORY_MS = 50;
+    /** A peer that had to spill is left alone for this many times its delay. */
+    private static final int RESTS_PER_DELAY = 10;
+
+    private static final long LONGEST_REST_MS = 2000;
     private static final double USUAL_FALL = 0.1;
     private static final double USUAL_RISE = 0.01;
 
@@ -21,6 +25,8 @@ public final class PeerDelays {
         final StageDelay answers;
         final FadingSum proven = new FadingSum(PROOF_MEMORY_MS);
         int unanswered;
+        double spilledAtDelayMs;
+        long restsUntilMs = Long.MIN_VALUE;
         double reportedMs;
         long reportedAtMs;
 
@@ -52,13 +58,22 @@ public final class PeerDelays {
             return lateMs(address);
         }
         double fadedMs = peer.unanswered > 0 ? 0 : clock.steadyMs() - peer.reportedAtMs;
-        return Math.max(peer.reportedMs - fadedMs, lateMs(address))
+        double saidMs =
+                Math.max(peer.reportedMs - fadedMs, clock.steadyMs() < peer.restsUntilMs ? peer.spilledAtDelayMs : 0);
+        return Math.max(saidMs, lateMs(address))
                 + UNPROVEN_MS * peer.unanswered / (1 + peer.proven.at(clock.steadyMs()));
     }
 
     /** Whether it has stopped answering, or is far slower than the others. */
     boolean isLate(String address) {
         return lateMs(address) > PeerHealth.SLACK_MS;
+    }
+
+    void onSpillFrom(String address, double delayMs) {
+        Peer peer = peers.computeIfAbsent(address, unused -> new Peer(clock));
+        peer.spilledAtDelayMs = delayMs;
+        peer.restsUntilMs = Math.max(
+                peer.restsUntilMs, clock.steadyMs() + Math.min(LONGEST_REST_MS, (long) (RESTS_PER_DELAY * delayMs)));
     }
 
     /** A request is being passed to the peer. Call the result once. */

@@ -60,6 +60,27 @@ class PriorityTest {
     }
 
     @Test
+    void tripsAreTakenWhileEveryQueryIsFarBehind() {
+        List<MillraceException> errors = new ArrayList<>();
+        cluster.world().machines().forEach(machine -> machine.setCpuTaskMicros(5_000_000));
+        for (int turn = 0; turn < 150; turn++) {
+            send(
+                    Priority.NORMAL,
+                    "collector",
+                    TRIP,
+                    1,
+                    error -> (error == null ? accepted : refused).merge(Priority.NORMAL, 1, Integer::sum));
+            send(Priority.HIGH, "relay", TRIP, 1, errors::add);
+            cluster.world().runFor(20);
+        }
+        cluster.world().machines().forEach(machine -> machine.setCpuTaskMicros(20));
+        cluster.settleAndCheck();
+
+        assertThat(refused).containsKey(Priority.NORMAL);
+        assertThat(errors).hasSize(150).containsOnlyNulls();
+    }
+
+    @Test
     void nothingIsRefusedWhileThereIsRoom() {
         offer(Map.of(Priority.LOW, 20, Priority.NORMAL, 50));
 

@@ -1,0 +1,65 @@
+# One admission rule, by credit
+
+## The problem
+
+Twelve rules refused requests, and all watched folding, parsing or the shards. None saw the queues before those: 128 MiB could wait for
+acks and as much again on each link, with votes and ticks behind it. Copies were resent after 300 ms. So a full link collapsed the cluster
+while its cores idled: three machines that held 7 to 9M records/s fell 7 to 12 s behind just above that.
+
+## What was built
+
+- **Two connections.** Bulk frames have their own connection and thread. A copy is sent again only when an inquiry, which follows it down
+  the same connection, finds that it never came. That needs no knowledge of connections, so it works on the simulator's lossy network too.
+- **Credit** is a window in bytes, held until a request is acknowledged and folded, and steered towards a target finishing time.
+- **A line** in front of it. Whoever finds no credit waits, and patience is counted on a clock that runs only while requests finish.
+
+## Options
+
+| Option | Why not, or what it showed |
+|---|---|
+| Recent rate × (least time + 25 ms), refusing at once | Worked through on paper only. A node that is not saturated does not know its capacity, so a fivefold step, a burst from idle and a 100 ms pause would all be refused. Each needed its own exemption, which is how there came to be twelve rules. The line replaces them all |
+| Shares by thresholds on what each producer holds | With 1,000 producers that each have one request out, all hit the ceiling together. Turns in the line need no table of rates |
+| The least time as a minimum over a window | Under lasting overload it creeps up by one queue in each window |
+| The least time raised by any request that ran alone | Tried. With three nodes queueing for the same disks, one was starved down to a single request, took the others' queue for its own floor, and the target ratcheted from 120 to 380 ms. It now rises only while the ticks show the cluster at under half its recent rate |
+
+## What went wrong
+
+Figures are from `OverloadTest`: three simulated one-core nodes, 25 ms ticks, five times capacity offered.
+
+| Fault | Seen as | Fix |
+|---|---|---|
+| All credit came back at one tick, and left as one batch | The link idled while that batch waited for its tick: 438 of 600 requests a second | A batch leaves once it holds a fifth of the credit: 588 |
+| A slow request cut credit by its share of the load that it met | A burst from empty summed to a harmonic series, and one stall cut 2.7 MB to 0.15 | Its share of the credit |
+| Busy nodes passed requests to busy nodes, behind their copies | Windows 1.4 s late | Copy receipts feed the judge of slow peers, and a spill starts with a few requests |
+| Every parse was a task of its own, and the folder's queue got one turn among them | Folds starved behind parses | One work queue of parses for each core |
+
+The worst fault showed only on real machines. With three cold nodes and the driver on one slow 8-core VM, folds waited for the compiler
+and for closing windows. Credit took that for its own queue and fell to 8 KiB, and 30,000 of 400,000 records a second got in. Refusing a
+small request costs about as much as taking it, so retries kept the CPU full, and acks were 10 s late. Any control by delay fails this way when the
+delay is not its own doing. The old rate limit had a guard for it, which I had read as clutter. Now:
+
+- A wait for CPU counts only up to three times the measured CPU time of the requests under way.
+- Late shards halve the credit every 200 ms, and not every 60.
+- The client halves how many requests a producer has out at each refusal.
+
+The floor was at first the least time of a whole request. With queries that cost 30 ms a request, it rose to that cost plus a queue, and the target
+to 200 ms. It is now the least time of a copy.
+
+Counting only explained waits was not enough. Cold folds cost about a microsecond a row, so on a starved machine credit still held each node to
+an estimated 6% of a core, and 65,000 to 150,000 of 2M records a second got in during the first seconds. The blame for a CPU wait now also falls with the square of
+the share of a core that the requests use, below a half.
+
+| Real processes, costly queries, delay from the window's end | p50 | p99 |
+|---|---|---|
+| Floor from whole requests, least credit 64 KiB | 167 ms | 340 ms |
+| The same with 32 KiB, and waits explained three times over | 183 ms | 398 ms |
+| Floor from copies | 87 ms | 227 ms |
+
+The second row was a wrong guess: a trace of the target showed the floor at once, where tuning constants had shown nothing.
+
+## What it does not do
+
+- The shards' lateness reaches the nodes through reports, 0.6 s late and blunted, so an overload of the window step alone is held only to
+  about a second. Splitting shards is the remedy for that.
+- A request is judged after its body has been read. The bytes must leave the socket either way.
+- Only two of three holders hold credit. The third may lag until its frames are dropped, and repair then catches it up.
