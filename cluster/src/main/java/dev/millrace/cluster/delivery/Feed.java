@@ -52,7 +52,9 @@ final class Feed {
     private long version;
     private long oldestAcceptedVersion;
     private long confirmedVersion;
-    private boolean askScheduled;
+
+    /** Each asking lists all the queries, so a crowd of new subscriptions shares the next review's. */
+    private boolean askedSinceReview;
 
     /** Versions must be positive and rise, and no earlier feed or start of this node may have used them. */
     Feed(ShardId shard, Environment environment, Messenger messenger, ClusterView view, LongSupplier newVersion) {
@@ -168,7 +170,7 @@ final class Feed {
     /** Looks after the sources, and ends the subscriptions that they cannot serve. */
     void review() {
         sources.review(position);
-        ask();
+        askedSinceReview = ask();
         String dataLost = sources.dataLost();
         if (dataLost != null) {
             MillraceException error = new MillraceException(ErrorCode.DATA_LOST, dataLost);
@@ -212,22 +214,19 @@ final class Feed {
 
     private void onQueriesChanged() {
         version = newVersion.getAsLong();
-        if (!askScheduled) {
-            askScheduled = true;
-            loop.execute(() -> {
-                askScheduled = false;
-                ask();
-            });
+        if (!askedSinceReview) {
+            askedSinceReview = true;
+            loop.execute(this::ask);
         }
     }
 
-    private void ask() {
-        if (isUnused()) {
-            return;
-        }
-        for (String replica : sources.takeDue(version)) {
+    /** Returns whether any replica had to be asked. */
+    private boolean ask() {
+        List<String> due = isUnused() ? List.of() : sources.takeDue(version);
+        for (String replica : due) {
             long[] queryIds = replica.equals(messenger.address()) ? new long[0] : strands.queryIds();
             messenger.send(replica, new FollowShard(shard, version, position, queryIds));
         }
+        return !due.isEmpty();
     }
 }
