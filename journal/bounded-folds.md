@@ -64,4 +64,5 @@ In the last, one round named all 1,000. It came 230 ms after the batch's stamp, 
 ## What is left
 
 - Once a fold is spent, filters that had yet to run pass nothing. So the bytes of their queries show only in a later round, and each round holds the bystanders up again.
+- On 1 GiB heaps the soak's `outage` and `any_queries` still hold the bystander up for as long as 1.9 s, and in `long_text`, with values of up to 15 MiB, nodes still run out of heap.
 - A lone alert's rows of one tick must exist whole. One that matches 8M rows is stopped on a 1 GiB heap, though it could have finished late.
