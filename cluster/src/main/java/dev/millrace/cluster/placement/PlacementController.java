@@ -125,7 +125,12 @@ public final class PlacementController {
         ShardId shard = progress.shard();
         long through = Math.max(progress.usage().through(), map.floorOf(shard));
         boolean isLate = progress.lagMs() > LATE_MS;
-        if (progress.usage().through() == 0 || (!isLate && progress.usage().calmMs() < SHORTEST_CALM_MS)) {
+        Fork fork = map.fork(shard);
+        // A replica that is starting again has given more than it says. A newborn one may wait long for its turn to
+        // start.
+        boolean isRestarting =
+                progress.usage().through() == 0 && (fork == null || map.stageOf(fork) != Fork.Stage.NEWBORN);
+        if (isRestarting || (!isLate && progress.usage().calmMs() < SHORTEST_CALM_MS)) {
             return;
         }
         for (QueryInfo query : map.queriesOf(shard)) {

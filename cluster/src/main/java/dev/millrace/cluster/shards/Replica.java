@@ -42,6 +42,9 @@ final class Replica {
     private static final long FAR_BEHIND_MS = 3000;
     private static final long SEARCH_GAP_MS = 400;
 
+    /** A fork's checkpoints and its parent's are asked for at different moments, and the parent's through a cache, so one miss proves nothing. */
+    private static final int SEARCHES_FOR_A_FORK = 6;
+
     private final ShardId shard;
     private final ShardContext context;
     private final ClusterView view;
@@ -61,6 +64,7 @@ final class Replica {
     private boolean searching;
     private int copiesUnderWay;
     private int runs;
+    private int fruitlessSearches;
     private long relaxedThrough;
     private boolean closed;
     private long searchAtMs = Long.MIN_VALUE;
@@ -274,7 +278,8 @@ final class Replica {
             } else if (run == null) {
                 boolean nobodyHasOne =
                         ((Transfers.Search.NotFound) outcome).allAnswered() && up.size() == others.size();
-                startOnOwn(noneElsewhere && nobodyHasOne);
+                fruitlessSearches = noneElsewhere && nobodyHasOne ? fruitlessSearches + 1 : 0;
+                startOnOwn(fruitlessSearches >= (fork == null ? 1 : SEARCHES_FOR_A_FORK));
             }
         });
     }

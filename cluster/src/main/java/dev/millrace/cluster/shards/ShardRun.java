@@ -265,6 +265,13 @@ final class ShardRun {
     }
 
     private void readTicks() {
+        if (isEmptied()) {
+            // Nothing in them can matter any more, and a thousand dropped forks would each decode them all.
+            nextTickIndex = ticks.view().tickIndex() + 1;
+            sealedThrough = ticks.view().time();
+            openTickTimes.clear();
+            return;
+        }
         while (nextTickIndex <= ticks.view().tickIndex() && openTickTimes.size() < MOST_TICKS_AHEAD) {
             Tick tick = ticks.recent(nextTickIndex);
             if (tick == null) {
