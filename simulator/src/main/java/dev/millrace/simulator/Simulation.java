@@ -84,6 +84,10 @@ public final class Simulation {
         long end = world.wallMs();
         await("everything is read back", () -> workload.behind(end));
         await("the partials are given back", accounts::holdingPartials);
+        // The checks need the ticks that were behind the last lines.
+        workload.stopFollowing();
+        long lastHeardAt = world.wallMs();
+        await("the last ticks are read", () -> workload.behind(lastHeardAt));
         Promise.checkAll(history);
         return summary();
     }

@@ -117,11 +117,12 @@ final class Family {
     }
 
     /** Only when it {@link #isReady}. */
-    void step(Runnable then) {
+    void step(boolean memoryIsShort, Runnable then) {
         Folder worker = folder == null ? newFolder() : folder;
         if (task == null) {
             job = hasPartialsToSend() ? null : line.queue.takeNext(true);
-            task = line.taskFor(job);
+            // Hundreds of families must not each keep an open partial, and the graph that goes with it.
+            task = line.taskFor(job, memoryIsShort && job != null ? Long.MAX_VALUE : line.closedThrough());
             worker.expect(task);
         }
         folder = worker;

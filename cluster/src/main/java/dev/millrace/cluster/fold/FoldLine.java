@@ -73,6 +73,11 @@ final class FoldLine {
 
     /** With no job, the task only finishes live partials. So does one whose job can no longer be done. */
     FoldTask taskFor(@Nullable FoldJob job) {
+        return taskFor(job, closedThrough());
+    }
+
+    /** It finishes the live partials whose epochs end by this time, whether or not more will come. */
+    FoldTask taskFor(@Nullable FoldJob job, long closedThrough) {
         List<FoldTask.Input> inputs = new ArrayList<>();
         if (job != null && queue.canFold(job)) {
             job.batches().forEach(batch -> inputs.add(inputOf(batch)));
@@ -82,7 +87,7 @@ final class FoldLine {
         Consumer<LanePartial> to = job == null ? this::send : job.output();
         return new FoldTask(
                 inputs,
-                budget.ordersFor(job, job == null ? scope : job.scope(), closedThrough()),
+                budget.ordersFor(job, job == null ? scope : job.scope(), closedThrough),
                 partial -> node.environment().loop().execute(() -> to.accept(partial)));
     }
 

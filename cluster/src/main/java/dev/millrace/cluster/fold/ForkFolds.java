@@ -141,7 +141,7 @@ final class ForkFolds {
         long reserved = family.stepBytes();
         memory.take(reserved);
         underWay.add(family);
-        family.step(() -> {
+        family.step(!hasRoom(), () -> {
             memory.giveBack(reserved);
             if (!family.isUnderWay()) {
                 underWay.remove(family);

@@ -66,6 +66,10 @@ public final class Workload {
         changingQueries = false;
     }
 
+    public void stopFollowing() {
+        followers.forEach(Follower::stop);
+    }
+
     public void stopProducing() {
         producing = false;
     }
@@ -93,7 +97,7 @@ public final class Workload {
 
     /** Has every node give all results from the start, and a few the whole log. */
     public void readEverythingBack() {
-        followers.forEach(Follower::stop);
+        stopFollowing();
         for (Host host : fleet.hosts()) {
             Follower.Habits habits = new Follower.Habits(false, false, false, host);
             followers.add(new Follower(fleet, history, List.copyOf(lastingNames), habits));
