@@ -47,6 +47,11 @@ time limit only every 64 tasks. The limit on reads stays because it is the only 
 Doubles were printed by the node and parsed by the client, 140,000 rows a second in the storm. The Java client now asks for the stored bytes, in frames
 between the NDJSON lines, so only windows have a second form.
 
+The gain is not well measured. Three nodes shared one slow 8-core VM, at 2M records a second, and drivers on another took turns against the warm cluster. The cold queries'
+p99 was 446 and 300 ms with frames, and 504 ms with JSON. The nodes' and the driver's CPU did not differ beyond the noise. On that VM a whole second's
+windows had closed after 108 ms on average, were published after 119 and written after 121, so what is left of the delay lies before delivery.
+The JSON of windows is rendered as before.
+
 Progress lines now go out 70 ms after each tenth of a second, when windows are out. They are still one send for each subscription.
 
 ## Following two replicas
@@ -54,6 +59,9 @@ Progress lines now go out 70 ms after each tenth of a second, when windows are o
 `Sources` judged each replica's timeliness, and widened to all three after 200 ms. In `LiveDeliveryTest` a paused replica cost up to 300 ms, and now
 costs under 3. The price is a second copy of the spans. A feed that is late all the same follows every replica. A replica is still followed by every
 node whose subscribers want its shard; passing spans down a tree was not tried.
+
+Each change in a feed's queries sends the whole list again, so a feed now asks about once in 50 ms at most. I suspected those requests of the stall of
+several seconds when 40,000 queries, 600 subscribers and the load first reach a new cluster on that VM. The stall stayed, and its cause is not found.
 
 ## The subscription that stood still for 5.6 s
 
