@@ -122,6 +122,8 @@ place of strings.
 
 ## Third pass: thresholds on another column
 
+The index of this pass and the one before has since been replaced: see [matching](matching.md).
+
 `fraud` still grew with its queries: rules such as `amount > usual * 8` took a pass each, and were 55% of the profile at ten times the size.
 
 Looking up `amount / usual` was rejected on paper, since it rounds differently and changes sign with `usual`. But for one row, the rule's

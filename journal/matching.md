@@ -1,0 +1,79 @@
+# Matching: a tree that rows split
+
+## Problem
+
+The first index was built for the storm, whose filters are `column = constant`. It had a *route* for each combination of equalities,
+with one range, read 24 characters of a text, and tested arithmetic query by query. On three nodes the `topics` mix was accepted at about
+700 records a second and `fleet` at 8,000. Each CREATE or DROP of a threshold sorted its whole bucket again.
+
+The `process` mix also found a wrong answer in it. In `a / b BETWEEN 1 AND 2` the second bound was refused as an index, since the first
+might be its guard, and was then removed from the residual with the first. A replay now gives the right answer. Code that replayed
+the old rows with the old fault was written, and taken out again: it kept a wrong result, and could not copy what an OR made of it.
+
+## Options
+
+Only the last was built. The others fell on paper.
+
+| Design | Why not |
+|---|---|
+| An index for each shape: interval tree, R-tree, a case for circles and one for deviations | The next shape is always missing. A route for each set of columns costs a pass each, and 60 columns have 1,770 pairs |
+| A decision tree built in advance from the filters | It spends its depth and memory on near misses that no row visits, cannot know what is selective, and must be rebuilt |
+| Ranks for texts, to make them numbers | Each CREATE can renumber them |
+| A library's R-tree or Aho-Corasick automaton | The first knows only boxes in two dimensions, and the second is built once |
+| **One tree, split by the rows that use it** | |
+
+A leaf counts the tests that rows waste in it, and is split when they have paid for a split. The rows that are in it then choose the
+dimension. So selectivity is real, a region that rows stay away from stays one list, and building never costs much more than not building
+would have. CREATE walks down the tree, and DROP marks a term dead.
+
+Arithmetic needs no cases. Interval arithmetic over a cell says *never*, *always*, *one fault* or *maybe*. Rounding keeps order, so the
+evaluator's own operation on the ends is an exact bound. A term leaves a cell only if it can neither pass nor fault there, so counts of faults do not depend on
+the tree's shape, which differs between nodes. They needed a rule of their own: conditions that cannot fault go first.
+
+Greedy cuts do not work for formulas. In a cell that is open on any side, every sum may overflow, so no single cut gains anything. The
+cell is first fenced in around the rows, and then halved.
+
+One-column equalities and threshold ladders keep a short way of their own (`KeyRoute`), since the tree would add an entry, a target and a sort by
+template to each of the storm's matches.
+
+## Measured
+
+`MatchBenchmark` with 40,000 filters, in ns a row. These are single runs on four cores of a machine with a load average over 20, so only
+differences of two times or more mean anything.
+
+| Step | `boxes` | `lists` | `kinds` | `prefixes` | `wide` |
+|---|---|---|---|---|---|
+| Each open entry tested in its term's own box | 2,336 | 2,374 | 631 | 716 | 2,437 |
+| Simple bounds in one array, without branches; a higher price for a split | 1,537, 1,972 | 1,179, 1,562 | 1,200 | 871 | 4,919 |
+| A sieve in each leaf; the trie in one array | 568 | 438 | 490 | 532 | 8,756 |
+| Every test is waste where rows come as a vector | | | | | 2,560 |
+
+The wrong guess was that mispredicted branches made a test slow. Without any, a test still took about 30 ns: a hundred instructions, and
+a cache miss on a table of 3 MB. What worked was to keep each leaf's bounds beside it as 7-bit codes, eight to a long. In `boxes`, the exact tests for a
+row fell from 39 to 0.5, and leaves could be larger, so the splits in the first 2.4M rows fell from 10,700 to 2,200.
+
+The first trie kept its edges in a hash table and checked each part against its string: about ten cache misses a search. With near
+misses `prefixes` went from 831 to 2,670 ns. A cache of recent texts' results took a fifth of the time in `text-ranges`, where texts
+seldom repeat, so repeats are now found within a block only.
+
+## What still falls short
+
+- **Circles and distances.** A formula has no place in the sieve. About 20 are evaluated for 12 matches, and splitting is still a quarter of the
+  time after 3M rows. The next step is a bounding box for each formula, to be used in cells where it cannot fault.
+- **Many columns, each selective for some filters** (`wide`). Each costs a chain of cuts, and in blocks of 20 rows a row takes 200 steps.
+- **A burst of new queries.** On one node with four cores, 10,000 of a new shape raised the others' p99 from 99 to 385 ms. The profile had 120 ms of
+  adding them to the graphs, 40 of splitting, 60 of compiling SQL, 170 in the JIT and 90 in the collector. Every batch after the tick must see the
+  queries, so a folder cannot put them off. The cure would be a start time a little in the future, which the sequencer does not have.
+- **The first block** after 40,000 new filters builds the top of the tree, in up to a second while the code is cold.
+
+## LIKE
+
+Greedy matching with one retry point is quadratic: 30,000 symbols against 12 MB took minutes. Automata do not handle `_` in linear time,
+and a bit-parallel search would still take 470 words for each character. So a segment is sought place by place until the near misses have cost 16
+comparisons a character, and from then on by convolution with random weights, which is exact in integers and costs a logarithm.
+
+## Checked
+
+`PredicateIndexTest` compares rows and fault counts with each filter evaluated alone, while filters come and go. Constants and rows are drawn from the same
+tenths, their neighbouring doubles, and the ends of each type. Its first run found two faults: a shift that overflowed in the words of text
+outside ASCII, and that faults were traced to their rows by evaluating an AND in another way than filtering does.
