@@ -77,3 +77,9 @@ comparisons a character, and from then on by convolution with random weights, wh
 `PredicateIndexTest` compares rows and fault counts with each filter evaluated alone, while filters come and go. Constants and rows are drawn from the same
 tenths, their neighbouring doubles, and the ends of each type. Its first run found two faults: a shift that overflowed in the words of text
 outside ASCII, and that faults were traced to their rows by evaluating an AND in another way than filtering does.
+
+## What it cost
+
+Beside the old index, on one machine: the storm's fold was 70 and 89 ns a record against 97 and 83, which is noise. `plant-10x` rose from 1,970 to 2,680 ns, most
+likely since a split makes a whole block work out an expression that one machine's rows need. `quiet-10x` rose from 157 to 570 ns. There, everything behind a lookup of
+parts was walked row by row. Kept as a vector, it takes 155 ns.

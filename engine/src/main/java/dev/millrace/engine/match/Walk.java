@@ -47,9 +47,7 @@ final class Walk {
             while (changed && tree.kind(node) == Tree.LEAF && Leaves.chargeVector(tree.leaf(node), count)) {
                 changed = splitter.split(node, rows, count, block);
             }
-            if (count < VECTOR_ROWS
-                    || tree.kind(node) == Tree.PARTS
-                    || (tree.kind(node) == Tree.LEAF && tree.sieve(node) != null)) {
+            if (count < VECTOR_ROWS || (tree.kind(node) == Tree.LEAF && tree.sieve(node) != null)) {
                 pending.makeRoom(count);
                 System.arraycopy(rows, 0, pending.rows, pending.count, count);
                 Arrays.fill(pending.nodes, pending.count, pending.count + count, node);
@@ -59,7 +57,8 @@ final class Walk {
             switch (tree.kind(node)) {
                 case Tree.LEAF -> out.visitAll(tree.leaf(node), rows, count);
                 case Tree.CUT -> part(node, rows, count, depth);
-                default -> lookUp(node, rows, count);
+                case Tree.KEYS -> lookUp(node, rows, count);
+                default -> searchTexts(node, rows, count);
             }
             node = tree.rest(node);
             if (pending.count > MOST_VISITS) {
@@ -90,6 +89,15 @@ final class Walk {
         pending.makeRoom(count);
         for (int i = 0; i < count; i++) {
             pending.addIfAny(rows[i], children[i]);
+        }
+    }
+
+    private void searchTexts(int node, int[] rows, int count) {
+        for (int i = 0; i < count; i++) {
+            followParts(rows[i], node, 0);
+            if (pending.count > MOST_VISITS) {
+                drain();
+            }
         }
     }
 
