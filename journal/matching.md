@@ -78,6 +78,9 @@ comparisons a character, and from then on by convolution with random weights, wh
 tenths, their neighbouring doubles, and the ends of each type. Its first run found two faults: a shift that overflowed in the words of text
 outside ASCII, and that faults were traced to their rows by evaluating an AND in another way than filtering does.
 
+Three faults were then planted, one at a time. Of 24 seeds, 10 caught a sieve that took a boundary's code as sure, 2 a sum's lower bound that was one rounding
+too high, and 1 large integers whose ends were not moved outwards.
+
 ## What it cost
 
 Beside the old index, on one machine: the storm's fold was 70 and 89 ns a record against 97 and 83, which is noise. `plant-10x` rose from 1,970 to 2,680 ns, most
