@@ -47,15 +47,19 @@ to 200 ms. It is now the least time of a copy.
 
 Counting only explained waits was not enough. Cold folds cost about a microsecond a row, so on a starved machine credit still held each node to
 an estimated 6% of a core, and 65,000 to 150,000 of 2M records a second got in during the first seconds. The blame for a CPU wait now also falls with the square of
-the share of a core that the requests use, below a half.
+the share of a core that the requests use, below a half. That did not rescue the case. On two such VMs, given a 10M/s storm from cold on five cores,
+this build and release 0.1.0 were both over 20 s late by the records' due times. Over the storm 0.1.0 took in about twice as many records, with results 360 to 940 ms
+after their windows' ends, where this build mostly had 140 to 280. So a starved, cold cluster still gives up throughput for delay, and perhaps more than it needs to.
 
 | Real processes, costly queries, delay from the window's end | p50 | p99 |
 |---|---|---|
 | Floor from whole requests, least credit 64 KiB | 167 ms | 340 ms |
 | The same with 32 KiB, and waits explained three times over | 183 ms | 398 ms |
 | Floor from copies | 87 ms | 227 ms |
+| And less blame for a small share of a core | 91 ms | 241 ms |
 
-The second row was a wrong guess: a trace of the target showed the floor at once, where tuning constants had shown nothing.
+The second row was a wrong guess: a trace of the target showed the floor at once, where tuning constants had shown nothing. The four runs accepted 508,000, 486,000,
+475,000 and 372,000 records a second. The last change should not bind at that load, and the host was shared, but the drop was not explained.
 
 ## What it does not do
 
