@@ -36,8 +36,8 @@ original run was not repeated.
 - **Three nodes gain little.** At 2M/s on five shared cores, one run each, the default used 4.17 cores with a median of 161 ms, and `local` 4.35 and 180.
 - **Pinned producers load their two entry nodes.** In `shifting` on 24 machines those nodes passed on nine tenths of the storm, and made nearly all the few refusals. No rule in
   the cluster can spare a node the reading of its own sockets.
-- **A spill starts slowly on purpose**, and that is the likely reason why the longest delay at 300 simulated nodes is 290 to 330 ms, where the crew had 160 to 170. Old signals
-  change nothing, which is the point of that test.
+- **A spill starts slowly on purpose**, and that is the likely reason why the longest delay at 300 simulated nodes is 340 to 370 ms, where the crew had 160 to 170. Old signals
+  change little, which is the point of that test.
 - **The request path is not where the CPU goes.** In a profile at 2M/s with few queries, soon after the start, the compiler had 39% of the samples, the compute pool 25%, the loop 16%, HTTP 10%,
   disks 6% and bulk frames 2%. Half of HTTP's was system calls, so it was left alone.
 
