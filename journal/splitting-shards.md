@@ -39,9 +39,27 @@ None of these options but the last was built. They were ruled out by reading the
 - **A fork that fell behind stayed behind.** On 24 machines the flood advanced 0.13 s a second, since its reruns all went to the few
   nodes that held the hot region. Backlogs now go to any node, chosen by the batch. The whale then did no better, on 1.2 cores a node:
   its 47 slices each had their own pass, one after the other on the same node. One pass now serves all the slices.
+- **That was not the cause either**: it gave 0.25 s a second. The node fetched a rerun's batches one at a time, and a second of one
+  node's input is hundreds of them. With 24 in flight the whale was level within 20 s. Both guesses were made from idle cores and not
+  from a profile.
+- **One seed called a newborn fork's windows lost**, and then went on. The cause was not found. A fork now says so only after six searches.
+- **The seeds miss one planted bug.** A replica that takes a partial before it knows of the folder's split passed 400 seeds. Only
+  `InboxTest` catches it.
+
+## What stops the targets
+
+The figures are in `docs/heavy-queries.md`. Each is one run, on machines whose traffic passes through tunnels on their own cores.
+
+- **The whale's delay.** Its shards show no lag, so most of its second is after the close: one node joins, renders and sends 2M rows.
+  That was not profiled. Why the other queries are 182 ms later, on 1.3 of 4 cores, is not known. The network is the first suspect.
+- **The flood.** Its 120 queries start in forks, yet they added 4.6 s to the others' p99, and acks took 2.2 s. Nodes used 2.4 of 4 cores, so the cores were not the limit. Nothing limits the bytes that forks' reruns put on the network, and each fork makes its own pass over the
+  stream. A shared pass for forks of one stream, and pacing reruns by the founding shards' lateness, are the next things to try.
 
 ## What is not done
 
 - State that does not fit could be kept on disk and worked in turns. Such a query is stopped instead.
 - Slices never merge with each other. A query rejoins whole, through an understudy, so alarms and measured time stay in their forks.
+- About one seed in a hundred fails, and none with a wrong window. Most are on heaps of a few MiB, where the folds pass their share by
+  2 to 4 MB, or are runs that never come to be ready with every fork level. Two guesses at the first were wrong: open partials
+  kept by each family, and the memory set aside for finishing them.
 - A shard splits by counted work and state, and moves by backlog. Lateness alone splits nothing: it does not say which fold to move.
