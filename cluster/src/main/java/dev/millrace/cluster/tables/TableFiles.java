@@ -3,7 +3,6 @@ package dev.millrace.cluster.tables;
 import dev.millrace.cluster.runtime.Disk;
 import dev.millrace.cluster.storage.SealedFile;
 import dev.millrace.engine.table.Table;
-import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
 import org.jspecify.annotations.Nullable;
@@ -46,10 +45,7 @@ final class TableFiles {
     }
 
     void write(SavedTable saved) {
-        // In two parts, which spares a copy of the table.
-        ByteWriter head = new ByteWriter();
-        Codec.of(Position.class).write(saved.through(), head);
-        rows.write(head.putUnsigned(saved.table().length()).view(), saved.table());
+        rows.write(SavedTable.CODEC.encode(saved));
     }
 
     void write(Mark quiet) {

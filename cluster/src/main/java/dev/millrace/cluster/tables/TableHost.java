@@ -28,9 +28,6 @@ import org.jspecify.annotations.Nullable;
 /** This node's tables. It must hear each tick before the parts that read them do. Every method is called on the loop. */
 public final class TableHost implements Ticks.Listener, TableSource {
 
-    /** A table that grows, or is saved, is copied while the old form is still in use. */
-    private static final int COPIES_CHARGED = 2;
-
     /** Past this lag, changes are coming faster than they can be applied, and the joins are waiting for them. */
     private static final long MOST_LAG_MS = 100;
 
@@ -158,16 +155,14 @@ public final class TableHost implements Ticks.Listener, TableSource {
                 ? null
                 : new MillraceException(
                         ErrorCode.LIMIT_EXCEEDED,
-                        "tables and the room to copy them take " + (held.bytes() >> 20) + " MiB, past the limit of "
-                                + (memory.limitBytes() >> 20)
+                        "tables take " + (held.bytes() >> 20) + " MiB, past the limit of " + (memory.limitBytes() >> 20)
                                 + " MiB that this node's heap has for them; delete rows with SQL, or give the nodes more memory");
     }
 
     private void measure() {
-        held.resize(COPIES_CHARGED
-                * replicas.values().stream()
-                        .mapToLong(TableReplica::retainedBytes)
-                        .sum());
+        held.resize(replicas.values().stream()
+                .mapToLong(TableReplica::retainedBytes)
+                .sum());
     }
 
     /** Gives the table with every change that was acknowledged before this call. */

@@ -22,7 +22,6 @@ import java.util.stream.IntStream;
  * <p>The batches that it hands out have the table's columns and then {@code _deleted}, and last until the action returns.
  */
 public final class Table {
-    private static final int CHANGE_HEADER_BYTES = 32;
     private static final int LEAST_CAPACITY = 16;
 
     /** Fewer replaced rows than this are not worth a rebuild. */
@@ -136,12 +135,7 @@ public final class Table {
             writer.write(batch);
             changes.add(TableChange.of(since, writer.finish().bytes()));
         });
-        // Sized at once, since doubling would take up to three times the rows.
-        int bytes = Math.toIntExact(changes.stream()
-                .mapToLong(change -> change.rows().length() + CHANGE_HEADER_BYTES)
-                .sum());
-        ByteWriter out =
-                new ByteWriter(bytes + CHANGE_HEADER_BYTES).putUnsigned(versions.ends()[versions.newest()] - garbage());
+        ByteWriter out = new ByteWriter().putUnsigned(versions.ends()[versions.newest()] - garbage());
         Codec.of(Image.class).write(new Image(horizon, changes), out);
         return out.view();
     }
