@@ -2,6 +2,7 @@ package dev.millrace.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.engine.table.Saved;
 import dev.millrace.engine.table.Table;
 import dev.millrace.engine.table.TableChange;
 import dev.millrace.engine.table.Tables;
@@ -200,7 +201,7 @@ class JoinTest {
         graph.forgetEndedBy(batch.acceptedAt());
         tables.replaceAll((name, table) -> table.forgettingBefore(batch.acceptedAt()));
         if (random.nextInt(12) == 0) {
-            tables.replaceAll((name, table) -> Table.decode(table.schema(), table.encode()));
+            tables.replaceAll((name, table) -> Table.decode(table.schema(), Saved.bytesOf(table)));
         }
         shards.forEach((lane, shard) -> {
             long end = lane.epochEnd(batch.acceptedAt());

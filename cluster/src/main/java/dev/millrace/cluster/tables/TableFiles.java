@@ -3,8 +3,11 @@ package dev.millrace.cluster.tables;
 import dev.millrace.cluster.runtime.Disk;
 import dev.millrace.cluster.storage.SealedFile;
 import dev.millrace.engine.table.Table;
+import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One table's copy on this disk. While the table does not change, only a small mark is rewritten. Calls block. */
@@ -44,8 +47,14 @@ final class TableFiles {
                 : saved;
     }
 
-    void write(SavedTable saved) {
-        rows.write(SavedTable.CODEC.encode(saved));
+    /** Writes a {@link SavedTable} without joining the table's parts, and gives their size. */
+    int write(Position through, List<Bytes> table) {
+        int bytes = Math.toIntExact(table.stream().mapToLong(Bytes::length).sum());
+        ByteWriter head = new ByteWriter();
+        Codec.of(Position.class).write(through, head);
+        rows.write(Stream.concat(Stream.of(head.putUnsigned(bytes).view()), table.stream())
+                .toArray(Bytes[]::new));
+        return bytes;
     }
 
     void write(Mark quiet) {

@@ -71,9 +71,7 @@ final class TableSaver {
             writtenTick = through.tickIndex();
             encoder.submit(
                     table::encode,
-                    bytes -> io.run(
-                            () -> files.write(new TableFiles.SavedTable(through, bytes)),
-                            () -> onSaved(through, bytes.length())));
+                    parts -> io.submit(() -> files.write(through, parts), bytes -> onSaved(through, bytes)));
         }
     }
 

@@ -27,8 +27,8 @@ public final class Table {
     /** Fewer replaced rows than this are not worth a rebuild. */
     private static final int LEAST_GARBAGE = 256;
 
-    /** The rows at the horizon as one change, and then each later change. */
-    record Image(long horizon, List<TableChange> changes) {}
+    private static final int PART_BYTES = 256 << 10;
+    private static final Codec<TableChange> CHANGE = Codec.of(TableChange.class);
 
     private final Schema schema;
     private final RowStore store;
@@ -126,27 +126,36 @@ public final class Table {
                 && endAt(time) - rowCountAt(time) > Math.max(LEAST_GARBAGE, versions.ends()[versions.newest()] / 3);
     }
 
-    public Bytes encode() {
-        List<TableChange> changes = new ArrayList<>();
+    /**
+     * The rows at the horizon and then each later change, in parts to be laid end to end. One buffer for a large table would
+     * need several times its size while it grew.
+     */
+    public List<Bytes> encode() {
+        List<Bytes> parts = new ArrayList<>();
         RowsWriter writer = new RowsWriter(schema.types());
-        forEachRowAt(horizon, writer::write);
-        changes.add(TableChange.of(baseTime(), writer.finish().bytes()));
-        forEachChange(horizon, Long.MAX_VALUE, (batch, since) -> {
+        ByteWriter part = new ByteWriter();
+        int[] changes = {0};
+        forEachBlock((batch, since) -> {
             writer.write(batch);
-            changes.add(TableChange.of(since, writer.finish().bytes()));
+            CHANGE.write(TableChange.of(since, writer.finish().bytes()), part);
+            changes[0]++;
+            if (part.size() >= PART_BYTES) {
+                parts.add(Bytes.of(part.toArray()));
+                part.truncate(0);
+            }
         });
-        ByteWriter out = new ByteWriter().putUnsigned(versions.ends()[versions.newest()] - garbage());
-        Codec.of(Image.class).write(new Image(horizon, changes), out);
-        return out.view();
+        parts.add(part.view());
+        int rows = versions.ends()[versions.newest()] - garbage();
+        ByteWriter head = new ByteWriter().putUnsigned(rows).putSigned(horizon).putUnsigned(changes[0]);
+        parts.add(0, head.view());
+        return parts;
     }
 
     public static Table decode(Schema schema, Bytes encoded) {
         ByteReader in = new ByteReader(encoded);
-        int rows = (int) in.getUnsigned();
-        Image image = Codec.of(Image.class).read(in);
-        Table table = withRoomFor(rows, schema, image.horizon());
-        for (TableChange change : image.changes()) {
-            table = table.with(change);
+        Table table = withRoomFor((int) in.getUnsigned(), schema, in.getSigned());
+        for (int changes = in.getCount(); changes > 0; changes--) {
+            table = table.with(CHANGE.read(in));
         }
         return table;
     }
@@ -186,11 +195,14 @@ public final class Table {
     /** The same table in a new store, without the rows that were replaced by the horizon. Readers keep the old one. */
     private Table rebuilt(int moreRows) {
         Table[] table = {withRoomFor(store.size() - garbage() + moreRows, schema, horizon)};
-        ObjLongConsumer<ColumnBatch> copy =
-                (batch, since) -> table[0] = table[0].with(since, batch, TableCursor.EVERY_ROW, batch.rowCount());
-        forEachRowAt(horizon, batch -> copy.accept(batch, baseTime()));
-        forEachChange(horizon, Long.MAX_VALUE, copy);
+        forEachBlock((batch, since) -> table[0] = table[0].with(since, batch, TableCursor.EVERY_ROW, batch.rowCount()));
         return table[0];
+    }
+
+    /** All that it holds, each block with the instant since which it is in force. */
+    private void forEachBlock(ObjLongConsumer<ColumnBatch> action) {
+        forEachRowAt(horizon, batch -> action.accept(batch, baseTime()));
+        forEachChange(horizon, Long.MAX_VALUE, action);
     }
 
     private long baseTime() {

@@ -58,7 +58,7 @@ public final class TableBenchmark {
         System.out.printf(
                 "  heap %.0f MB, estimated %.0f MB%n", (liveHeap() - before) / 1e6, table.retainedBytes() / 1e6);
         timed("  look up", wanted.length, "ns a key", () -> lookUp(table, wanted));
-        Bytes saved = timed("  encode", 1e6, "ms", table::encode);
+        Bytes saved = timed("  encode", 1e6, "ms", () -> Saved.bytesOf(table));
         Table restored =
                 timed("  decode " + saved.length() / 1000 + " kB", 1e6, "ms", () -> Table.decode(METERS, saved));
         timed("  move 100 meters", 1e6, "us a change", () -> change(restored, idOf));
