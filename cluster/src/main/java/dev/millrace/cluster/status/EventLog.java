@@ -69,7 +69,11 @@ public final class EventLog implements Ticks.Listener {
         } else if (change instanceof Change.VotersChanged changed) {
             LOG.info("The voters are {}", changed.addresses());
         } else if (change instanceof Change.SlowChanged changed) {
-            LOG.info("The nodes that are much slower than the others are now {}", changed.memberIds().stream().map(id -> ticks.view().member(id).address()).toList());
+            LOG.info(
+                    "The nodes that are much slower than the others are now {}",
+                    changed.memberIds().stream()
+                            .map(id -> ticks.view().member(id).address())
+                            .toList());
         } else if (change instanceof Change.PaceChanged changed) {
             LOG.info("Ticks now come every {} ms while records flow", changed.periodMs());
         } else if (change instanceof Change.TimeSkipped skipped) {

@@ -36,8 +36,17 @@ class MemoryAccountTest {
 
         tables.resize(250_000);
         assertThat(windows.limitBytes()).isEqualTo(150_000);
-        tables.resize(0);
-        windows.take(390_000);
-        assertThat(account.share(MemoryUse.TABLES).limitBytes()).isEqualTo(10_000);
+    }
+
+    @Test
+    void windowsCannotCrowdTablesOutOfTheirHalf() {
+        MemoryAccount.Share windows = account.share(MemoryUse.WINDOWS);
+
+        windows.take(170_000);
+        assertThat(account.share(MemoryUse.TABLES).limitBytes()).isEqualTo(230_000);
+        windows.take(220_000);
+        assertThat(account.share(MemoryUse.TABLES).limitBytes()).isEqualTo(200_000);
+        account.share(MemoryUse.TABLES).take(100_000);
+        assertThat(windows.isFull()).isTrue();
     }
 }
