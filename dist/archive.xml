@@ -26,10 +26,14 @@
       <includes>
         <include>README.md</include>
         <include>CHANGELOG.md</include>
+        <include>CONTRIBUTING.md</include>
         <include>LICENSE</include>
         <include>deploy/**</include>
         <include>docs/**</include>
         <include>examples/**</include>
+        <!-- The manual links to these. -->
+        <include>journal/**</include>
+        <include>promises/README.md</include>
       </includes>
     </fileSet>
   </fileSets>

@@ -279,7 +279,7 @@ paths:
   /v1/ready:
     get:
       operationId: ready
-      summary: Show that this node has caught up and holds all its copies. Otherwise it is 503
+      summary: Show that this node has warmed up, has caught up and holds all its copies. Otherwise it is 503
       security: []
       responses:
         "200": {description: '{"ready": true}', content: {application/json: {}}}

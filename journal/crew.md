@@ -1,5 +1,7 @@
 # A crew that folds, and a front that closes
 
+This is the design of release 0.1.0 (`a65595e`). It was replaced by [homes](homes.md) and [shards that split](splitting-shards.md).
+
 ## The problem
 
 No cluster of 24 one-core nodes had held 300 ms with 40,000 queries, at any rate. We blamed the fixed cost of closing a partition on

@@ -1,5 +1,7 @@
 # Heavy lanes: moving a query by understudy, on counted work
 
+This is the design of release 0.1.0 (`a65595e`). It was replaced by [shards that split](splitting-shards.md).
+
 ## The problem
 
 One query with 50,000 rows in each 200 ms window is closed on the queue of its shard, folded in the same pass as every other query,

@@ -103,7 +103,7 @@ So raise the load on a large new cluster gradually.
 
 ### What grows with the cluster
 
-![Rate, CPU, messages and peers by the size of the cluster](../docs/plots/scaling.svg)
+![Rate, CPU, messages and peers by the size of the cluster](plots/scaling.svg)
 
 At 33,000 records a second for each machine: 30 two-core machines, and the run marked † above. Cores are the node's process alone. Peers
 are the nodes heard from in 30 s, each of which costs a connection each way.

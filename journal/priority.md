@@ -1,5 +1,7 @@
 # Priority: stricter terms, and weights
 
+This is the design of release 0.1.0 (`a65595e`). It was replaced by [credit](credit.md).
+
 ## Problem
 
 Admission refused the heaviest producers first. That helps a breaker's relay, which sends little, but promises it nothing: past 100 ms

@@ -1,5 +1,7 @@
 # Where each step runs
 
+This is the design of release 0.1.0 (`a65595e`). It was replaced by [homes](homes.md) and [credit](credit.md).
+
 **Problem.** The storm enters through a few nodes, and moves. A simulation with assumed costs and no window state had recommended
 a rule: run here if quick, else at the best of 64 neighbours by their acks, with hedges. The aim was 3x the rate of static placement
 on 24 one-core nodes. That rule, now `nearest`, did not reach it. This file is its story; [crew.md](crew.md) tells what replaced it. The current figures, for every rival, are in `docs/routing.md`.
