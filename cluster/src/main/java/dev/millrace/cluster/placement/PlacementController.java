@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
-/** Decides, from the view and the newest reports alone, which shards split, move, rejoin and retire, and which queries stop. */
+/** Decides, from the view and the nodes' reports, which shards split, move, rejoin and retire, and which queries stop. */
 public final class PlacementController {
     /** A child works the log again from its parent's floor, so a split that is not urgent waits for a recent one. */
     private static final long RECENT_FLOOR_MS = 2500;
@@ -32,13 +32,19 @@ public final class PlacementController {
     private static final long LONGEST_CALM_MS = 60_000;
 
     private static final long SHORTEST_CALM_MS = 2000;
-    private static final long LATE_MS = 2000;
+
+    /** After its DROP, a query's shard has this long to give the last windows if it cannot keep up. */
+    private static final long SHORTEST_GRACE_MS = 2000;
+
+    /** And this long in any case, since the query may be the very cause of the faults that hold it up. */
+    private static final long LONGEST_GRACE_MS = 60_000;
 
     private final ClusterView view;
     private final ShardMap map;
     private final Evidence evidence;
     private final Predicate<Member> shunned;
     private final long workBudget;
+    private final Laggards laggards;
 
     /** Shards leave a node that is {@code shunned} for being slow. */
     public PlacementController(ClusterView view, Evidence evidence, Predicate<Member> shunned, long workBudget) {
@@ -47,6 +53,7 @@ public final class PlacementController {
         this.evidence = evidence;
         this.workBudget = workBudget;
         map = view.shardMap();
+        laggards = new Laggards(view, evidence);
     }
 
     /**
@@ -55,6 +62,7 @@ public final class PlacementController {
      * @param mayMove false if the log is cut in the same tick, since the cut may rest on the very replica that would be removed
      */
     public void review(Orders orders, boolean mayMove) {
+        laggards.review();
         long spareForks = spareForks();
         for (ShardId shard : view.shards()) {
             List<NodeReport.ShardProgress> standings = evidence.standings(shard, view);
@@ -124,7 +132,7 @@ public final class PlacementController {
     private void reviewQueries(NodeReport.ShardProgress progress, Orders orders) {
         ShardId shard = progress.shard();
         long through = Math.max(progress.usage().through(), map.floorOf(shard));
-        boolean isLate = progress.lagMs() > LATE_MS;
+        boolean isLate = progress.lagMs() > Laggards.LATE_MS;
         Fork fork = map.fork(shard);
         // A replica that is starting again has given more than it says. A newborn one may wait long for its turn to
         // start.
@@ -137,7 +145,7 @@ public final class PlacementController {
             if (map.foldsUntil(shard, query) <= through) {
                 continue;
             }
-            if (isLate && isLongDropped(query)) {
+            if (isLate && wasDroppedAgo(query, laggards.includes(shard) ? SHORTEST_GRACE_MS : LONGEST_GRACE_MS)) {
                 long at = Math.max(through, query.registration().startsAt()) + 1;
                 orders.stop(new QueryStop(
                         query.id(), at, "it was dropped while it was behind, and its last windows were given up"));
@@ -147,15 +155,15 @@ public final class PlacementController {
         }
     }
 
-    /** Its shard has had a moment to give the windows up to the DROP. A registration that was handed over counts once its name is dropped. */
-    private boolean isLongDropped(QueryInfo query) {
+    /** A registration that was handed over counts once its name is dropped. */
+    private boolean wasDroppedAgo(QueryInfo query, long agoMs) {
         QueryInfo last = query.ending() == QueryInfo.Ending.DROPPED
                 ? query
                 : view.catalog().lives(query.name()).stream()
                         .filter(life -> life.id() > query.id() && life.ending() == QueryInfo.Ending.DROPPED)
                         .findFirst()
                         .orElse(query);
-        return last.ending() == QueryInfo.Ending.DROPPED && last.endsAt() < view.time() - LATE_MS;
+        return last.ending() == QueryInfo.Ending.DROPPED && last.endsAt() < view.time() - agoMs;
     }
 
     /** No understudy could rebuild an alarm's keys, or see the rows on measured time that were stamped ahead. */
