@@ -127,6 +127,7 @@ public final class MergedPlans implements MegaGraph {
     @Override
     public void limitTo(FoldLimits limits) {
         work.limits = limits;
+        blocks.limitTo(limits.bytes());
     }
 
     @Override

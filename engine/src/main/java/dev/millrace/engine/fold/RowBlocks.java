@@ -12,9 +12,15 @@ final class RowBlocks {
     private final RuleChange rules;
     private final Object2ObjectLinkedOpenHashMap<Schema, RowBlock> oldestFirst = new Object2ObjectLinkedOpenHashMap<>();
     private int columns;
+    private long mostBytes = Long.MAX_VALUE;
 
     RowBlocks(RuleChange rules) {
         this.rules = rules;
+    }
+
+    /** The block in use is kept whatever it takes. */
+    void limitTo(long bytes) {
+        mostBytes = bytes;
     }
 
     /** Valid until the next call. */
@@ -22,7 +28,7 @@ final class RowBlocks {
         RowBlock block = oldestFirst.getAndMoveToLast(schema);
         if (block == null) {
             columns += schema.types().size();
-            while (columns > MOST_COLUMNS) {
+            while (!oldestFirst.isEmpty() && (columns > MOST_COLUMNS || bytes() > mostBytes)) {
                 columns -= oldestFirst.firstKey().types().size();
                 oldestFirst.removeFirst();
             }
