@@ -22,11 +22,13 @@ final class Allowance {
     private final MemoryAccount.Share share;
     private final MemoryAccount.Share.Holding holding;
     private final IntSupplier subscriptions;
+    private final Runnable onGrowth;
     private long sentBytes;
 
-    Allowance(MemoryAccount.Share share, IntSupplier subscriptions) {
+    Allowance(MemoryAccount.Share share, IntSupplier subscriptions, Runnable onGrowth) {
         this.share = share;
         this.subscriptions = subscriptions;
+        this.onGrowth = onGrowth;
         holding = share.newHolding();
     }
 
@@ -55,6 +57,9 @@ final class Allowance {
     /** Negative to give back. */
     void hold(long bytes) {
         holding.resize(holding.bytes() + bytes);
+        if (bytes > 0) {
+            onGrowth.run();
+        }
     }
 
     void onSent(long bytes) {

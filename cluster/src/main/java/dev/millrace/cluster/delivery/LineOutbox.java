@@ -135,9 +135,14 @@ final class LineOutbox {
     }
 
     boolean isLate() {
-        long sinceMs = clock.steadyMs() - LATE_MS;
-        return (!unsent.isEmpty() && unsent.element().atMs() <= sinceMs)
-                || (!behind.isEmpty() && behind.element().atMs <= sinceMs);
+        return waitingSinceMs() <= clock.steadyMs() - LATE_MS;
+    }
+
+    /** Of the oldest line that has been held up or handed over, and not taken. {@link Long#MAX_VALUE} if there is none. */
+    long waitingSinceMs() {
+        return Math.min(
+                unsent.isEmpty() ? Long.MAX_VALUE : unsent.element().atMs(),
+                behind.isEmpty() ? Long.MAX_VALUE : behind.element().atMs);
     }
 
     private static long bytesOf(ResultLine line) {

@@ -140,6 +140,10 @@ final class OpenSubscription implements Subscription {
         return outbox.isLate() && allowance.isOverItsPart();
     }
 
+    long waitingSinceMs() {
+        return outbox.waitingSinceMs();
+    }
+
     /** Whether to wait for the subscriber before fetching more. */
     boolean isBacklogged() {
         return outbox.isLate() || outbox.bytes() >= allowance.bytes();

@@ -54,6 +54,7 @@ final class Subscriptions implements Ticks.Listener {
     private long trackCount;
     private long lastTickTime = Long.MAX_VALUE;
     private boolean slow;
+    private boolean shedding;
 
     Subscriptions(Environment environment, Messenger messenger, Ticks ticks, Feeds feeds) {
         this.environment = environment;
@@ -151,7 +152,7 @@ final class Subscriptions implements Ticks.Listener {
     }
 
     Allowance newAllowance() {
-        return new Allowance(memory, open::size);
+        return new Allowance(memory, open::size, this::shedSoonIfOverdrawn);
     }
 
     StoredReader reader() {
@@ -184,6 +185,37 @@ final class Subscriptions implements Ticks.Listener {
                     .forEach(subscription -> subscription.fail(
                             new MillraceException(ErrorCode.UNAVAILABLE, "this node is slow; resume on another node")));
         }
+    }
+
+    /** Each subscription may hold a little whatever the share has left, so a crowd can overdraw it before any is found to be late. */
+    private void shedSoonIfOverdrawn() {
+        if (!shedding && isOverdrawn()) {
+            shedding = true;
+            environment.loop().execute(this::shedLongestWaiting);
+        }
+    }
+
+    private void shedLongestWaiting() {
+        Iterator<OpenSubscription> longestFirst = open.stream()
+                .filter(each -> each.waitingSinceMs() < Long.MAX_VALUE && each.allowance().isOverItsPart())
+                .sorted(Comparator.comparingLong(OpenSubscription::waitingSinceMs))
+                .toList()
+                .iterator();
+        while (isOverdrawn() && longestFirst.hasNext()) {
+            shed(longestFirst.next());
+        }
+        shedding = false;
+    }
+
+    private boolean isOverdrawn() {
+        return memory.usedBytes() > memory.limitBytes() + 2 * environment.memory().indivisiblePieceBytes();
+    }
+
+    private static void shed(OpenSubscription subscription) {
+        subscription.fail(new MillraceException(
+                ErrorCode.OVERLOADED,
+                "this subscriber is not reading, and this node has no more memory for it; resume when ready",
+                RETRY_AFTER_MS));
     }
 
     private void checkRoomFor(int names) {
@@ -263,10 +295,7 @@ final class Subscriptions implements Ticks.Listener {
                 subscription.fail(new MillraceException(
                         ErrorCode.UNAVAILABLE, "this node has had no tick for 2 s; resume on another node"));
             } else if (memory.isFull() && subscription.isHoarding()) {
-                subscription.fail(new MillraceException(
-                        ErrorCode.OVERLOADED,
-                        "this subscriber is not reading, and this node has no more memory for it; resume when ready",
-                        RETRY_AFTER_MS));
+                shed(subscription);
             } else {
                 subscription.beat();
             }
