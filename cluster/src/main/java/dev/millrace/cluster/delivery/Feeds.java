@@ -5,6 +5,7 @@ import dev.millrace.cluster.delivery.FeedMessages.ResultSpan;
 import dev.millrace.cluster.delivery.FeedMessages.ResultSpans;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.runtime.Pulse;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.ShardId;
 import java.util.ArrayList;

@@ -11,6 +11,7 @@ import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.runtime.Pulse;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.records.Invariants;
 import java.util.ArrayList;

@@ -4,6 +4,7 @@ import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.runtime.Pulse;
 import dev.millrace.cluster.runtime.Timings;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Change;
@@ -197,7 +198,8 @@ final class Subscriptions implements Ticks.Listener {
 
     private void shedLongestWaiting() {
         Iterator<OpenSubscription> longestFirst = open.stream()
-                .filter(each -> each.waitingSinceMs() < Long.MAX_VALUE && each.allowance().isOverItsPart())
+                .filter(each -> each.waitingSinceMs() < Long.MAX_VALUE
+                        && each.allowance().isOverItsPart())
                 .sorted(Comparator.comparingLong(OpenSubscription::waitingSinceMs))
                 .toList()
                 .iterator();
@@ -208,7 +210,8 @@ final class Subscriptions implements Ticks.Listener {
     }
 
     private boolean isOverdrawn() {
-        return memory.usedBytes() > memory.limitBytes() + 2 * environment.memory().indivisiblePieceBytes();
+        return memory.usedBytes()
+                > memory.limitBytes() + 2 * environment.memory().indivisiblePieceBytes();
     }
 
     private static void shed(OpenSubscription subscription) {

@@ -70,7 +70,7 @@ public final class Entrance {
         peers = new PeerDelays(environment.clock(), messenger.health(), local::copyDelayMs);
         producers = new Producers(environment);
         router = rule.apply(new Router.Context(environment, messenger, ticks, homes, peers, local::delayMs));
-        forwarding = new Forwarding(messenger, ticks, this::route);
+        forwarding = new Forwarding(environment, messenger, ticks, this::route);
     }
 
     /** The reply fails only with a {@link MillraceException}. */

@@ -2,13 +2,18 @@ package dev.millrace.cluster.routing;
 
 import dev.millrace.cluster.log.Log;
 import dev.millrace.cluster.runtime.Bulk;
+import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.runtime.Pulse;
 import dev.millrace.cluster.ticks.TickLink;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.records.Ack;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +31,11 @@ final class Forwarding {
 
     private static final long UNNUMBERED_PATIENCE_MS = 10_000;
     private static final int BYTES_PER_EXTRA_MS = 4000;
+
+    /** A busy node still answers probes. One that has said nothing for this long is frozen or dead. */
+    private static final long LONGEST_SILENCE_MS = 600;
+
+    private static final long LOOK_GAP_MS = 100;
 
     enum Reason {
         /** The sender is busy. */
@@ -62,13 +72,21 @@ final class Forwarding {
 
     private record Newest(int incarnation, long serial) {}
 
+    /** A numbered request that has been passed on. */
+    private record Awaited(String target, long sentAtMs, Runnable giveUp) {}
+
+    private final Clock clock;
     private final Messenger messenger;
     private final TickLink ticks;
     private final Receiver receiver;
     private final Map<String, Newest> newestBySender = new HashMap<>();
+    private final Map<Long, Awaited> awaitedBySerial = new LinkedHashMap<>();
+    private final Pulse watch;
     private long lastSerial;
 
-    Forwarding(Messenger messenger, TickLink ticks, Receiver receiver) {
+    Forwarding(Environment environment, Messenger messenger, TickLink ticks, Receiver receiver) {
+        clock = environment.clock();
+        watch = new Pulse(environment.loop(), LOOK_GAP_MS, this::giveUpOnSilentTargets);
         this.messenger = messenger;
         this.ticks = ticks;
         this.receiver = receiver;
@@ -84,13 +102,25 @@ final class Forwarding {
             CompletableFuture<Ack> reply,
             Consumer<@Nullable ForwardReply> onSettled) {
         boolean numbered = request.number() != null;
+        long serial = ++lastSerial;
+        Runnable giveUp = () -> {
+            onSettled.accept(null);
+            reply.completeExceptionally(Log.inDoubt(target.address(), numbered));
+        };
+        if (numbered) {
+            awaitedBySerial.put(serial, new Awaited(target.address(), clock.steadyMs(), giveUp));
+            watch.start();
+        }
         messenger.ask(
                 target.address(),
-                new ForwardedIngest(target.incarnation(), self.incarnation(), ++lastSerial, leg, request),
+                new ForwardedIngest(target.incarnation(), self.incarnation(), serial, leg, request),
                 ForwardReply.class,
                 (numbered ? NUMBERED_PATIENCE_MS : UNNUMBERED_PATIENCE_MS)
                         + request.body().length() / BYTES_PER_EXTRA_MS,
                 answer -> {
+                    if (numbered && awaitedBySerial.remove(serial) == null) {
+                        return;
+                    }
                     onSettled.accept(answer);
                     Declined declined = answer.declined();
                     if (declined == null) {
@@ -101,9 +131,26 @@ final class Forwarding {
                     }
                 },
                 () -> {
-                    onSettled.accept(null);
-                    reply.completeExceptionally(Log.inDoubt(target.address(), numbered));
+                    if (!numbered || awaitedBySerial.remove(serial) != null) {
+                        giveUp.run();
+                    }
                 });
+    }
+
+    /** Returns whether any request is still awaited. */
+    private boolean giveUpOnSilentTargets() {
+        for (Map.Entry<Long, Awaited> entry : List.copyOf(awaitedBySerial.entrySet())) {
+            Awaited awaited = entry.getValue();
+            long silenceMs = Math.min(clock.steadyMs() - awaited.sentAtMs(), messenger.silenceMs(awaited.target()));
+            if (silenceMs >= LONGEST_SILENCE_MS
+                    && !messenger.health().isPrompt(awaited.target())
+                    && awaitedBySerial.remove(entry.getKey()) != null) {
+                awaited.giveUp().run();
+            } else if (silenceMs >= 2 * LOOK_GAP_MS) {
+                messenger.health().suspect(awaited.target());
+            }
+        }
+        return !awaitedBySerial.isEmpty();
     }
 
     /** One that may be a repeat gets no answer, since the first copy may have been applied. */
