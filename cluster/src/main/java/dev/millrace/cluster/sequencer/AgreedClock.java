@@ -124,12 +124,13 @@ final class AgreedClock {
         return witnessedMs.orElse(medianMs);
     }
 
+    /** A new leader expects too early a time, by as long as the last tick took to commit. */
     private Optional<Long> clockNear(long expectedMs, long ownMs, long steadyMs) {
         LongStream others = readings.keySet().stream()
                 .filter(node -> !node.equals(self))
                 .flatMapToLong(node -> estimate(node, steadyMs).stream());
         return LongStream.concat(LongStream.of(ownMs), others)
-                .filter(timeMs -> Math.abs(timeMs - expectedMs) <= TOLERANCE_MS)
+                .filter(timeMs -> timeMs >= expectedMs - TOLERANCE_MS && timeMs <= expectedMs + JUMP_MS)
                 .boxed()
                 .min(Comparator.comparingLong(timeMs -> Math.abs(timeMs - expectedMs)));
     }
