@@ -38,7 +38,7 @@ final class EvenlyStamped implements Promise {
         for (Session session : history.sessions) {
             for (Session.Heard heard : session.lines) {
                 if (heard.line() instanceof ResultLine.Window window
-                        && !window.gap()
+                        && !isMarked(window, history)
                         && checked.add(new Span(window.start(), window.end()))) {
                     leads.subMap(Math.max(window.start(), window.query().startsAt()), window.end()).values().stream()
                             .reduce(Lead::and)
@@ -49,5 +49,11 @@ final class EvenlyStamped implements Promise {
                 }
             }
         }
+    }
+
+    /** An alarm's line is marked by the windows that its changes rest on, which after a hold are earlier ones. So the ticks speak for its span. */
+    private static boolean isMarked(ResultLine.Window window, History history) {
+        return window.gap()
+                || (window.query().registration().isAlarm() && history.hasGapIn(window.start(), window.end()));
     }
 }

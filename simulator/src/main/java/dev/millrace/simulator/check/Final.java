@@ -92,7 +92,8 @@ final class Final implements Promise {
                 .orElseThrow();
         require(
                 life.spec().isGreedy()
-                        || (history.disksWereFilled && stopped.message().contains("filling the disks"))
+                        || (history.stoppedOnFullDisks.contains(stopped.query().id())
+                                && stopped.message().contains("filling the disks"))
                         || (life.isDropped() && stopped.message().contains("dropped")),
                 () -> where + ": " + stopped.message());
         require(

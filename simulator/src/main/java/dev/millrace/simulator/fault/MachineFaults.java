@@ -13,6 +13,9 @@ import java.util.function.Consumer;
 
 /** What can happen to a machine without harm to anything that it has synced. */
 final class MachineFaults {
+    /** How long after a disk has room again a stop may still come of its last report. */
+    private static final long FULL_DISK_ECHO_MS = 10_000;
+
     private static final long MOST_CLOCK_ERROR_MS = 100_000_000;
     private static final long FOLLOWED_CLOCK_ERROR_MS = 3000;
 
@@ -139,26 +142,27 @@ final class MachineFaults {
 
     /** With room left the node should refuse records. With none it stops, again and again. */
     void fillDisk(Host victim) {
-        history.disksWereFilled = true;
-        long roomBytes = dice.anyScale(1000, 4 << 20);
-        FakeDisk disk = victim.machine().disk();
-        spells.cast(
-                "full disk " + victim,
-                "with " + roomBytes + " bytes left",
-                () -> disk.setCapacityBytes(disk.usedBytes() + roomBytes),
-                () -> disk.setCapacityBytes(1L << 40));
+        leaveRoom("full disk " + victim, List.of(victim), dice.anyScale(1000, 4 << 20));
     }
 
     /** Each use gives way in its turn, and there is room for ticks. */
     void shrinkEveryDisk() {
-        long roomBytes = dice.anyScale(2 << 20, 256 << 20);
-        List<FakeDisk> disks =
-                fleet.hosts().stream().map(host -> host.machine().disk()).toList();
+        leaveRoom("small disks", fleet.hosts(), dice.anyScale(2 << 20, 256 << 20));
+    }
+
+    private void leaveRoom(String subject, List<Host> hosts, long roomBytes) {
+        List<FakeDisk> disks = hosts.stream().map(host -> host.machine().disk()).toList();
         spells.cast(
-                "small disks",
+                subject,
                 "with " + roomBytes + " bytes left",
-                () -> disks.forEach(disk -> disk.setCapacityBytes(disk.usedBytes() + roomBytes)),
-                () -> disks.forEach(disk -> disk.setCapacityBytes(1L << 40)));
+                () -> {
+                    history.diskFillings++;
+                    disks.forEach(disk -> disk.setCapacityBytes(disk.usedBytes() + roomBytes));
+                },
+                () -> {
+                    disks.forEach(disk -> disk.setCapacityBytes(1L << 40));
+                    fleet.world().after(FULL_DISK_ECHO_MS, () -> history.diskFillings--);
+                });
     }
 
     void failDisk(Host victim) {

@@ -8,10 +8,12 @@ import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.records.MillraceException;
 import dev.millrace.simulator.world.World;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -85,7 +87,12 @@ public final class History {
     /** From and to when every machine was down, for those that lasted long enough to be left out of retention. */
     public final NavigableMap<Long, Long> shutdowns = new TreeMap<>();
 
-    public boolean disksWereFilled;
+    /** How many faults that fill disks are in force, or ended a moment ago. */
+    public int diskFillings;
+
+    /** The ids of the queries whose stops came while there was one. */
+    public final Set<Long> stoppedOnFullDisks = new HashSet<>();
+
     public boolean forksAreFedLive = true;
 
     /** From then on, every node was healthy. */

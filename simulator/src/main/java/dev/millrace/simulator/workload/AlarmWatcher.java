@@ -82,6 +82,9 @@ final class AlarmWatcher {
                             + ", as of " + History.sinceStart(split.child().edge()));
                 } else if (change instanceof Change.QueryStopped stopped) {
                     history.stops.add(stopped);
+                    if (history.diskFillings > 0) {
+                        history.stoppedOnFullDisks.add(stopped.queryId());
+                    }
                     fleet.note(stopped.toString());
                 }
             }
