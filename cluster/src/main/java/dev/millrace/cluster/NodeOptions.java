@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param rack this node's failure domain, or null for one of its own
  * @param router the name of the routing rule
  * @param shardBudget the units of work a second that the large queries of an ordinary shard may cost together, past
- *     which the costliest moves to a heavy lane
+ *     which the costliest are split off
  * @param reserve it joins as a reserve, and so must not be among {@code join}
  */
 public record NodeOptions(List<String> join, @Nullable String rack, String router, long shardBudget, boolean reserve) {

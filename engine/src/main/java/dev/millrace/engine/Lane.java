@@ -12,7 +12,7 @@ import java.util.List;
  * <p>A lane cuts {@code accepted_at} into <em>epochs</em>. A partial holds records of one epoch, and no window of the
  * lane starts or ends inside one, unless it is on measured time. Stored by position, so new ones go last.
  *
- * <p>Each ordinary lane has a <em>heavy</em> twin, which works the same way, for the queries that cost too much.
+ * <p>The <em>heavy</em> twins are where release 0.1.0 put costly queries. They remain so that its data opens.
  */
 public enum Lane {
     ALERTS(1),

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 
 /**
  * 10,000 queries of each kind of time, one for each feeder, through the whole engine on one thread. It reports that
- * thread's CPU time. The arguments name kinds; with none, all run. The figures are in docs/time.md.
+ * thread's CPU time. The arguments name kinds; with none, all run. The command is in docs/engine-performance.md.
  */
 public final class TimeBenchmark {
     private static final int QUERIES = 10_000;

@@ -69,7 +69,7 @@ public final class Limits {
     public static final long MAX_SIZE_MS = 31L * 24 * 3_600_000;
     public static final int SLIDES_IN_SIZE = 10_000;
 
-    /** No count limits a window's rows below this. Release 0.1.0 allowed no more. */
+    /** Release 0.1.0's limit on a window's rows, for replaying its log. Today only memory limits them. */
     public static final int WINDOW_ROWS = 1_000_000;
 
     /** The raised rows that one shard gives for one request. In release 0.1.0, also one alarm's changes in one result. */

@@ -94,7 +94,7 @@ public final class ClusterCommand {
         @Option(
                 names = "--rest",
                 paramLabel = "S",
-                description = "Seconds for a node to warm up before the next stops. Default: ${DEFAULT-VALUE}.")
+                description = "Seconds to wait between one node and the next. Default: ${DEFAULT-VALUE}.")
         private int restSeconds = 15;
 
         @Mixin

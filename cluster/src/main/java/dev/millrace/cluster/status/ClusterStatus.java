@@ -30,7 +30,7 @@ public record ClusterStatus(
      * One node of the cluster.
      *
      * @param state up, starting, down, draining, drained or lost
-     * @param roles any of leader, voter, relay, combiner and owner, or else reserve
+     * @param roles any of leader, voter, relay and owner, or else reserve
      * @param copiesShort batches that it should hold and has yet to fetch
      * @param cpuMs used by its process since it started
      * @param peers the nodes that it has heard from in the last 30 s
@@ -55,10 +55,10 @@ public record ClusterStatus(
     public record ShardStatus(String shard, List<String> replicas, long lagMs) {}
 
     /**
-     * A query that has moved to a heavy lane, or is on its way.
+     * A query in a fork, once for each slice.
      *
      * @param cost its units of work a second, or 0 if it is not among its shard's costliest at present
-     * @param lagMs that of its heavy shard
+     * @param lagMs that of its fork
      */
     public record HeavyQuery(String query, String shard, boolean moving, long cost, long lagMs) {}
 

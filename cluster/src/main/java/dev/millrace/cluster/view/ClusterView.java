@@ -120,7 +120,7 @@ public final class ClusterView {
         return replicas(partition).stream().map(members::get).toList();
     }
 
-    /** The founding shards, those of each heavy lane that has ever had a query, and the forks that are not retired. */
+    /** The founding shards, those of each heavy lane that release 0.1.0 opened, and the forks that are not retired. */
     public List<ShardId> shards() {
         return Stream.of(
                         ShardId.ORDINARY.stream(),
