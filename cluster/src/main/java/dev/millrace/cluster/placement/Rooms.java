@@ -18,6 +18,9 @@ import java.util.TreeMap;
 
 /** How full each node's room for windows is, and which queries must stop where moving cannot help. */
 final class Rooms {
+    /** A fold so many times smaller than the largest, or than an even share of what is used, is not what filled the room. */
+    private static final int BLAMELESS_RATIO = 16;
+
     private static final class Room {
         final List<NodeReport.ShardProgress> shards = new ArrayList<>();
         long usedBytes;
@@ -144,7 +147,12 @@ final class Rooms {
             return List.of();
         }
         List<QueryStop> stops = new ArrayList<>();
+        long largestBytes =
+                tenants.values().stream().mapToLong(Tenant::bytes).max().orElse(0);
+        long evenBytes = usedBytes / Math.max(1, view.catalog().liveQueryCount());
+        long leastBytes = Math.max(largestBytes, evenBytes) / BLAMELESS_RATIO;
         List<Tenant> costliestFirst = new ArrayList<>(tenants.values());
+        costliestFirst.removeIf(tenant -> tenant.bytes() <= leastBytes);
         costliestFirst.sort(Comparator.comparing(Tenant::hasAlarm).thenComparingLong(tenant -> -tenant.bytes()));
         for (Tenant tenant : costliestFirst) {
             if (!room.budget().isCrowdedWith(usedBytes)

@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
  *
  * @param pulls for the forks that ask for batches to be folded again
  * @param copies for the forks that load or make a checkpoint
- * @param mergingBytes of the partials that have been handed to any shard's windows and not yet merged
+ * @param growingBytes what the steps that have been handed to any shard's windows may yet add to its state
  * @param workBudget see {@link ShardBudget}
  */
 record ShardContext(
@@ -26,7 +26,7 @@ record ShardContext(
         CheckpointTransfer transfer,
         Allowance pulls,
         Allowance copies,
-        AtomicLong mergingBytes,
+        AtomicLong growingBytes,
         long workBudget) {
     ClusterView view() {
         return ticks.view();

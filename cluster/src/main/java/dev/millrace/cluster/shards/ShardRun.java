@@ -51,9 +51,6 @@ final class ShardRun {
     /** One advance gives no more than this much time's windows, however long the stretch with no records. */
     private static final long LONGEST_STEP_MS = 1000;
 
-    /** An alarm's new key takes some 20 bytes in a partial, and some 300 as state. */
-    private static final long STATE_PER_PARTIAL_BYTE = 16;
-
     /** What a run needs of its replica. */
     interface Host extends Windows.Output {
         boolean hasRoomForResults();
@@ -90,6 +87,10 @@ final class ShardRun {
     private long queryVersion = -1;
     private long mapChangedAt;
     private long emptyFrom = Long.MAX_VALUE;
+
+    /** A fork's only. */
+    private long alarmCount;
+
     private boolean readingHistory;
     private boolean awaitsTable;
     private boolean stopped;
@@ -260,6 +261,9 @@ final class ShardRun {
                     .orElse(0);
             inbox.narrow(firstStart, emptyFrom, live.size());
             limiter.onQueriesChanged(live);
+            alarmCount = live.stream()
+                    .filter(query -> query.registration().isAlarm())
+                    .count();
         }
         limiter.review();
     }
@@ -367,6 +371,11 @@ final class ShardRun {
         Map.Entry<Long, Epoch> first = inbox.epochs().firstEntry();
         long emptyUntil =
                 shard.lane().epochStart(first == null ? sealedThrough : Math.min(sealedThrough, first.getKey() - 1));
+        long heldBytes = first == null ? 0 : first.getValue().heldBytes();
+        long alarmBytes = alarmGrowth(heldBytes);
+        if (alarmBytes > 0 && waitsForRoom(alarmBytes)) {
+            return false;
+        }
         long pause = Math.min(departures.nextEdge(), farthestStep(emptyUntil));
         if (pause <= emptyUntil) {
             return advanceIfLater(pause);
@@ -385,11 +394,10 @@ final class ShardRun {
         if (mergesEarly && advanceIfLater(emptyUntil)) {
             return true;
         }
-        if (epoch.heldBytes() > 0 && waitsForRoom(epoch.heldBytes())) {
+        if (epoch.heldBytes() > 0 && waitsForRoom(Windows.STATE_PER_PARTIAL_BYTE * epoch.heldBytes())) {
             return false;
         }
         if (covered || mergesEarly) {
-
             inbox.drain(end, nextTickIndex, partial -> windows.merge(end, partial, limiter.limitsAfter(advancedTo)));
         }
         if (covered) {
@@ -407,21 +415,29 @@ final class ShardRun {
         return windows.isIdle() ? shard.lane().epochStart(Math.max(step, windows.quietUntil())) : advancedTo;
     }
 
+    /** Alarms grow when an epoch or a window closes, and not when it is merged. Each may keep a key for every row or group. */
+    private long alarmGrowth(long heldBytes) {
+        if (alarmCount == 0 || (heldBytes == 0 && windows.quietUntil() > sealedThrough)) {
+            return 0;
+        }
+        long readBytes = heldBytes + windows.mergingBytes() + windows.retainedBytes();
+        return Math.min(
+                context.budget().indivisibleStateBytes(), Windows.STATE_PER_PARTIAL_BYTE * alarmCount * readBytes);
+    }
+
     /** The placement controller makes room, by moving shards or stopping queries. Small shards go on meanwhile. */
-    private boolean waitsForRoom(long partialBytes) {
+    private boolean waitsForRoom(long growthBytes) {
         MemoryAccount.Share room = context.share(MemoryUse.WINDOWS);
         ShardBudget budget = context.budget();
         boolean isNewWork = advancedTo >= map.floorOf(shard);
         if (!shard.isForked()) {
             return isNewWork && room.isFull() && windows.retainedBytes() > budget.stateBytes();
         }
-        // State is charged only once it exists, so what the merges under way may add is allowed for.
-        long merging = context.mergingBytes().get();
-        return windows.retainedBytes() + STATE_PER_PARTIAL_BYTE * partialBytes > budget.stateBytes() / 16
+        // State is charged only once it exists, so what the steps under way may add is allowed for.
+        long growing = context.growingBytes().get();
+        return windows.retainedBytes() + growthBytes > budget.stateBytes() / 16
                 && ((isNewWork && budget.isFullWith(room.usedBytes()))
-                        || (merging > 0
-                                && budget.isFullWith(
-                                        room.usedBytes() + STATE_PER_PARTIAL_BYTE * (merging + partialBytes))));
+                        || (growing > 0 && budget.isFullWith(room.usedBytes() + growing + growthBytes)));
     }
 
     private boolean isOurTurnFor(long epochEnd) {
@@ -446,10 +462,9 @@ final class ShardRun {
             checkpointTickIndex = nextTickIndex - openTickTimes.size();
         }
         long from = advancedTo;
-
         advancedTo = time;
         inbox.closeThrough(time);
-        windows.advance(from, time, checkpointTickIndex);
+        windows.advance(from, time, alarmGrowth(0), checkpointTickIndex);
         return true;
     }
 

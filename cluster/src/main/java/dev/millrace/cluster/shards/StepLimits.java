@@ -1,5 +1,6 @@
 package dev.millrace.cluster.shards;
 
+import dev.millrace.cluster.placement.ShardBudget;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.QueryInfo;
@@ -28,13 +29,15 @@ final class StepLimits {
     /** Once a split has been refused, the shard is not held to the budget for this long. */
     private static final long RELAXED_MS = 60_000;
 
-    /** The most that a step may leave and give. */
-    record Limits(long stateBytes, long outputBytes, boolean isFinal, boolean hasBystanders) {
+    /** The most that a step may leave, add to that, and give. */
+    record Limits(long stateBytes, long growthBytes, long outputBytes, boolean isFinal, boolean hasBystanders) {
         /** For an epoch that some replica has closed before. A block and a checkpoint are each one array. */
-        static final Limits NONE = new Limits(1 << 30, 1 << 30, false, false);
+        static final Limits NONE = new Limits(1 << 30, 1 << 30, 1 << 30, false, false);
 
         void applyTo(WindowShard windows) {
-            windows.limitTo(stateBytes, outputBytes);
+            // Folds are given up until a quarter of the limit is free, which must not take those that were there
+            // before.
+            windows.limitTo(Math.min(stateBytes, windows.retainedBytes() * 4 / 3 + growthBytes), outputBytes);
             windows.countReadingsAsOutput(hasBystanders && !isFinal);
         }
     }
@@ -75,8 +78,10 @@ final class StepLimits {
         }
         MemoryAccount memory = context.environment().memory();
         boolean isFinal = !divisible || from < relaxedThrough || !map.canSplit(shard, from + 1);
+        ShardBudget budget = context.budget();
         return new Limits(
-                context.budget().indivisibleStateBytes(),
+                budget.indivisibleStateBytes(),
+                isFinal ? budget.indivisibleStateBytes() : budget.stateBytes(),
                 isFinal ? memory.indivisiblePieceBytes() : memory.pieceBytes(),
                 isFinal,
                 !shard.isForked());

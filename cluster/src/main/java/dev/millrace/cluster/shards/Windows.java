@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link WindowShard} behind its own queue. Steps are gathered on the loop, and handed over together. */
 final class Windows {
+    /** An alarm's new key takes some 20 bytes in a partial, and some 300 as state. */
+    static final long STATE_PER_PARTIAL_BYTE = 16;
+
     private static final int MOST_QUEUED_ADVANCES = 4;
 
     /** Where a run of a shard sends what it makes. */
@@ -52,7 +55,8 @@ final class Windows {
     private final Stops stops;
     private final StepLimits limiter;
     private final MemoryAccount.Share inboxes;
-    private final AtomicLong mergingBytes;
+    private final AtomicLong growingBytes;
+    private final AtomicLong mergingBytes = new AtomicLong();
 
     /** The queue's own, as is the next. */
     private final MemoryAccount.Share.Holding state;
@@ -78,7 +82,7 @@ final class Windows {
                 ? context.environment().newBackgroundQueue()
                 : context.environment().newCpuQueue();
         inboxes = context.share(MemoryUse.INBOXES);
-        mergingBytes = context.mergingBytes();
+        growingBytes = context.growingBytes();
         state = context.share(MemoryUse.WINDOWS).newHolding();
         reportedThrough = startTime;
         shard = Engine.newShard(id.lane(), context.view().shardMap().keysOf(id));
@@ -145,12 +149,14 @@ final class Windows {
     void merge(long epochEnd, Bytes partial, StepLimits.Limits limits) {
         inboxes.take(partial.length());
         mergingBytes.addAndGet(partial.length());
+        growingBytes.addAndGet(STATE_PER_PARTIAL_BYTE * partial.length());
         step(() -> {
             limits.applyTo(shard);
             shard.merge(epochEnd, partial);
             inboxes.giveBack(partial.length());
             chargeState();
             mergingBytes.addAndGet(-partial.length());
+            growingBytes.addAndGet(-STATE_PER_PARTIAL_BYTE * partial.length());
         });
     }
 
@@ -160,6 +166,11 @@ final class Windows {
 
     long retainedBytes() {
         return retainedBytes;
+    }
+
+    /** Of the partials that have been handed over and not yet merged. */
+    long mergingBytes() {
+        return mergingBytes.get();
     }
 
     /** Whether the engine has had anything to do since the last call. */
@@ -204,8 +215,8 @@ final class Windows {
         return latest.stops();
     }
 
-    /** With a tick index, it also makes a checkpoint that goes on from that tick. */
-    void advance(long from, long to, @Nullable Long checkpointTickIndex) {
+    /** With a tick index, it also makes a checkpoint that goes on from that tick. {@code growthBytes} are set aside until it is done. */
+    void advance(long from, long to, long growthBytes, @Nullable Long checkpointTickIndex) {
         if (!changedSinceAdvance && queue.size() == 0 && to < latest.nextWindowEnd() && checkpointTickIndex == null) {
             count(from, to, ResultBlock.EMPTY);
             report(to, ResultBlock.EMPTY);
@@ -214,10 +225,13 @@ final class Windows {
         StepLimits.Limits applied = limiter.limitsAfter(from);
         changedSinceAdvance = false;
         wasBusy = true;
+        growingBytes.addAndGet(growthBytes);
         submit(
                 () -> {
                     applied.applyTo(shard);
                     ResultBlock results = shard.advanceTo(to);
+                    chargeState();
+                    growingBytes.addAndGet(-growthBytes);
                     outgrown.addAll(shard.takeOutgrown());
                     List<Outgrowth> givenUp = List.copyOf(outgrown);
                     outgrown.clear();
