@@ -19,6 +19,9 @@ final class FrameQueue {
     private final ArrayDeque<Bytes> frames = new ArrayDeque<>();
     private long waitingBytes;
 
+    /** The part of that in frames that a {@linkplain SendBudget#isSmall small} backlog could hold. */
+    private long smallBytes;
+
     /** How much of the first frame has gone. Its header goes with its first byte. */
     private int taken;
 
@@ -30,11 +33,11 @@ final class FrameQueue {
         return frames.isEmpty();
     }
 
-    /** Drops the frame if too much is waiting. */
+    /** Drops the frame if too much is waiting. One large frame can be too much, and must not cost the small ones behind it a timeout. */
     void offer(Bytes frame) {
-        if (budget.admitsMore(waitingBytes)) {
+        if (budget.admitsMore(waitingBytes) || SendBudget.isSmall(smallBytes + frame.length())) {
             frames.add(frame);
-            account(OVERHEAD_BYTES + frame.length());
+            count(frame, 1);
         }
     }
 
@@ -53,7 +56,7 @@ final class FrameQueue {
             if (taken == frame.length()) {
                 frames.remove();
                 taken = 0;
-                account(-OVERHEAD_BYTES - frame.length());
+                count(frame, -1);
             }
         }
         return chunk;
@@ -62,7 +65,14 @@ final class FrameQueue {
     void clear() {
         frames.clear();
         taken = 0;
+        smallBytes = 0;
         account(-waitingBytes);
+    }
+
+    private void count(Bytes frame, int sign) {
+        long bytes = sign * (OVERHEAD_BYTES + (long) frame.length());
+        smallBytes += SendBudget.isSmall(frame.length()) ? bytes : 0;
+        account(bytes);
     }
 
     private void account(long bytes) {

@@ -16,11 +16,14 @@ final class SendBudget {
         this.portion = portion;
     }
 
+    static boolean isSmall(long bytes) {
+        return bytes < ALWAYS_ALLOWED_BYTES;
+    }
+
     /** Looks only at what already waits, so that a frame larger than the limit can still pass. */
     boolean admitsMore(long waitingForPeer) {
         double limitBytes = portion * memory.limitBytes();
-        return waitingForPeer < ALWAYS_ALLOWED_BYTES
-                || (waitingForPeer < limitBytes / 2 && memory.usedBytes() <= limitBytes);
+        return isSmall(waitingForPeer) || (waitingForPeer < limitBytes / 2 && memory.usedBytes() <= limitBytes);
     }
 
     void add(long bytes) {

@@ -121,6 +121,18 @@ class FrameCodingTest {
         assertThat(held.stream().mapToInt(bytes -> bytes).sum()).isLessThan(18 << 20);
     }
 
+    @Test
+    void aFewSmallFramesWaitBehindOneThatFillsTheQueue() {
+        FrameQueue queue = new FrameQueue(budgetOf(16 << 20));
+        Bytes small = Bytes.of(new byte[1000]);
+        for (int round = 0; round < 2; round++) {
+            queue.offer(Bytes.of(new byte[20 << 20]));
+            IntStream.range(0, 1000).forEach(count -> queue.offer(small));
+
+            assertThat(drain(queue).readableBytes() - (20 << 20)).isBetween(50_000, 64 << 10);
+        }
+    }
+
     private static ByteBuf encode(List<Bytes> frames) {
         FrameQueue queue = new FrameQueue(budgetOf(256 << 20));
         frames.forEach(queue::offer);
