@@ -3,6 +3,7 @@ package dev.millrace.cluster.shards;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.HeavyLane;
 import dev.millrace.engine.Lane;
+import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
 
@@ -14,6 +15,14 @@ import dev.millrace.records.wire.Codec;
  */
 record Checkpoint(long time, long nextTickIndex, Bytes state) {
     static final Codec<Checkpoint> CODEC = Codec.of(Checkpoint.class);
+
+    /** Laid end to end, they are what {@link #CODEC} writes. The state is not copied. */
+    Bytes[] encodeInParts() {
+        ByteWriter head = new ByteWriter();
+        CODEC.write(new Checkpoint(time, nextTickIndex, Bytes.EMPTY), head);
+        head.truncate(head.size() - 1);
+        return new Bytes[] {head.putUnsigned(state.length()).view(), state};
+    }
 
     /** Where a shard of this lane starts from nothing. */
     static Checkpoint beginning(Lane lane, ClusterView view) {

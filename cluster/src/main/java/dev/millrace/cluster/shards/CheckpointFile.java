@@ -39,7 +39,7 @@ final class CheckpointFile {
     }
 
     void write(Checkpoint checkpoint, Runnable then) {
-        io.run(() -> file.write(Checkpoint.CODEC.encode(checkpoint)), then);
+        io.run(() -> file.write(checkpoint.encodeInParts()), then);
     }
 
     void delete() {

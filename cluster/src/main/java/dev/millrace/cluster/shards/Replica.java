@@ -54,7 +54,7 @@ final class Replica {
     private final Inbox inbox;
     private final @Nullable Fork fork;
 
-    /** Held by a fork from when it looks for a checkpoint or begins one, until that is restored or saved. */
+    /** Held by a fork, or a large founding shard, from when it looks for a checkpoint or begins one, until that is restored or saved. */
     private final Allowance.Claim copying;
 
     private @Nullable ShardRun run;
@@ -200,7 +200,8 @@ final class Replica {
     }
 
     private boolean mayCopy(long bytes) {
-        return !shard.isForked() || copying.isHeld() || copying.tryHold(bytes);
+        boolean isExempt = !shard.isForked() && bytes <= context.budget().stateBytes();
+        return isExempt || copying.isHeld() || copying.tryHold(bytes);
     }
 
     private void releaseIfIdle() {

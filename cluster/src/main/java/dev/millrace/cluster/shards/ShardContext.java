@@ -14,7 +14,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * What all of a node's replicas share.
  *
  * @param pulls for the forks that ask for batches to be folded again
- * @param copies for the forks that load or make a checkpoint
+ * @param copies for the forks and large shards that load or make a checkpoint
  * @param growingBytes what the steps that have been handed to any shard's windows may yet add to its state
  * @param workBudget see {@link ShardBudget}
  */

@@ -34,10 +34,10 @@ final class StepLimits {
         /** For an epoch that some replica has closed before. A block and a checkpoint are each one array. */
         static final Limits NONE = new Limits(1 << 30, 1 << 30, 1 << 30, false, false);
 
-        void applyTo(WindowShard windows) {
+        void applyTo(WindowShard windows, long bytesBefore) {
             // Folds are given up until a quarter of the limit is free, which must not take those that were there
             // before.
-            windows.limitTo(Math.min(stateBytes, windows.retainedBytes() * 4 / 3 + growthBytes), outputBytes);
+            windows.limitTo(Math.min(stateBytes, bytesBefore * 4 / 3 + growthBytes), outputBytes);
             windows.countReadingsAsOutput(hasBystanders && !isFinal);
         }
     }

@@ -62,6 +62,10 @@ final class Windows {
     private final MemoryAccount.Share.Holding state;
 
     private final List<Outgrowth> outgrown = new ArrayList<>();
+
+    /** The queue's own: what the shard held after its last advance or restore. */
+    private long settledBytes;
+
     private volatile long retainedBytes;
     private final Output output;
     private final Runnable onRoom;
@@ -143,7 +147,10 @@ final class Windows {
     }
 
     void restore(Bytes state) {
-        step(() -> shard.restore(state));
+        step(() -> {
+            shard.restore(state);
+            settledBytes = shard.retainedBytes();
+        });
     }
 
     void merge(long epochEnd, Bytes partial, StepLimits.Limits limits) {
@@ -151,7 +158,7 @@ final class Windows {
         mergingBytes.addAndGet(partial.length());
         growingBytes.addAndGet(STATE_PER_PARTIAL_BYTE * partial.length());
         step(() -> {
-            limits.applyTo(shard);
+            limits.applyTo(shard, settledBytes);
             shard.merge(epochEnd, partial);
             inboxes.giveBack(partial.length());
             chargeState();
@@ -228,9 +235,10 @@ final class Windows {
         growingBytes.addAndGet(growthBytes);
         submit(
                 () -> {
-                    applied.applyTo(shard);
+                    applied.applyTo(shard, settledBytes);
                     ResultBlock results = shard.advanceTo(to);
                     chargeState();
+                    settledBytes = retainedBytes;
                     growingBytes.addAndGet(-growthBytes);
                     outgrown.addAll(shard.takeOutgrown());
                     List<Outgrowth> givenUp = List.copyOf(outgrown);

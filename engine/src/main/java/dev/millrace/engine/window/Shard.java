@@ -275,6 +275,7 @@ public final class Shard {
         Invariants.check(!results.hasWindows(), "a checkpoint follows an advance");
         endedStops.clear();
         ShardCheckpoint.write(closedThrough, results, folds.values(), out);
+        writer.release();
     }
 
     public void restore(Bytes bytes) {
@@ -288,6 +289,7 @@ public final class Shard {
         });
         results.alarms.restore(checkpoint.alarms(), checkpoint.time());
         closeThrough(checkpoint.time());
+        writer.release();
     }
 
     private void merge(PartialEntry entry, FoldState fold, long time, long epochStart) {
