@@ -29,15 +29,23 @@ final class StepLimits {
     /** Once a split has been refused, the shard is not held to the budget for this long. */
     private static final long RELAXED_MS = 60_000;
 
+    private static final long STEPS_AT_ONCE = 16;
+
     /** The most that a step may leave, add to that, and give. */
     record Limits(long stateBytes, long growthBytes, long outputBytes, boolean isFinal, boolean hasBystanders) {
         /** For an epoch that some replica has closed before. A block and a checkpoint are each one array. */
         static final Limits NONE = new Limits(1 << 30, 1 << 30, 1 << 30, false, false);
 
-        void applyTo(WindowShard windows, long bytesBefore) {
-            // Folds are given up until a quarter of the limit is free, which must not take those that were there
+        void applyTo(WindowShard windows, long bytesBefore, MemoryAccount.Share room) {
+            // Folds are given up until a quarter of the limit is free, which should not take those that were there
             // before.
-            windows.limitTo(Math.min(stateBytes, bytesBefore * 4 / 3 + growthBytes), outputBytes);
+            long mayAdd = bytesBefore / 3 + growthBytes;
+            if (hasBystanders && !isFinal) {
+                // Founding shards all step at once and must not wait, so they shed what the room has no place for.
+                long freeBytes = room.limitBytes() - room.usedBytes();
+                mayAdd = Math.min(mayAdd, Math.max(freeBytes, growthBytes) / STEPS_AT_ONCE);
+            }
+            windows.limitTo(Math.min(stateBytes, bytesBefore + mayAdd), outputBytes);
             windows.countReadingsAsOutput(hasBystanders && !isFinal);
         }
     }

@@ -10,6 +10,8 @@ import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.Engine;
 import dev.millrace.engine.FoldCost;
 import dev.millrace.engine.FollowedTable;
+import dev.millrace.engine.KeyRange;
+import dev.millrace.engine.Lane;
 import dev.millrace.engine.Outgrowth;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.RegisteredQuery;
@@ -48,13 +50,20 @@ final class Windows {
             List<QueryStop> stops,
             List<Long> holdingBack,
             Map<Long, Long> faults,
-            List<Outgrowth> outgrown) {}
+            List<Outgrowth> outgrown) {
+        /** What may be kept, in no account, until the next advance. */
+        Advanced withoutResults() {
+            return new Advanced(ResultBlock.EMPTY, nextWindowEnd, stops, holdingBack, faults, List.of());
+        }
+    }
 
     private final WorkQueue queue;
-    private final WindowShard shard;
-    private final Stops stops;
+    private final Lane lane;
+    private WindowShard shard;
+    private Stops stops;
     private final StepLimits limiter;
     private final MemoryAccount.Share inboxes;
+    private final MemoryAccount.Share room;
     private final AtomicLong growingBytes;
     private final AtomicLong mergingBytes = new AtomicLong();
 
@@ -87,8 +96,10 @@ final class Windows {
                 : context.environment().newCpuQueue();
         inboxes = context.share(MemoryUse.INBOXES);
         growingBytes = context.growingBytes();
-        state = context.share(MemoryUse.WINDOWS).newHolding();
+        room = context.share(MemoryUse.WINDOWS);
+        state = room.newHolding();
         reportedThrough = startTime;
+        lane = id.lane();
         shard = Engine.newShard(id.lane(), context.view().shardMap().keysOf(id));
         stops = new Stops(shard);
     }
@@ -158,7 +169,7 @@ final class Windows {
         mergingBytes.addAndGet(partial.length());
         growingBytes.addAndGet(STATE_PER_PARTIAL_BYTE * partial.length());
         step(() -> {
-            limits.applyTo(shard, settledBytes);
+            limits.applyTo(shard, settledBytes, room);
             shard.merge(epochEnd, partial);
             inboxes.giveBack(partial.length());
             chargeState();
@@ -235,7 +246,7 @@ final class Windows {
         growingBytes.addAndGet(growthBytes);
         submit(
                 () -> {
-                    applied.applyTo(shard, settledBytes);
+                    applied.applyTo(shard, settledBytes, room);
                     ResultBlock results = shard.advanceTo(to);
                     chargeState();
                     settledBytes = retainedBytes;
@@ -254,7 +265,7 @@ final class Windows {
                 advanced -> {
                     limiter.add(from, advanced.outgrown(), applied);
                     limiter.release(() -> {
-                        latest = advanced;
+                        latest = advanced.withoutResults();
                         count(from, to, advanced.results());
                         report(to, advanced.results());
                     });
@@ -314,10 +325,14 @@ final class Windows {
         }
     }
 
-    /** Gives the memory back, once the tasks under way are done. */
+    /** Gives the memory back, once the tasks under way are done. A call that awaits its answer may keep this object for long. */
     void close() {
         flush();
-        queue.post(() -> state.resize(0));
+        queue.post(() -> {
+            shard = Engine.newShard(lane, KeyRange.ALL);
+            stops = new Stops(shard);
+            state.resize(0);
+        });
     }
 
     private <T> void submit(Supplier<T> task, Consumer<T> then) {
