@@ -206,6 +206,26 @@ class ForkTest {
         assertThat(status(scene).shards()).allMatch(shard -> shard.lagMs() < 2000);
     }
 
+    @Test
+    void alarmsThatFillTheRoomStopNoSmallQuery() {
+        Scene scene = new Scene(Shape.ofNodes(3).withHeap(4 << 20), COUNT);
+        scene.sql(
+                0,
+                IntStream.range(0, 12)
+                        .mapToObj(n -> "CREATE ALARM a" + n + " ON s PER id RAISE WHEN id > " + n + " FOR 1 HOUR")
+                        .collect(Collectors.joining(";")));
+        scene.subscribe(1);
+        for (long first = 0; status(scene).stoppedQueries().isEmpty(); first += RECORDS_PER_REQUEST) {
+            assertThat(first).isLessThan(100_000);
+            replies.add(scene.ingest(0, LongStream.range(first, first + RECORDS_PER_REQUEST)));
+            scene.world.runFor(100);
+        }
+        assertEveryRecordCounted(scene);
+        assertThat(status(scene).stoppedQueries())
+                .allMatch(stop -> stop.query().startsWith("a"))
+                .anyMatch(stop -> stop.reason().contains("no node has room for its state"));
+    }
+
     private static Scene subscribedScene(long shardBudget, String select) {
         Scene scene = new Scene(Shape.ofNodes(5).withShardBudget(shardBudget), select);
         scene.subscribe(1);
