@@ -49,7 +49,7 @@ Seeds are not given, since every change to the cluster or the simulator changes 
   now keeps that list up to date, as a real one must.
 - A power cut that waits for the next disk call can land up to 50 ms after the faults "end". Once the cluster was called ready
   just before it, and the recovery was judged as healthy time. The run now lets that blow land first.
-- Slow subscribers were at first counted in the delay of a healthy cluster, although the contract lets them fall behind.
+- Slow subscribers were at first counted in the delay of a healthy cluster, although the API lets them fall behind.
 
 ## Known and not checked
 

@@ -31,7 +31,7 @@ since the grammar file is the clearest statement of the language.
 
 ## Depth and size
 
-The contract asks for nesting 200 deep, but `1+1+1+...` is 30,000 deep with no parenthesis. So parentheses and operators have
+Nesting may be 200 deep, but `1+1+1+...` is 30,000 deep with no parenthesis. So parentheses and operators have
 separate limits, and runs of AND, OR and `||` are flat.
 
 The first guess for operators, 800, was wrong twice. On a 1 MB stack, a record's generated `equals` overflowed, and after that
