@@ -33,6 +33,8 @@ All on three nodes with 1 GiB heaps on one 8-core VM, unless said. Of the eleven
 | `outage` beside `many_statements`, on 6 GiB | Four minutes after a `DROP`, 402 of 1,000 alerts still ran, and the loops were busy | A fork that had not yet run was never given up, and each fork read the whole catalog's ticks |
 | Any with 16 MiB bodies | The bystander's acks took 1.5 s | It waited 1 s for credit, got 429, and waited again |
 
+A dropped fork that is never given up also holds the log back, so no result expires: on 8 GiB heaps that filled 21 GB of disk in eight minutes.
+
 Wrong guess: that G1's 8 MiB regions explained the deaths at half of the heap. With regions of 1 MiB, three of those four episodes still died.
 
 ## The promise checker
@@ -63,7 +65,8 @@ The simulator compared rows and never marks. `Marked` now requires each line's m
 |---|---|
 | Holds, in both checkers, and spells in `Marked` | The cluster's own list is believed. Only `HeldUpRowsTest` shows that a hold comes when it should |
 | `Final` | A dropped query may give up its last windows whether or not it was behind |
-| `Prompt`, `BarelyFlinches` | Any delay of a greedy query, and 1.5 s after any other's split. The calm begins only once forks have caught up |
-| `Accounted` | Four pieces over each limit, and it looks at five of the fifteen shares |
+| `Prompt`, `BarelyFlinches` | Any delay of a greedy query, 1.5 s after any other's split, and 1.5 s for every fork where memory is short. The calm begins only once forks have caught up |
+| `Accounted` | Four pieces over each limit, and a quarter more for windows; that slack was widened after seeds failed. It looks at five of the fifteen shares, and only at what the account was told |
 | `began_in_gap` | Where a stall may have covered a window's start, the alarm's own silence is taken as the answer |
+| `splits_change_no_result` | It counts splits, not moves of a fork to another node, and has no alarms |
 | The soak | A greedy query may stop for any reason, and its rows are not checked |
