@@ -10,8 +10,6 @@ final class Node {
     /** Best first. */
     enum Health {
         WELL,
-        /** It is well again after an outage, and it is too soon for the one who asks to go back. */
-        RETURNING,
         /** It answers, but has lately been unable to serve. */
         AILING,
         SILENT
@@ -19,7 +17,6 @@ final class Node {
 
     private static final long PROBE_GAP_MS = 200;
     private static final long AILING_MS = 1000;
-    private static final long LEAST_OUTAGE_MS = 2000;
 
     private final URI url;
     private final Security security;
@@ -28,8 +25,6 @@ final class Node {
     private volatile boolean everAnswered;
     private volatile long heardAtMs = Long.MIN_VALUE / 2;
     private volatile long nextProbeAtMs = Long.MIN_VALUE / 2;
-    private volatile long unwellSinceMs;
-    private volatile long returnedAtMs = Long.MIN_VALUE / 2;
 
     Node(URI url, Security security) {
         if (!("http".equals(url.getScheme()) || Security.isEncrypted(url)) || url.getHost() == null) {
@@ -57,12 +52,6 @@ final class Node {
         return health;
     }
 
-    /** As it looks to someone who stays away for this long after an outage. */
-    Health health(long returnDelayMs) {
-        Health now = health;
-        return now == Health.WELL && Dispatcher.nowMs() < returnedAtMs + returnDelayMs ? Health.RETURNING : now;
-    }
-
     boolean everAnswered() {
         return everAnswered;
     }
@@ -77,13 +66,13 @@ final class Node {
     }
 
     void onServed() {
-        become(Health.WELL);
+        health = Health.WELL;
     }
 
     /** It may go on passing probes, so it is left alone for a while first. */
     void onFailedToServe() {
         if (health == Health.WELL) {
-            become(Health.AILING);
+            health = Health.AILING;
             nextProbeAtMs = Dispatcher.nowMs() + AILING_MS;
         }
     }
@@ -92,7 +81,7 @@ final class Node {
         if (health == Health.WELL) {
             nextProbeAtMs = Dispatcher.nowMs();
         }
-        become(Health.SILENT);
+        health = Health.SILENT;
     }
 
     /** If true, the caller must probe the node and then call {@link #onProbed}. */
@@ -101,19 +90,8 @@ final class Node {
     }
 
     void onProbed(Health found) {
-        become(found);
+        health = found;
         nextProbeAtMs = Dispatcher.nowMs() + PROBE_GAP_MS;
         probing.set(false);
-    }
-
-    private void become(Health next) {
-        if (health == Health.WELL && next != Health.WELL) {
-            unwellSinceMs = Dispatcher.nowMs();
-        } else if (health != Health.WELL
-                && next == Health.WELL
-                && Dispatcher.nowMs() - unwellSinceMs >= LEAST_OUTAGE_MS) {
-            returnedAtMs = Dispatcher.nowMs();
-        }
-        health = next;
     }
 }

@@ -3,19 +3,14 @@ package dev.millrace.client.transport;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One producer's or subscription's choice of node: its home while that is well, and otherwise a steady stand-in. */
 public final class Route {
-    /** Routes go back to a node over this time, few at first, so that its code is compiled before it has much to do. */
-    private static final long RETURN_OVER_MS = 20_000;
-
     private final Dispatcher dispatcher;
     private final List<Node> nodes;
     private final int standIn;
-    private final long returnDelayMs;
     private final Turns turns = new Turns();
     private Node home;
     private boolean knowsNamedNodes = true;
@@ -25,8 +20,6 @@ public final class Route {
         this.nodes = nodes;
         home = nodes.get(Math.floorMod(turn, nodes.size()));
         standIn = Math.floorMod(standInTurn, nodes.size());
-        returnDelayMs =
-                (long) (RETURN_OVER_MS * Math.sqrt(ThreadLocalRandom.current().nextDouble()));
     }
 
     /** The thread on which this route is used. */
@@ -48,10 +41,10 @@ public final class Route {
             if (excluded.test(node)) {
                 continue;
             }
-            if (healthOf(node) == Node.Health.WELL) {
+            if (node.health() == Node.Health.WELL) {
                 return node;
             }
-            if (best == null || healthOf(node).compareTo(healthOf(best)) < 0) {
+            if (best == null || node.health().compareTo(best.health()) < 0) {
                 best = node;
             }
         }
@@ -92,9 +85,5 @@ public final class Route {
         if (named != null && named.health() == Node.Health.WELL) {
             home = named;
         }
-    }
-
-    private Node.Health healthOf(Node node) {
-        return node.health(returnDelayMs);
     }
 }
