@@ -15,10 +15,10 @@ import org.slf4j.LoggerFactory;
 public final class NodeMain {
     private static final Logger LOG = LoggerFactory.getLogger(NodeMain.class);
 
-    /** A system property. Nodes that have no optimising compiler, as in tests, set it to 0. */
+    /** A system property: the longest that a warm-up may take. Nodes that have no optimising compiler, as in tests, set it to 0. */
     static final String WARM_UP_MS = "millrace.warmUpMs";
 
-    private static final long DEFAULT_WARM_UP_MS = 8000;
+    private static final long DEFAULT_WARM_UP_MS = 25_000;
 
     private NodeMain() {}
 
@@ -48,7 +48,9 @@ public final class NodeMain {
         ClientOptions options =
                 ClientOptions.DEFAULTS.withThreads(1).withTimeout(length).withCredentials(cluster.credentials());
         try (MillraceClient client = MillraceClient.connect(cluster.urls(), options)) {
-            new WarmUpLoad(client).runWhile(() -> System.nanoTime() < endNanos && !cluster.hasFailed());
+            CompilerWatch compiler = CompilerWatch.ofThisProcess();
+            new WarmUpLoad(client)
+                    .runWhile(() -> System.nanoTime() < endNanos && !cluster.hasFailed() && compiler.isBusy());
         }
     }
 }
