@@ -28,6 +28,9 @@ public final class FoldStage {
     /** An idle folder learns of a burst of queries at this pace, which leaves the CPU to those that have batches to fold. */
     private static final int CHANGES_A_TICK = 128;
 
+    /** Ticks without batches are far apart, and whatever a folder has not learnt by then holds up its first batch. */
+    private static final int CHANGES_AN_EMPTY_TICK = 4096;
+
     /** With jobs in hand, a folder need not stand idle until the loop has heard of the last. */
     private static final int MOST_JOBS_IN_HAND = 8;
 
@@ -117,7 +120,8 @@ public final class FoldStage {
             List<Consumer<MegaGraph>> changes = FoundingQueries.after(tick, view);
             folders.forEach(folder -> folder.changeSoon(changes));
         }
-        folders.forEach(folder -> folder.catchUp(CHANGES_A_TICK));
+        int most = tick.batches().isEmpty() ? CHANGES_AN_EMPTY_TICK : CHANGES_A_TICK;
+        folders.forEach(folder -> folder.catchUp(most));
         prepare();
         forks.learn(tick);
         // By the next turn the tick's own batches have been offered, and can join the partials that it closes.
