@@ -94,7 +94,16 @@ final class Parts {
         reruns = new RerunService(environment, messenger, ticks, log.batches(), folds, mail);
 
         delivery = new Delivery(environment, messenger, ticks);
-        shards = new ShardHost(environment, messenger, ticks, log, tables, transfers, delivery, options.shardBudget());
+        shards = new ShardHost(
+                environment,
+                messenger,
+                ticks,
+                log,
+                tables,
+                transfers,
+                delivery,
+                ownBatches::delayMs,
+                options.shardBudget());
         alarms = new RaisedAlarms(environment.loop(), messenger, ticks, delivery);
 
         timedProducers = new TimedProducers(environment.clock(), ticks.view());

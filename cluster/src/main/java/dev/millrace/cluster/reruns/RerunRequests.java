@@ -4,7 +4,6 @@ import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.log.BatchSource;
 import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Messenger;
-import dev.millrace.cluster.runtime.PeerHealth;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.ShardId;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +30,9 @@ public final class RerunRequests {
 
     /** How long a holder that answers is given to deliver. It doubles with each holder that is passed over. */
     private static final long TURN_MS = 500;
+
+    /** A node whose own folds are stuck must still ask others. */
+    private static final long MOST_ALLOWANCE_MS = 1000;
 
     private static final int MOST_DOUBLINGS = 3;
     private static final int MOST_HELPERS = 48;
@@ -57,9 +60,13 @@ public final class RerunRequests {
     private final Clock clock;
     private final ClusterView view;
     private final BatchSource source;
+    private final DoubleSupplier ownFoldsMs;
     private final Map<Wanted, Chase> chases = new LinkedHashMap<>();
 
-    public RerunRequests(Messenger messenger, Clock clock, ClusterView view, BatchSource source) {
+    /** @param ownFoldsMs how long this node now takes to fold a batch of its own */
+    public RerunRequests(
+            Messenger messenger, Clock clock, ClusterView view, BatchSource source, DoubleSupplier ownFoldsMs) {
+        this.ownFoldsMs = ownFoldsMs;
         this.messenger = messenger;
         this.clock = clock;
         this.view = view;
@@ -68,7 +75,20 @@ public final class RerunRequests {
 
     /** How long a healthy node may take over a partial, or over an answer. */
     long deadlineMs() {
-        return messenger.health().patienceMs() + view.roles().tickPeriodMs();
+        return patienceMs() + view.roles().tickPeriodMs();
+    }
+
+    private long patienceMs() {
+        return messenger.health().patienceMs() + allowanceMs();
+    }
+
+    private long turnMs() {
+        return TURN_MS + 2 * allowanceMs();
+    }
+
+    /** Others are allowed what this node needs itself. Where all are short of CPU, a rerun is no quicker, and slows them further. */
+    private long allowanceMs() {
+        return Math.min(MOST_ALLOWANCE_MS, (long) ownFoldsMs.getAsDouble());
     }
 
     /**
@@ -84,7 +104,7 @@ public final class RerunRequests {
                         Chase begun = new Chase();
                         begun.turnBeganMs = clock.steadyMs();
                         begun.insists =
-                                view.time() - shard.lane().epochEnd(group.get(0).acceptedAt()) > TURN_MS;
+                                view.time() - shard.lane().epochEnd(group.get(0).acceptedAt()) > turnMs();
                         begun.isBacklog = shard.isForked() && begun.insists;
                         return begun;
                     });
@@ -118,9 +138,8 @@ public final class RerunRequests {
     private @Nullable String holderToAsk(Chase chase, int slower) {
         long nowMs = clock.steadyMs();
         long patience = 1L << Math.min(MOST_DOUBLINGS, chase.passedOver);
-        boolean silent =
-                chase.awaitedSinceMs <= nowMs - patience * messenger.health().patienceMs();
-        if (silent || nowMs - chase.turnBeganMs >= patience * slower * slower * TURN_MS) {
+        boolean silent = chase.awaitedSinceMs <= nowMs - patience * patienceMs();
+        if (silent || nowMs - chase.turnBeganMs >= patience * slower * slower * turnMs()) {
             passOver(chase);
         }
         if (chase.awaitedSinceMs != NOT_AWAITED || nowMs < chase.askAtMs) {
@@ -165,8 +184,7 @@ public final class RerunRequests {
         if (chase.awaitedSinceMs == askedAtMs) {
             boolean slow = status != Rerun.Status.IDLE && new ShardId(rerun.lane(), rerun.partitions()[0]).isForked();
             chase.awaitedSinceMs = NOT_AWAITED;
-            chase.askAtMs = clock.steadyMs()
-                    + (slow ? FORKS_SLOWER : 1) * messenger.health().patienceMs();
+            chase.askAtMs = clock.steadyMs() + (slow ? FORKS_SLOWER : 1) * patienceMs();
             chase.insists |= status != Rerun.Status.WORKING;
         }
     }
@@ -199,8 +217,8 @@ public final class RerunRequests {
 
     /** One that is only slow to sync may still fold well. */
     private boolean isSilent(String address) {
-        PeerHealth health = messenger.health();
-        return messenger.silenceMs(address) >= health.patienceMs() && !health.isPrompt(address);
+        return messenger.silenceMs(address) >= patienceMs()
+                && !messenger.health().isPrompt(address);
     }
 
     /** One entry node's batches are lost together and mostly have the same holders, so they are rerun together. */

@@ -66,7 +66,7 @@ public final class OwnBatches implements Ticks.Listener {
         return stage.cpuMsPerRow();
     }
 
-    double delayMs() {
+    public double delayMs() {
         return delay.expectedMs();
     }
 

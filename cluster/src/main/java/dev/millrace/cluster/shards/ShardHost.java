@@ -31,6 +31,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -62,11 +63,12 @@ public final class ShardHost implements Ticks.Listener {
             TableHost tables,
             Transfers transfers,
             Delivery delivery,
+            DoubleSupplier ownFoldsMs,
             long shardBudget) {
         this.environment = environment;
         this.ticks = ticks;
         this.delivery = delivery;
-        reruns = new RerunRequests(messenger, environment.clock(), ticks.view(), log.batches());
+        reruns = new RerunRequests(messenger, environment.clock(), ticks.view(), log.batches(), ownFoldsMs);
         checkpointIo = environment.newIoQueue();
         CheckpointTransfer transfer = new CheckpointTransfer(
                 transfers, this::freshCheckpoint, new ParentCheckpoints(environment.loop(), this::fileOf));
