@@ -2,6 +2,7 @@ package dev.millrace.cluster.shards;
 
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Fork;
 import java.util.List;
 
 /** Whether a node's replicas have caught up. Getting there takes more than staying there, so that readiness does not flap. */
@@ -21,7 +22,8 @@ final class CatchUp {
         followCut(view);
         // A fork may be born or brought here at any moment, which says nothing about the node.
         caughtUp = shards.stream()
-                .filter(shard -> !shard.shard().isForked() || (!caughtUp && shard.savedThrough() > 0))
+                .filter(shard -> !shard.shard().isForked()
+                        || (!caughtUp && (shard.savedThrough() > 0 || isEstablished(shard, view))))
                 .allMatch(shard -> shard.isCaughtUp(requiredCutTime) && (caughtUp || isLevel(shard)));
         return caughtUp;
     }
@@ -33,6 +35,12 @@ final class CatchUp {
         requireCutAt = requiredCutTime == view.cut().time()
                 ? Long.MAX_VALUE
                 : Math.min(requireCutAt, view.time() + SAVE_WITHIN_MS);
+    }
+
+    /** Its parent can no longer make its results again, so a node that lacks them is a copy short. */
+    private static boolean isEstablished(NodeReport.ShardProgress shard, ClusterView view) {
+        Fork fork = view.shardMap().fork(shard.shard());
+        return fork != null && view.shardMap().stageOf(fork) == Fork.Stage.ESTABLISHED;
     }
 
     private static boolean isLevel(NodeReport.ShardProgress shard) {
