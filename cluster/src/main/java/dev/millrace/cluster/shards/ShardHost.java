@@ -38,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps a {@link Replica} of each shard that the view gives this node, and feeds them ticks and partials. */
 public final class ShardHost implements Ticks.Listener {
+    /** A turn takes a tick however little it brings, so forks that queued over a few kB would never catch up. */
+    private static final long LEAST_PULL_BYTES = 32 << 10;
+
     /** Chasing gets a fifth of the loop at most. When much is missing, it would otherwise crowd out the reruns. */
     private static final int REST_PER_CHASE = 4;
 
@@ -73,7 +76,8 @@ public final class ShardHost implements Ticks.Listener {
         CheckpointTransfer transfer = new CheckpointTransfer(
                 transfers, this::freshCheckpoint, new ParentCheckpoints(environment.loop(), this::fileOf));
         MemoryAccount memory = environment.memory();
-        Allowance pulls = new Allowance(() -> memory.share(MemoryUse.INBOXES).limitBytes() / 4);
+        Allowance pulls = new Allowance(
+                () -> Math.max(LEAST_PULL_BYTES, memory.share(MemoryUse.INBOXES).limitBytes() / 4));
         Allowance copies = new Allowance(() -> memory.share(MemoryUse.WINDOWS).limitBytes() / 4);
         context = new ShardContext(
                 environment, ticks, log.history(), tables, transfer, pulls, copies, new AtomicLong(), shardBudget);
