@@ -38,14 +38,23 @@ final class AlarmWatcher {
                 "raised",
                 host,
                 node -> node.raised(List.of()),
-                lines -> lines.stream()
-                        // One that was dropped meanwhile may have been given up.
-                        .filter(line -> !(line instanceof ResultLine.Stopped stopped
-                                && stopped.message().contains("dropped")))
-                        .forEach(line ->
-                                history.raisedReads.add(new History.RaisedRead((ResultLine.Raised) line, askedAt))),
+                lines -> lines.forEach(line -> hear(line, askedAt)),
                 error -> Invariants.check(
                         error == null || error.code().retryable(), "asking what is raised can be retried"));
+    }
+
+    /** An alarm that was dropped meanwhile may have been given up, and full disks may stop one. */
+    private void hear(ResultLine line, long askedAt) {
+        if (line instanceof ResultLine.Stopped stopped) {
+            boolean disksWereFull = history.diskFillings > 0
+                    || history.stoppedOnFullDisks.contains(stopped.query().id());
+            if (!stopped.message().contains("dropped")
+                    && !(disksWereFull && stopped.message().contains("filling the disks"))) {
+                throw new AssertionError("an alarm was stopped: " + stopped.message());
+            }
+        } else {
+            history.raisedReads.add(new History.RaisedRead((ResultLine.Raised) line, askedAt));
+        }
     }
 
     /** Only from the node's own disk, so that watching sends no messages. */
