@@ -116,6 +116,23 @@ class ForkTest {
         assertEveryRecordCounted(scene);
     }
 
+    /** Whoever replaces disks in turn goes on to the next as soon as this node is ready. */
+    @Test
+    void aNodeWithAnEmptyDiskIsNotReadyUntilItHasItsForks() {
+        Scene scene = new Scene(Shape.ofNodes(3).withShardBudget(9), COUNT);
+        load(scene, 8000);
+        scene.machine(0).setBackgroundWaitMicros(5_000_000);
+        scene.machine(0).kill();
+        scene.machine(0).disk().wipe();
+        load(scene, 4000);
+        assertThat(scene.await(scene.node(0).isReady())).isFalse();
+
+        scene.machine(0).setBackgroundWaitMicros(0);
+        scene.awaitReady();
+        scene.subscribe(0);
+        assertEveryRecordCounted(scene);
+    }
+
     @Test
     void aStarvedForkIsNamedRefusesNothingAndCatchesUp() {
         Scene scene = subscribedScene(9, COUNT);
