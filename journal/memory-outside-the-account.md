@@ -19,7 +19,7 @@ and `alarms` stopped the bystander's queries. Each cause below was read from a h
 |---|---|
 | Nothing but the limit of a quarter of the room | No death in this run, one in the run before, and the bystander's queries stopped |
 | A third of the shard's state and one budget, for each merge and advance | Two deaths. Sixteen founding shards each stayed just under it, body after body |
-| The same for a whole epoch, and for a founding shard no more than a sixteenth of the free room | No death. Worst delay 1.7 s |
+| The same for a whole epoch, and for a founding shard no more than a sixteenth of the free room | One run with no death and a worst delay of 1.7 s, and one with three deaths |
 
 A founding shard cannot wait for room as a fork does, since bystanders would wait with it. So it sheds what grew into a fork, and that waits.
 The third is there because shedding frees a quarter of the limit, which would otherwise take folds that had not grown.
@@ -34,3 +34,16 @@ A fixed least size was rejected, since 40,000 equal queries can fill a room too.
 Many took just over 1,500 ms, which is how long a node waits for a request that it has passed on. One copy of a 16 MiB body is more than a peer's
 queue admits on this heap, so every frame behind it was dropped. Small frames now have 64 KiB of their own there. In `big_table` the worst ack fell
 from 1,550 to 325 ms.
+
+## What is left
+
+| Episode | Seen | Cause, as far as it is known |
+|---|---|---|
+| `alarms` | Deaths in some runs, with 600 MB of keys in 29 alarms that had been dropped | Not proved: a fork behind its floor does not wait for room. So each node can fill its room with different forks, and then has to follow the others' too |
+| `long_text` | Deaths in some runs | A merge of long keys doubles one array, beside a 99 MB checkpoint and 120 MB of entries that wait for their epoch's end |
+| `big_table` beside others | One death | A table of 257 MB and the encoded copy that saves it, which is in no account |
+| `any_queries`, `huge_statements` | Delays of 7 s and 4 s | In the first, founding folders were busy with casts to text and with reading long patterns, which count as one unit a row |
+| `outage` | Just over 1 s, and once 10 s | The 10 s came after over 2,000 alerts in a minute, probably at the limit on forks, which emptied ones count towards |
+
+Counting more work for text casts, powers and patterns halved the delay in `any_queries`. It was not kept, since it also raised the counted work of one
+ordinary workload of filters past what its test allows.
