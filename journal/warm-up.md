@@ -47,3 +47,50 @@ again when real queries take a branch that the made-up ones did not, but we did 
 
 Forbidding the compiler to leave out unseen branches, lowering its thresholds and lowering its threads' priority were each tried on six VMs. The
 differences between the VMs hid any effect, except that all three together cost 40% more CPU in the storm on the quickest.
+
+## Why a new cluster still stalled
+
+With credit and the quicker pace, the calm's first seconds were again 6 to 13 s late. We sampled every thread's CPU time and every node's metrics once a second,
+with three nodes and the driver sharing an 8-core VM.
+
+| Cause | How it showed | Change |
+|---|---|---|
+| The warm-up was far too short | The optimising compiler needs about 22 s of CPU for a node, and got under 4 in the 8 s, half of which went on starting the throwaway nodes. It then took 1.5 cores or more throughout the calm. After 24 s it took 0.5, so the made-up load does reach the right code. With no optimising compiler at all, 6,431 ms became 1,135 | The warm-up lasts until the compiler is mostly idle, and at most 25 s |
+| Folders had not learnt the queries | They learnt 128 changes a tick, and idle ticks are 50 ms apart, so 40,000 took 15 s. The first batches waited for the rest, for up to 1.6 s | 4,096 for a tick with no batches |
+| Reruns piled on | With 100 ms waits on every loop, each node took the others for stuck. One reran 27,000 to 50,000 rows a second while it accepted 4,000 to 14,000 | A node allows others what its own folds take. In a run as starved, a node reran rows in at most two of its first 11 s, and 7,764 at most |
+| Producers shunned a node | The client kept most away for 20 s from a node that had been unwell for 2 s, and a starved node's readiness comes and goes. One node had a sixth of the records long after it was well. We did not trace that to this rule alone | The rule is gone, since nodes now warm up first |
+
+The figure is the p99 of the calm's worst 5 s, in ms, from single runs of `bench storm --warmup 10 --seconds 3 --seed 5`. The price is a later start: three
+nodes on 8 cores use all 25 s, and a lone one was ready after 18 s.
+
+| VM | Before | With the first, third and fourth changes | With all four |
+|---|---|---|---|
+| D | 6,111 | 3,967 | 1,871; 835 |
+| E | 6,303 | 2,287 | 923; 811 |
+| F | 9,407 | Not run | 1,031 |
+| G, the slowest | 12,991 | 2,479 | 1,823 |
+
+**That is still over the bound of 300 ms.** What remains is the first two seconds. On E the nodes wrote alerts a mean of 80 to 140 ms after their epochs' ends, and refused
+nothing. But the driver opened some 3,000 connections in the first second, when only half of the records that were due got in, and the compilers took 2 to 3 cores again.
+We did not separate those two. Registering 40,000 queries can also get one node judged slow, which keeps records from it for 10 s.
+
+### Guesses that were wrong
+
+- **That credit starts too small.** Starting at 2,000 KiB instead of 256 gave 1,727 against 1,871 ms on D, and 939 against 923 on E, so it stays. Before the other changes,
+  holding credit at 4,000 KiB helped on one VM and not on another. Low credit was mostly a result: late shards halve it, and they were late for the reasons above.
+- **That a longer warm-up cannot help,** as we had concluded from VM B. With the other changes but only 8 s of it, G still gave 12,095 ms.
+- **That fewer reruns would be enough.** With them all but turned off, D gave 6,431 ms: results followed their windows sooner, but few more records got in.
+
+### A starved cluster at 10M records a second
+
+Three nodes had five cores and the driver three. The figures are millions of records accepted a second, each the mean of three one-second samples of one 15 s storm.
+Release 0.1.0 has no warm-up. On D, E and F, this build's credit started at 2 MiB.
+
+| VM | Release 0.1.0 | With all four changes |
+|---|---|---|
+| D | 2.3 | 5.8 |
+| E | 7.3 | 5.6 |
+| F | 0.3 | 2.4 |
+| G | 1.4 | 2.9 |
+
+So it now takes more than 0.1.0 on three VMs of four. A node whose warm-up is cut short still takes very little while it is cold.
