@@ -47,3 +47,5 @@ from 1,550 to 325 ms.
 
 Counting more work for text casts, powers and patterns halved the delay in `any_queries`. It was not kept, since it also raised the counted work of one
 ordinary workload of filters past what its test allows.
+
+Making a fork that holds little wait behind its floor too did not cure `alarms`: one of four short runs still lost a node. It was not kept.
