@@ -22,8 +22,8 @@ tests:
     input_series:
       - series: 'millrace_shard_lag_seconds{job="millrace",instance="a",lane="alerts"}'
         values: '0x20 1+15x19'
-      - series: 'millrace_shard_lag_seconds{job="millrace",instance="a",lane="long_panes"}'
-        values: '4x40'
+      - series: 'millrace_shard_lag_seconds{job="millrace",instance="a",lane="heavy_alerts"}'
+        values: '60x40'
       - series: 'millrace_tick_age_seconds{job="millrace",instance="b"}'
         values: '0.02x40'
     alert_rule_test:

@@ -14,7 +14,7 @@ groups:
       # Windows that never come are in no histogram.
       - alert: MillraceResultsStalled
         expr: |
-          max by (job, instance) (millrace_shard_lag_seconds) > 5
+          max by (job, instance) (millrace_shard_lag_seconds{lane!~".*heavy.*"}) > 5
             or millrace_tick_age_seconds > 5
         for: 1m
         labels: {severity: page}

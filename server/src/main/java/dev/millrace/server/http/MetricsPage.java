@@ -74,7 +74,11 @@ final class MetricsPage {
                                 vitals.resultDelays().sumMs() * 1000)));
         Map<Labels, Double> lags = new TreeMap<>();
         for (NodeReport.ShardProgress shard : vitals.health().shards()) {
-            String lane = labelOf(shard.shard().lane());
+            // Forks may be late by design, so alerts must be able to leave them out.
+            String lane = labelOf(
+                    shard.shard().isForked()
+                            ? shard.shard().lane().heavyTwin()
+                            : shard.shard().lane());
             lags.merge(Labels.of("lane", lane), shard.lagMs() / MS_PER_SECOND, Math::max);
         }
         gauges("millrace_shard_lag_seconds", "How far this node's slowest shard of a lane is behind its ticks.", lags);
