@@ -12,6 +12,7 @@ import dev.millrace.server.http.HttpLimits;
 import dev.millrace.server.http.HttpServer;
 import dev.millrace.server.peer.PeerNetwork;
 import dev.millrace.server.runtime.FileDisk;
+import dev.millrace.server.runtime.GivingWay;
 import dev.millrace.server.runtime.NettyLoop;
 import dev.millrace.server.runtime.Pools;
 import dev.millrace.server.runtime.Sockets;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +71,10 @@ public final class RunningNode implements AutoCloseable {
                 Pools.newComputePool("cpu", 2 * cores - 1, onFailure),
                 cores,
                 new FairScheduler(
-                        Pools.newLowPriorityPool("background", backgroundThreads, onFailure), backgroundThreads, clock),
+                        Pools.newLowPriorityPool("background", backgroundThreads, onFailure),
+                        backgroundThreads,
+                        clock,
+                        new GivingWay(clock, LockSupport::parkNanos)),
                 Pools.newPool("disk", cores == 1 ? 2 : 8, onFailure));
         loop.execute(() -> {
             Node made = new Node(environment, config.toOptions());

@@ -74,7 +74,13 @@ final class Batches implements BatchSource {
                         timeoutMs,
                         Fetched.Found.class::isInstance,
                         Fetched.Gone.class::isInstance),
-                then,
+                fetched -> {
+                    // Every fork that is behind wants the same batches, and asks the same node for them.
+                    if (fetched instanceof Fetched.Found found) {
+                        cache.put(batch.id(), found.rows());
+                    }
+                    then.accept(fetched);
+                },
                 allDenied -> then.accept(allDenied ? new Fetched.Gone() : new Fetched.Unreachable()));
     }
 

@@ -12,7 +12,13 @@ import org.jspecify.annotations.Nullable;
 public final class FairScheduler {
     private record Waiting(Party party, Runnable task, long dueNanos, long serial) {}
 
+    /** Runs one task on the calling thread, and may then keep the thread from the next for a while. */
+    public interface Pace {
+        void run(Runnable task, int partiesWaiting);
+    }
+
     private final Executor pool;
+    private final Pace pace;
     private final Clock clock;
 
     // Guarded by this.
@@ -25,7 +31,12 @@ public final class FairScheduler {
     private long levelNanos;
 
     public FairScheduler(Executor pool, int threads, Clock clock) {
+        this(pool, threads, clock, (task, partiesWaiting) -> task.run());
+    }
+
+    public FairScheduler(Executor pool, int threads, Clock clock, Pace pace) {
         this.pool = pool;
+        this.pace = pace;
         this.clock = clock;
         idleThreads = threads;
     }
@@ -65,13 +76,14 @@ public final class FairScheduler {
             idleThreads--;
             levelNanos = Math.max(levelNanos, next.dueNanos());
             next.party().running = true;
-            pool.execute(() -> run(next));
+            int partiesWaiting = waiting.size();
+            pool.execute(() -> run(next, partiesWaiting));
         }
     }
 
-    private void run(Waiting turn) {
+    private void run(Waiting turn, int partiesWaiting) {
         long beganNanos = clock.threadCpuNanos();
-        turn.task().run();
+        pace.run(turn.task(), partiesWaiting);
         long spentNanos = clock.threadCpuNanos() - beganNanos;
         // Through the pool again, since a simulated task is not over until its time has been paid.
         pool.execute(() -> end(turn.party(), spentNanos));
