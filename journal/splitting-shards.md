@@ -52,8 +52,7 @@ The figures are in `docs/heavy-queries.md`. Each is one run, on machines whose t
 
 - **The whale's delay.** Its shards show no lag, so most of its second is after the close: one node joins, renders and sends 2M rows.
   That was not profiled. Why the other queries are 182 ms later, on 1.3 of 4 cores, is not known. The network is the first suspect.
-- **The flood.** Its 120 queries start in forks, yet they added 4.6 s to the others' p99, and acks took 2.2 s. Nodes used 2.4 of 4 cores, so the cores were not the limit. Nothing limits the bytes that forks' reruns put on the network, and each fork makes its own pass over the
-  stream. A shared pass for forks of one stream, and pacing reruns by the founding shards' lateness, are the next things to try.
+- **The flood.** `giving-way.md` has its profile, and what was tried.
 
 ## What is not done
 
