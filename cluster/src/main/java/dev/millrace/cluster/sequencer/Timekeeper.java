@@ -53,10 +53,12 @@ final class Timekeeper {
         long nowMs = clock.steadyMs();
         long ranMs = nowMs - lastTickAtMs;
         boolean jumps = time - lastTime - ranMs > TOLERANCE_MS;
+        // As when a new leader's clocks are behind the old one's by less than the election took.
+        boolean losesTime = ranMs - (time - lastTime) > 2 * TOLERANCE_MS;
         slowed = time - agreedMs > TOLERANCE_MS;
         leadMs = Math.max(time, agreedMs) - shownMs;
         Kind kind = null;
-        if (slowed || (jumps && lastTickWasOwn)) {
+        if (slowed || losesTime || (jumps && lastTickWasOwn)) {
             kind = Kind.BENT;
         } else if (leadMs > TOLERANCE_MS) {
             kind = Kind.AHEAD;
