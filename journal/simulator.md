@@ -138,3 +138,27 @@ and then the starved nodes asked the leader. Both seeds also pass with the fix o
 **Not mended:** a ring can still form, and its members then go without ticks for one wait of about 160 ms. A depth in each run of ticks would
 expose a ring before it starves. That was not built, since it changes the wire format to save a wait that is within the promise.
 At 2c43a8e, which has the fix, all of seeds 1 to 10,000 pass.
+
+### After shards began to split
+
+At fcb022b, 22 of seeds 1 to 2,400 failed. At f1d9017, 11 of seeds 1 to 5,000 do. A seed's course changes with the code, so one that passes
+after a fix proves little, and the count of each kind is the evidence.
+
+| Seen as | Cause | Fix |
+|---|---|---|
+| `Saved`, once in about 9,000 runs: every copy of a fork's results lost | A node with an empty disk was ready without its forks, so the next disk was emptied too soon | It waits for its established forks. `ForkTest` fails without that |
+| `Accounted`, folds: half of all failures | A graph kept a row block for each version of a schema, up to 4 MB whatever its budget | Blocks keep within the budget. Most runs that were never level went too |
+| `Accounted`, subscribers | 100 that never read each took their few kB before any was 500 ms late | Those that have waited longest are shed once the share is far overdrawn |
+| `BarelyFlinches` | A request that was passed to a frozen node waited 1.5 s | It is given up after 600 ms of silence |
+| `Converges`, with under 1 MB planned | Forks took turns one at a time, a tick each | They may pull 32 kB between them. It mended two of three such seeds, and no real heap is that small |
+| An ordinary query lost its last windows to a DROP | Its fork was 2 s late from a fault | Lateness counts only while founding shards keep up, and must last 8 s |
+| Time at half speed under a new leader | It looked for a right clock within 60 ms of a tick that was 100 ms stale | A witness may be up to 1 s ahead |
+| `EvenlyStamped` | Time that was lost between two ticks was not marked | It is, past 200 ms. This came after the run of 5,000 |
+
+Counting the account by caller found both overdrafts in one run each.
+
+Two checks changed. `EvenlyStamped` took an alarm's line for a window, though after a hold its mark comes from earlier ones. `Final` excused a
+stop for disk for ever after one disk was filled, and never when all were small. It now excuses one during either fault, and for 10 s after.
+
+**Not mended:** the seeds in `docs/simulator.md`. In 337 stamps were 2.3 s behind after nodes had started with wrong clocks. In 1293 the node
+was slow as well as cut off. The others were not traced. A newborn fork does not count towards readiness, since it rests on its parent's checkpoints.

@@ -58,7 +58,6 @@ The figures are in `docs/heavy-queries.md`. Each is one run, on machines whose t
 
 - State that does not fit could be kept on disk and worked in turns. Such a query is stopped instead.
 - Slices never merge with each other. A query rejoins whole, through an understudy, so alarms and measured time stay in their forks.
-- About one seed in a hundred fails, and none with a wrong window. Most are on heaps of a few MiB, where the folds pass their share by
-  2 to 4 MB, or are runs that never come to be ready with every fork level. Two guesses at the first were wrong: open partials
-  kept by each family, and the memory set aside for finishing them.
+- Some seeds still fail: see `simulator.md`. Two guesses at why the folds passed their share were wrong: open partials kept by each
+  family, and the memory set aside for finishing them. It was the row blocks.
 - A shard splits by counted work and state, and moves by backlog. Lateness alone splits nothing: it does not say which fold to move.
