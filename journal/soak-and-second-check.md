@@ -37,6 +37,18 @@ A dropped fork that is never given up also holds the log back, so no result expi
 
 Wrong guess: that G1's 8 MiB regions explained the deaths at half of the heap. With regions of 1 MiB, three of those four episodes still died.
 
+## Where it stands
+
+The soak does not pass. Two users, seed 1:
+
+| Commit | Heap | Ran | Episodes | Exits | The bystander |
+|---|---|---|---|---|---|
+| `3fab6b63` | 1 GiB | 26 of 30 minutes | 87 | 21, all out of memory, ending in a crash loop with the disk full | Not judged: the verdict raced with senders that had not yet given up, which is fixed |
+| `fcb022be` | 8 GiB | 10 minutes | 52 | 0 | Right. Results: median 534 ms, worst 64 s. Acks: median 7 s, worst 138 s. Raft reached term 146 |
+| `872f0cca` | 1 GiB | 7 minutes, and 3 more for its last episodes | 49 | 8, all out of memory | Not judged: it was ended by hand |
+
+The worst spell on 8 GiB began with 500 random queries over 16 MiB bodies. Its cause was not found.
+
 ## The promise checker
 
 Windows of 150,000 rows would swamp the history, so the client that splits shards keeps only a digest of each window's text, and the

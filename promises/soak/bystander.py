@@ -49,6 +49,7 @@ class Bystander:
         while min(self._progress.values()) < end and api.now() < end + _LAST_RESULTS_S * 1000:
             time.sleep(0.1)
         self._gave_up.set()
+        self._producer.join()
 
     def _produce(self):
         """Each sender is a producer with one request in flight, so that a slow reply holds no other record back."""
@@ -59,6 +60,8 @@ class Bystander:
                 senders.submit(self._send, n, api.now())
 
     def _send(self, n, due):
+        if self._gave_up.is_set():
+            return
         headers = api.CSV | api.numbered(threading.current_thread().name, n)
         for attempt in count(n):
             url = self._urls[attempt % len(self._urls)]
