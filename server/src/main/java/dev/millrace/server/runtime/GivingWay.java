@@ -11,8 +11,8 @@ import java.util.function.LongConsumer;
  * how many parties wait. So neither an idle machine nor a fork that keeps up loses much.
  */
 public final class GivingWay implements FairScheduler.Pace {
-    private static final int PARTIES_PER_REST = 8;
-    private static final int MOST_RESTS = 8;
+    private static final int PARTIES_PER_REST = 2;
+    private static final int MOST_RESTS = 16;
     private static final long LONGEST_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final Clock clock;

@@ -30,8 +30,8 @@ class GivingWayTest {
 
     @Test
     void aCrowdOnABusyMachineRests() {
-        assertThat(restMs(2, 3, 16)).isEqualTo(6);
-        assertThat(restMs(2, 3, 1000)).isEqualTo(24);
+        assertThat(restMs(2, 3, 4)).isEqualTo(6);
+        assertThat(restMs(2, 3, 1000)).isEqualTo(48);
     }
 
     @Test
@@ -40,8 +40,8 @@ class GivingWayTest {
     }
 
     @Test
-    void aFewPartiesDoNot() {
-        assertThat(restMs(2, 50, 7)).isZero();
+    void aLoneForkDoesNot() {
+        assertThat(restMs(2, 50, 1)).isZero();
     }
 
     @Test
