@@ -33,9 +33,9 @@ A *rest* is a pause of a background thread after a step, as a multiple of the ti
 | Always rest 3 times | Not read | The loop waited 5 ms |
 | Always rest 15 times | 663, 491 ms | One heavy query, with no flood, fell 2.6 s behind |
 | Rest once for each 8 queues that wait, up to 8 times | 291, 1,847 ms, and on the other set 381, 1,359 ms | Acks took 1.5 and 0.9 s. The first run refused 2,563 of 127M records |
-| **Once for each 2, up to 16 times** | 333, 403 ms | Acks took 144 ms. 32,063 records were refused, at a time that was not noted. The one heavy query took up to 0.8 s |
+| **Once for each 2, up to 16 times** | 333, 403 ms, and on the other set 383, 855 ms | Acks took 144 and 394 ms. 32,063 and 4,243 records were refused, at times that were not noted. The one heavy query took up to 0.8 and 2.1 s |
 
-Each figure is one run. Only the 1,359 ms run waited for the flood to catch up, which took 102 s, with no window wrong or missing. The
+Each figure is one run. Only the 1,359 and 855 ms runs waited for the flood to catch up. It took 102 and 197 s, with no window wrong or missing. The
 one wait for it before the change was given up after 120 s. The one heavy query's worst window took 1.1 and 1.8 s, against 0.6 s before.
 
 Time off a core is the signal because it needs no report and no tick, and is small on an idle machine. Counting the queues that
@@ -43,6 +43,6 @@ wait spares a few forks that keep up.
 
 ## What stops the target
 
-The mark is 25 ms, and the flood still added 70 ms. Resting harder protects the others, and starves the forks. The work
+The mark is 25 ms, and the flood still added 70 and 472 ms. Resting harder protects the others, and starves the forks. The work
 itself has to shrink: each of the forks reads every batch and sends its own partials. One pass for all the forks of a stream is the next
 thing to try. Neither `whale` nor the case of 24 machines was run after this change.
