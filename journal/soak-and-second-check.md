@@ -71,6 +71,13 @@ counts now. This comes from reading the code; that run's history was not kept.
 
 The simulator compared rows and never marks. `Marked` now requires each line's mark to be exactly what the ticks call for.
 
+## The upgrade
+
+Of nine runs of `promises upgrade` with splitting on, eight passed. In one, a clean stop at `cda5560d` on a VM shared with three other
+clusters, `whole_seconds-0` stood at the instant of the upgrade on every replica. Its query had been split into forks, which stayed
+`moving`. No node became ready, a restart changed nothing, and `status` listed no problem. The inboxes and windows were empty, so it did not
+lack memory. The cause was not found.
+
 ## Checks that are looser than they look
 
 | Check | Lets through |
