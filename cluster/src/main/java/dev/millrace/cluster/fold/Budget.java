@@ -43,6 +43,10 @@ final class Budget {
     private long roomyUntil = Long.MIN_VALUE;
 
     private long patientUntil;
+
+    /** Those before this time overflowed for queries that can no longer be split off or stopped, so only a frame bounds them. */
+    private long unavoidableUntil = Long.MIN_VALUE;
+
     private int unanswered;
 
     private Budget(Ticks ticks, MemoryAccount memory, boolean forked, int queryCount, BooleanSupplier cancelled) {
@@ -92,13 +96,20 @@ final class Budget {
                 job != null && job.spare(),
                 closedThrough,
                 map.changedAt(),
-                new FoldLimits(roomy ? mostBytes() : usualBytes, acceptedAt >= patientUntil, cancelled),
+                new FoldLimits(
+                        acceptedAt < unavoidableUntil ? MOST_BYTES : roomy ? mostBytes() : usualBytes,
+                        acceptedAt >= patientUntil,
+                        cancelled),
                 usualBytes / 2,
                 roomy && forked && scope.slices().size() == 1 ? mostBytes() / 4 : 0);
     }
 
     void onOutgrown(FoldTask.Outgrew outgrew, FoldTask.Orders orders) {
         List<Overflow.Load> loads = outgrew.overflow().loads();
+        if (!forked && loads.isEmpty()) {
+            // The rows went to queries that have left, and nobody can be named for them.
+            letThrough(outgrew.acceptedAt() + 1);
+        }
         if (awaitsSplit() || loads.isEmpty()) {
             return;
         }
@@ -118,11 +129,16 @@ final class Budget {
             roomyUntil = Math.max(roomyUntil, isOneFold ? Long.MAX_VALUE : epochEnd);
         } else if (requests.stream().allMatch(request -> request.epochEnd() <= map.floorOf(request.shard()))) {
             // Some replica has closed this epoch, so it can be done.
-            patientUntil = Math.max(patientUntil, epochEnd);
+            letThrough(epochEnd);
         } else if (orders.scope().slices().size() == 1) {
             // Slices that overflow together are not at their limit, since each is rerun alone.
             requests.forEach(request -> submit(request.asAtLimit(), orders));
         }
+    }
+
+    private void letThrough(long until) {
+        patientUntil = Math.max(patientUntil, until);
+        unavoidableUntil = Math.max(unavoidableUntil, until);
     }
 
     /** The costliest folds go, as large as they would have become, until the rest would half fill the budget. */
