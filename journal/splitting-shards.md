@@ -61,3 +61,14 @@ The figures are in `docs/heavy-queries.md`. Each is one run, on machines whose t
 - Some seeds still fail: see `simulator.md`. Two guesses at why the folds passed their share were wrong: open partials kept by each
   family, and the memory set aside for finishing them. It was the row blocks.
 - A shard splits by counted work and state, and moves by backlog. Lateness alone splits nothing: it does not say which fold to move.
+
+## A batch that nobody could be blamed for
+
+One upgrade from 0.1.0, on 1 GiB heaps, left a founding shard standing at its first epoch on every replica, through restarts. Reruns ran 16 times a second and no
+partial ever arrived. Stack samples showed the folders filling group tables, so each rerun overflowed and was given up.
+
+A rerun for a founding shard folds its whole lane. `Budget` had two dead ends: an overflow that named no query, and one whose culprits were all in shards that had closed the
+epoch, where only the limit on work was lifted. Nothing can be split off or stopped in either, so such a batch is now bounded only by the frame. The wedged folders came
+up at once with that change. We did not find out which of the two they had met.
+
+The better cure is a rerun that folds only the partitions that asked. A batch whose lane needs more than a frame would still be stuck.
