@@ -162,3 +162,18 @@ stop for disk for ever after one disk was filled, and never when all were small.
 
 **Not mended:** the seeds in `docs/simulator.md`. In 337 stamps were 2.3 s behind after nodes had started with wrong clocks. In 1293 the node
 was slow as well as cut off. The others were not traced. A newborn fork does not count towards readiness, since it rests on its parent's checkpoints.
+
+## The seeds at the end of the redesign
+
+At f1d9017, 4,989 of seeds 1 to 5,000 passed. None of the other 11 shows a wrong value, lost data or a node that threw.
+
+| Check | Seeds | What happens |
+|---|---|---|
+| `EvenlyStamped` | 626, 1944, 2880, 3636, 4751 | Time slips by 0.25 to 2.1 s in an unmarked window. A later commit marks time that is lost between two ticks |
+| `Converges` | 337, 4327 | The status does not become ready and level within 60 s |
+| `Accounted` | 585, 941 | Windows take 1.8 times their share of a heap of a few MiB |
+| `NeverSilentlyStale` | 1293 | A subscription stays open for 4.1 s on a slow node that is cut off |
+| `Prompt` | 4855 | A window is 679 ms late |
+
+At cda5560, 9,999 of 10,000 passed. Only the first kind above was mended in between, and a commit changes a seed's course, so the others may remain.
+After the change to `Budget`, 8,750 of those seeds were run again, and again only 6106 failed.
