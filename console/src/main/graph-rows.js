@@ -8,7 +8,6 @@ export const MOST_NODE_ROWS = 8;
 const DUTIES = [
   ["owner", "shard owner"],
   ["other", "other node"],
-  ["reserve", "reserve"],
 ];
 
 /** Each is `{title, nodes, fault}`. The chosen node keeps a row of its own. */

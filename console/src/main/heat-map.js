@@ -93,7 +93,7 @@ function shadeOf(node, measure, steps) {
   if (isSilent(node)) {
     return "silent";
   }
-  if (isRetired(node) || (node.roles.includes("reserve") && measure.of(node) <= steps[0])) {
+  if (isRetired(node)) {
     return "unused";
   }
   const shade = steps.findIndex((step) => measure.of(node) <= step);

@@ -13,13 +13,11 @@ import dev.millrace.cluster.delivery.Subscription;
 import dev.millrace.cluster.log.LogPage;
 import dev.millrace.cluster.log.TickHistory;
 import dev.millrace.cluster.overview.Overview;
-import dev.millrace.cluster.reserve.Reserve;
 import dev.millrace.cluster.routing.Ingest;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.cluster.status.Vitals;
 import dev.millrace.cluster.tables.TableVersion;
-import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.ClusterView;
@@ -46,25 +44,12 @@ public final class Node implements Backend {
     private final Environment environment;
     private final Parts parts;
     private final SelfReport self;
-    private final Reserve reserve;
-    private boolean needsTokens;
 
     public Node(Environment environment, NodeOptions options) {
         this.environment = environment;
         parts = new Parts(environment, options);
         self = new SelfReport(environment, options, parts);
-        reserve = new Reserve(
-                new Reserve.Host(
-                        environment,
-                        parts.messenger,
-                        parts.ticks,
-                        this::report,
-                        parts.consensus,
-                        parts.entrance,
-                        this::needsEveryTick),
-                options.reserve(),
-                options.join());
-        reserve.start();
+        parts.ticks.start(self::make);
     }
 
     /** For what the node cannot judge itself. Call it on the loop. */
@@ -74,13 +59,12 @@ public final class Node implements Backend {
 
     /** Completes when this node can be stopped with no election to follow. Safe from any thread. */
     public CompletableFuture<Void> prepareToStop() {
-        return evenDozing(ready -> LeadershipTransfer.begin(environment, parts.consensus, () -> ready.complete(null)));
+        return onLoop(ready -> LeadershipTransfer.begin(environment, parts.consensus, () -> ready.complete(null)));
     }
 
     /** The way in for a node that needs tokens. Call it once, on the loop. */
     public Gate newTokenGate(@Nullable Token first) {
-        needsTokens = true;
-        reserve.whenAwake(() -> {});
+
         return new TokenGate(environment, parts.ticks, this, first);
     }
 
@@ -106,7 +90,7 @@ public final class Node implements Backend {
         CompletableFuture<Ack> reply = new CompletableFuture<>();
         environment.loop().executeSoon(() -> {
             parts.timedProducers.note(stream, number);
-            reserve.ingest(new Ingest(stream, format, body, number), reply);
+            parts.entrance.ingest(new Ingest(stream, format, body, number), reply);
         });
         return reply;
     }
@@ -151,17 +135,17 @@ public final class Node implements Backend {
 
     @Override
     public CompletableFuture<ClusterStatus> status() {
-        return evenDozing(parts.status::status);
+        return onLoop(parts.status::status);
     }
 
     @Override
     public CompletableFuture<Overview.Relayed> overview() {
-        return evenDozing(parts.overview::overview);
+        return onLoop(parts.overview::overview);
     }
 
     @Override
     public CompletableFuture<Boolean> isReady() {
-        return evenDozing(reply -> reply.complete(self.isReady(reserve)));
+        return onLoop(reply -> reply.complete(self.isReady()));
     }
 
     @Override
@@ -171,10 +155,9 @@ public final class Node implements Backend {
 
     @Override
     public CompletableFuture<Vitals> vitals() {
-        return evenDozing(reply -> reply.complete(Vitals.of(
+        return onLoop(reply -> reply.complete(Vitals.of(
                 self.health(),
                 parts.consensus.isLeader(),
-                reserve.service() == NodeReport.Service.DOZING,
                 parts.ticks,
                 parts.log.recordsLate(),
                 parts.delays,
@@ -221,21 +204,7 @@ public final class Node implements Backend {
         return parts.log.history();
     }
 
-    /** A reserve that dozed would not hear that a token is revoked. */
-    private boolean needsEveryTick() {
-        return needsTokens || parts.delivery.hasSubscribers();
-    }
-
-    private NodeReport report(long startId, boolean joining) {
-        return self.make(startId, joining, reserve);
-    }
-
-    /** The action may use the view, so a dozing reserve wakes first. */
     private <T> CompletableFuture<T> onLoop(Consumer<CompletableFuture<T>> action) {
-        return evenDozing(reply -> reserve.whenAwake(() -> action.accept(reply)));
-    }
-
-    private <T> CompletableFuture<T> evenDozing(Consumer<CompletableFuture<T>> action) {
         return environment.loop().call(action);
     }
 }

@@ -11,14 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param router the name of the routing rule
  * @param shardBudget the units of work a second that the large queries of an ordinary shard may cost together, past
  *     which the costliest are split off
- * @param reserve it joins as a reserve, and so must not be among {@code join}
  */
-public record NodeOptions(List<String> join, @Nullable String rack, String router, long shardBudget, boolean reserve) {
+public record NodeOptions(List<String> join, @Nullable String rack, String router, long shardBudget) {
     /** About 50 ms of a core. */
     public static final long DEFAULT_SHARD_BUDGET = 300_000;
-
-    /** For a regular node. */
-    public NodeOptions(List<String> join, @Nullable String rack, String router, long shardBudget) {
-        this(join, rack, router, shardBudget, false);
-    }
 }

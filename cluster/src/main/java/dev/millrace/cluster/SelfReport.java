@@ -1,6 +1,5 @@
 package dev.millrace.cluster;
 
-import dev.millrace.cluster.reserve.Reserve;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.sequencer.SteadiedClock;
 import dev.millrace.cluster.ticks.Accounts;
@@ -27,8 +26,8 @@ final class SelfReport {
         rack = Objects.requireNonNullElse(options.rack(), environment.address());
     }
 
-    NodeReport make(long startId, boolean joining, Reserve reserve) {
-        health = measure(isReady(reserve));
+    NodeReport make(long startId, boolean joining) {
+        health = measure(isReady());
         parts.eventLog.onHealth(health);
         SteadiedClock.Reading clock = readClock();
         return new NodeReport(
@@ -40,7 +39,6 @@ final class SelfReport {
                 clock.timeMs(),
                 clock.heldStepMs(),
                 parts.log.history().syncedThrough(),
-                reserve.service(),
                 environment.cpuCount(),
                 parts.timedProducers.recent(),
                 health);
@@ -55,8 +53,8 @@ final class SelfReport {
         isWarm = condition;
     }
 
-    boolean isReady(Reserve reserve) {
-        return reserve.isReady(this::isCaughtUp) && isWarm.getAsBoolean();
+    boolean isReady() {
+        return isCaughtUp() && isWarm.getAsBoolean();
     }
 
     private SteadiedClock.Reading readClock() {

@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  * @param join as in {@link NodeOptions}; empty for a node that runs alone
  * @param security the folder of its certificate, or null to run without tokens and TLS
  * @param insecure whether it may then listen beyond loopback
- * @param reserve as in {@link NodeOptions}
  */
 public record NodeConfig(
         Path dataDir,
@@ -24,8 +23,7 @@ public record NodeConfig(
         @Nullable String rack,
         String router,
         @Nullable Path security,
-        boolean insecure,
-        boolean reserve) {
+        boolean insecure) {
 
     /** The arguments of a launched node: each component in order, with an absent one empty. */
     public List<String> toArguments() {
@@ -36,8 +34,7 @@ public record NodeConfig(
                 Objects.requireNonNullElse(rack, ""),
                 router,
                 Objects.toString(security, ""),
-                Boolean.toString(insecure),
-                Boolean.toString(reserve));
+                Boolean.toString(insecure));
     }
 
     public static NodeConfig fromArguments(List<String> arguments) {
@@ -53,13 +50,12 @@ public record NodeConfig(
                 rack.isEmpty() ? null : rack,
                 arguments.get(4),
                 security.isEmpty() ? null : Path.of(security),
-                Boolean.parseBoolean(arguments.get(6)),
-                Boolean.parseBoolean(arguments.get(7)));
+                Boolean.parseBoolean(arguments.get(6)));
     }
 
     NodeOptions toOptions() {
 
         return new NodeOptions(
-                join.stream().map(Address::toString).toList(), rack, router, NodeOptions.DEFAULT_SHARD_BUDGET, reserve);
+                join.stream().map(Address::toString).toList(), rack, router, NodeOptions.DEFAULT_SHARD_BUDGET);
     }
 }

@@ -41,9 +41,7 @@ public final class NodeProcess {
     public static void start(NodeConfig config, CompletableFuture<Void> warm) {
         checkAddress(config);
         Identity identity = config.security() == null ? null : Identity.read(config.security(), config.address());
-        if (config.reserve() && (config.join().isEmpty() || config.join().contains(config.address()))) {
-            throw new StartFailure("a reserve needs a --join that names only other nodes");
-        }
+
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> halt(failure));
         ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
         int cores = Runtime.getRuntime().availableProcessors();

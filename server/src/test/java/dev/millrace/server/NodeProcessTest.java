@@ -47,9 +47,8 @@ class NodeProcessTest {
         Address address = new Address("192.0.2.1", 7400);
         assertThatNoException().isThrownBy(() -> {
             NodeProcess.checkAddress(
-                    new NodeConfig(dataDir(), address, List.of(), null, Routers.DEFAULT, scratch, false, false));
-            NodeProcess.checkAddress(
-                    new NodeConfig(dataDir(), address, List.of(), null, Routers.DEFAULT, null, true, false));
+                    new NodeConfig(dataDir(), address, List.of(), null, Routers.DEFAULT, scratch, false));
+            NodeProcess.checkAddress(new NodeConfig(dataDir(), address, List.of(), null, Routers.DEFAULT, null, true));
         });
     }
 
@@ -74,8 +73,7 @@ class NodeProcessTest {
                 "-cp",
                 System.getProperty("java.class.path"),
                 Main.class.getName()));
-        command.addAll(
-                new NodeConfig(dataDir(), address, List.of(), null, Routers.DEFAULT, null, false, false).toArguments());
+        command.addAll(new NodeConfig(dataDir(), address, List.of(), null, Routers.DEFAULT, null, false).toArguments());
         Path log = scratch.resolve("log");
         Process process = new ProcessBuilder(command)
                 .redirectErrorStream(true)

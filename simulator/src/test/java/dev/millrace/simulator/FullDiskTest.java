@@ -30,7 +30,7 @@ final class FullDiskTest {
 
     /** The reserve is half of this memory. */
     private final Scene scene = new Scene(
-            new Shape(3, 0, 1, 8 * MIB, NodeOptions.DEFAULT_SHARD_BUDGET, 0), "SELECT id FROM s WHERE id < 1000");
+            new Shape(3, 0, 1, 8 * MIB, NodeOptions.DEFAULT_SHARD_BUDGET), "SELECT id FROM s WHERE id < 1000");
 
     private final List<Long> sent = new ArrayList<>();
 

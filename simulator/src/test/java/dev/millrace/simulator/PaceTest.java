@@ -140,8 +140,8 @@ final class PaceTest {
 
     private void start(int nodes) {
         world.network().setDelayMicros(900, 1100);
-        Fleet fleet = new Fleet(
-                world, new Shape(nodes, RACKS, 4, 256 << 20, NodeOptions.DEFAULT_SHARD_BUDGET, 0), line -> {});
+        Fleet fleet =
+                new Fleet(world, new Shape(nodes, RACKS, 4, 256 << 20, NodeOptions.DEFAULT_SHARD_BUDGET), line -> {});
         hosts = fleet.hosts();
         hosts.forEach(host -> host.machine().setCpuCount(4));
         CompletableFuture<Boolean> ready = new CompletableFuture<>();

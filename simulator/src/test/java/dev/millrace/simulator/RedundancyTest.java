@@ -47,17 +47,9 @@ class RedundancyTest {
     @Test
     void theLastNodeOfOneOfThreeRacksStays() {
         Shape usual = Shape.ofNodes(4);
-        Scene scene = new Scene(new Shape(4, 3, usual.mostCpus(), usual.memoryBytes(), usual.shardBudget(), 0), SELECT);
+        Scene scene = new Scene(new Shape(4, 3, usual.mostCpus(), usual.memoryBytes(), usual.shardBudget()), SELECT);
         assertThatThrownBy(() -> scene.await(drain(scene, 0, 1))).hasMessageContaining("3 racks");
         scene.await(drain(scene, 0, 3));
-    }
-
-    @Test
-    void aReserveMakesRoomForADrain() {
-        Scene scene = new Scene(Shape.ofNodes(3).withReserves(1), SELECT);
-        scene.await(drain(scene, 0, 1));
-        scene.world.runFor(5000);
-        assertThat(problems(scene)).isEmpty();
     }
 
     private static void switchOff(Scene scene, int node) {

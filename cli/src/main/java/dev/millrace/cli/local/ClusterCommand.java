@@ -81,7 +81,7 @@ public final class ClusterCommand {
     @Command(
             name = "restart",
             description = "Restarts the nodes one at a time with this release, while the cluster goes on working."
-                    + " Repeat any --cpus, --racks, --working and --router that start was given.",
+                    + " Repeat any --cpus, --racks and --router that start was given.",
             footerHeading = "%nExamples:%n",
             footer = "  millrace cluster restart --dir /tmp/grid")
     static final class Restart implements Callable<Integer> {

@@ -24,15 +24,16 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
 
     private static final long MIB = 1 << 20;
     private static final int FEW_NODES = 8;
+    private static final int SMALL_YOUNG_MIB = 4;
     private static final long LEAST_LARGE_HEAP = 384 * MIB;
     private static final long MOST_HEAP = 8192 * MIB;
     private static final Pattern COLLECTOR = Pattern.compile("-XX:\\+Use\\w+GC");
 
-    /** For the nodes that work, which share these cores and this memory. */
+    /** For nodes that share these cores and this memory. */
     static JvmProfile choose(int nodes, int cores, long memoryBytes, List<String> userFlags) {
         long heapBytes = Math.min(memoryBytes / 2 / nodes, MOST_HEAP);
         return (nodes > Math.max(FEW_NODES, cores) || heapBytes < LEAST_LARGE_HEAP
-                        ? small(heapBytes / 2, 4)
+                        ? small(heapBytes / 2)
                         : large(heapBytes, nodes, cores))
                 .with(userFlags);
     }
@@ -51,10 +52,6 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
         return flags;
     }
 
-    static JvmProfile forReserve(List<String> userFlags) {
-        return small(128 * MIB, 8).with(userFlags);
-    }
-
     /** The user's own flags go last, so that they win. */
     private JvmProfile with(List<String> userFlags) {
         List<String> flags = new ArrayList<>(this.flags);
@@ -67,12 +64,12 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
     }
 
     /** The heap may grow well past what the node plans on, but only the few nodes that get a huge request use that. */
-    private static JvmProfile small(long shareBytes, int youngMib) {
+    private static JvmProfile small(long shareBytes) {
         long plannedBytes = Math.max(64 * MIB, Math.min(shareBytes, 256 * MIB));
         List<String> flags = new ArrayList<>(List.of(
                 "-XX:+UseSerialGC",
-                "-Xms" + (youngMib + (plannedBytes >> 20)) + "m",
-                "-Xmn" + youngMib + "m",
+                "-Xms" + (SMALL_YOUNG_MIB + (plannedBytes >> 20)) + "m",
+                "-Xmn" + SMALL_YOUNG_MIB + "m",
                 "-Xmx768m",
                 "-D" + NodeProcess.PLANNED_MEMORY + "=" + plannedBytes,
                 "-XX:ActiveProcessorCount=1",

@@ -13,21 +13,10 @@ final class LaunchFlags {
     @Option(names = "--racks", paramLabel = "N", description = "Deal the nodes out over N failure domains.")
     private int racks;
 
-    @Option(
-            names = "--working",
-            paramLabel = "N",
-            description =
-                    "How many nodes work from the start. The others wait in reserve. Default: all, unless they are over 32 and outnumber the cores.")
-    private @Nullable Integer working;
-
     @Mixin
     private NodeFlags flags = new NodeFlags();
 
     LocalCluster describe(Path dir, int nodes, int port) {
-        LocalCluster cluster = new LocalCluster(dir, nodes, port, cpus, flags.toArguments(), racks);
-        if (working != null) {
-            cluster.putToWork(working);
-        }
-        return cluster;
+        return new LocalCluster(dir, nodes, port, cpus, flags.toArguments(), racks);
     }
 }

@@ -15,9 +15,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +29,7 @@ public final class LocalCluster {
     public static final int DEFAULT_PORT = 7400;
 
     private static final int MOST_FOUNDERS = 5;
-    private static final int MOST_WITHOUT_RESERVES = 32;
-    private static final int FEWEST_WORKING = 8;
-    private static final int CORES_PER_WORKING_NODE = 2;
+
     private static final int LAST_PORT = 65_535;
 
     private final Path dir;
@@ -43,7 +39,6 @@ public final class LocalCluster {
     private final NodeFlags flags;
     private final int racks;
     private boolean coreEach;
-    private @Nullable Integer working;
 
     /**
      * Describes a cluster, and starts nothing.
@@ -79,14 +74,6 @@ public final class LocalCluster {
                     size + " nodes with a core each need that many cores in --cpus; try fewer --nodes");
         }
         coreEach = true;
-    }
-
-    /** From the next start on, only the first so many new nodes work, and the others wait in reserve. */
-    void putToWork(int count) {
-        if (count < Math.min(size, MOST_FOUNDERS)) {
-            throw new CommandFailure("--working must be at least " + Math.min(size, MOST_FOUNDERS));
-        }
-        working = count;
     }
 
     /** Gives the cluster certificates and a first token. From then on, its nodes always start with them. */
@@ -177,12 +164,8 @@ public final class LocalCluster {
                 .boxed()
                 .toList();
         int cores = Machine.cores(cpus);
-        int firstReserve = workingCount(cores);
-        JvmProfile reserve = JvmProfile.forReserve(chosenJvmFlags());
-        long spareBytes = Machine.memoryBytes() - (size - firstReserve) * reserve.leastMemoryBytes();
-        JvmProfile regular = JvmProfile.choose(firstReserve, cores, spareBytes, chosenJvmFlags());
-        IntFunction<JvmProfile> profiles = id -> id < firstReserve ? regular : reserve;
-        check(before, missing, profiles);
+        JvmProfile profile = JvmProfile.choose(size, cores, Machine.memoryBytes(), chosenJvmFlags());
+        check(before, missing, profile);
 
         Map<Integer, LocalNode> nodes = new TreeMap<>();
         before.nodes().forEach(node -> nodes.put(node.id(), node));
@@ -195,8 +178,8 @@ public final class LocalCluster {
                 if (starting.size() == startingAtOnce) {
                     readiness.awaitListening(starting.remove());
                 }
-                NodeConfig config = configOf(home, id, before.founders(), id >= firstReserve);
-                Process process = processes.start(id, config, profiles.apply(id), cpusOf(id));
+                NodeConfig config = configOf(home, id, before.founders());
+                Process process = processes.start(id, config, profile, cpusOf(id));
                 readiness.watch(id, process);
                 LocalNode node = describe(home, id, process.pid());
                 nodes.put(id, node);
@@ -207,15 +190,7 @@ public final class LocalCluster {
         }
     }
 
-    /** More working nodes than cores would only take turns, each with its own graph to build and code to compile. */
-    private int workingCount(int cores) {
-        int byDefault = size <= Math.max(MOST_WITHOUT_RESERVES, cores)
-                ? size
-                : Math.max(FEWEST_WORKING, cores / CORES_PER_WORKING_NODE);
-        return Math.min(size, Objects.requireNonNullElse(working, byDefault));
-    }
-
-    private void check(ClusterFile before, List<Integer> missing, IntFunction<JvmProfile> profiles) throws IOException {
+    private void check(ClusterFile before, List<Integer> missing, JvmProfile profile) throws IOException {
         for (LocalNode node : before.nodes()) {
             if (node.url().getPort() != addressOf(node.id()).port()) {
                 throw new CommandFailure("the cluster in " + dir + " was made with --port "
@@ -225,7 +200,7 @@ public final class LocalCluster {
         if (cpus != null && !Machine.hasProgram("taskset")) {
             throw new CommandFailure("--cpus needs the program taskset");
         }
-        Machine.checkRoomFor(missing.stream().map(profiles::apply).toList());
+        Machine.checkRoomFor(missing.size(), profile);
         for (int id : missing) {
             Machine.busyPort(addressOf(id)).ifPresent(busy -> {
                 throw new CommandFailure(
@@ -240,12 +215,12 @@ public final class LocalCluster {
                 : cpus;
     }
 
-    private NodeConfig configOf(Path home, int id, int founders, boolean reserve) {
+    private NodeConfig configOf(Path home, int id, int founders) {
         List<Address> join =
                 IntStream.range(0, founders).mapToObj(this::addressOf).toList();
         String rack = racks == 0 ? null : "rack-" + id % racks;
         Path security = keyring().exists() ? keyring().folderOf(HOST) : null;
-        return new NodeConfig(dataDirOf(home, id), addressOf(id), join, rack, flags.router(), security, false, reserve);
+        return new NodeConfig(dataDirOf(home, id), addressOf(id), join, rack, flags.router(), security, false);
     }
 
     private LocalNode describe(Path home, int id, long pid) {

@@ -46,10 +46,9 @@ public final class Machine {
                 .anyMatch(folder -> Files.isExecutable(Path.of(folder, name)));
     }
 
-    static void checkRoomFor(List<JvmProfile> profiles) throws IOException {
-        int nodes = profiles.size();
-        long neededMib =
-                profiles.stream().mapToLong(JvmProfile::leastMemoryBytes).sum() >> 20;
+    static void checkRoomFor(int nodes, JvmProfile profile) throws IOException {
+
+        long neededMib = (nodes * profile.leastMemoryBytes()) >> 20;
         long freeMib = Math.min(
                 memoryBytes() >> 20,
                 number("/proc/meminfo", "MemAvailable:\\s+(\\d+)").orElse(Long.MAX_VALUE) >> 10);
@@ -57,7 +56,7 @@ public final class Machine {
             throw new CommandFailure(
                     nodes + " more nodes need " + neededMib + " MiB of memory, and " + freeMib + " MiB is free");
         }
-        long neededThreads = profiles.stream().mapToLong(JvmProfile::threads).sum();
+        long neededThreads = (long) nodes * profile.threads();
         long freeThreads = freeThreads();
         if (neededThreads > freeThreads) {
             throw new CommandFailure(nodes + " more nodes need about " + neededThreads

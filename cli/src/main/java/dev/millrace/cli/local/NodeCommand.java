@@ -55,9 +55,6 @@ public final class NodeCommand implements Callable<Integer> {
     @Option(names = "--insecure", description = "Allow an address beyond loopback, with no tokens and no TLS.")
     private boolean insecure;
 
-    @Option(names = "--reserve", description = "Hold no data and do no work until the cluster needs this node.")
-    private boolean reserve;
-
     @Mixin
     private NodeFlags flags = new NodeFlags();
 
@@ -70,8 +67,7 @@ public final class NodeCommand implements Callable<Integer> {
             throw new CommandFailure("give either --security or --insecure");
         }
         NodeMain.start(
-                new NodeConfig(dataDir, address, known, rack, flags.router(), security, insecure, reserve),
-                NodeProcess::start);
+                new NodeConfig(dataDir, address, known, rack, flags.router(), security, insecure), NodeProcess::start);
         new CountDownLatch(1).await();
         return CommandLine.ExitCode.OK;
     }

@@ -31,8 +31,7 @@ public final class Rehearsal {
         Path folder = Path.of(arguments[0]);
         Address address = Machine.freeAddresses(LocalCluster.HOST, 1).get(0);
         NodeProcess.start(
-                new NodeConfig(
-                        folder.resolve("data"), address, List.of(), null, new NodeFlags().router(), null, false, false),
+                new NodeConfig(folder.resolve("data"), address, List.of(), null, new NodeFlags().router(), null, false),
                 CompletableFuture.completedFuture(null));
         String url = "--url=http://" + address;
         Path records = Files.writeString(folder.resolve("records.ndjson"), "{\"k\": 1, \"v\": 2.5}\n");

@@ -102,14 +102,7 @@ public final class ThrowawayCluster {
         for (Address address : addresses) {
             nodes.add(new RunningNode(
                     new NodeConfig(
-                            folder.resolve("node-" + nodes.size()),
-                            address,
-                            addresses,
-                            null,
-                            router,
-                            null,
-                            false,
-                            false),
+                            folder.resolve("node-" + nodes.size()), address, addresses, null, router, null, false),
                     identity,
                     new RunningNode.Means(new MemoryAccount(bytes), cores, this::fail),
                     CompletableFuture.completedFuture(null)));

@@ -3,7 +3,6 @@ package dev.millrace.cli.local;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -34,8 +33,7 @@ class JvmProfileTest {
     @Test
     void refusesMoreNodesThanTheMachineHolds() {
         JvmProfile profile = JvmProfile.choose(1000, 2, GIB, List.of());
-        assertThatThrownBy(() -> Machine.checkRoomFor(Collections.nCopies(10_000_000, profile)))
-                .hasMessageContaining("MiB of memory");
+        assertThatThrownBy(() -> Machine.checkRoomFor(10_000_000, profile)).hasMessageContaining("MiB of memory");
     }
 
     @Test

@@ -29,7 +29,7 @@ public final class Controllers implements Control {
     private final Housekeeping housekeeping;
     private final TickPace pace;
     private final NodeHealth health;
-    private final CallUps callUps;
+
     private final PlacementController placement;
     private final VoterChoice voters;
     private long reviewAtMs;
@@ -45,7 +45,7 @@ public final class Controllers implements Control {
         housekeeping = new Housekeeping(view, reports);
         pace = new TickPace(view, reports);
         health = new NodeHealth(view, reports);
-        callUps = new CallUps(view, reports, messenger);
+
         placement = new PlacementController(view, reports, health::isLastinglySlow, shardBudget);
         voters = new VoterChoice(view, reports);
         reviewAtMs = clock.steadyMs();
@@ -57,9 +57,9 @@ public final class Controllers implements Control {
         return reports;
     }
 
-    /** Whether no shard, vote or reserve is about to move. */
+    /** Whether no shard or vote is about to move. */
     public boolean isSettled() {
-        return placement.isSettled() && voters.isSettled() && callUps.isSettled();
+        return placement.isSettled() && voters.isSettled();
     }
 
     @Override
@@ -94,7 +94,7 @@ public final class Controllers implements Control {
         Consumer<Change> make = change -> decisions.add(new Decision.Make(change));
         housekeeping.review(raft.voters(), decisions::add);
         pace.review(make);
-        callUps.review(decisions::add);
+
         health.review(make);
         placement.review(
                 new PlacementOrders(decisions), decisions.stream().noneMatch(Decision.ShardsSaved.class::isInstance));

@@ -62,7 +62,7 @@ final class Housekeeping {
 
         long available = view.members().stream().filter(Member::isAvailable).count();
         for (Member member : view.members()) {
-            long downAfterMs = MISSED_REPORTS_WHEN_DOWN * view.roles().reportPeriodMs(member);
+            long downAfterMs = MISSED_REPORTS_WHEN_DOWN * view.roles().reportPeriodMs();
             long silenceMs = reports.silenceMs(member.address());
             if (member.up() && silenceMs > downAfterMs) {
                 decide.accept(new Decision.Presence(member.id(), false));

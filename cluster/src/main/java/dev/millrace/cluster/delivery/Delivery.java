@@ -85,10 +85,6 @@ public final class Delivery {
         ticks.afterFreshTick(() -> subscriptions.subscribe(cursors, subscriber, reply), reply::completeExceptionally);
     }
 
-    public boolean hasSubscribers() {
-        return subscriptions.anyIsOpen();
-    }
-
     /** What an operator should know, in plain sentences. */
     public List<String> problems() {
         List<String> problems = new ArrayList<>(publisher.problems());
@@ -100,7 +96,7 @@ public final class Delivery {
         return problems;
     }
 
-    /** A node with no view, such as a reserve that has never woken, leaves its disk and its threads alone. */
+    /** A node with no view cannot tell what its disk should keep. */
     private void survey() {
         host.writes().forgetQuiet();
         if (ticks.view().tickIndex() > 0 && surveys.size() == 0) {

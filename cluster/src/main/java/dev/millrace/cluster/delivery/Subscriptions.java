@@ -119,10 +119,6 @@ final class Subscriptions implements Ticks.Listener {
         feeds.onViewAdvanced();
     }
 
-    boolean anyIsOpen() {
-        return !open.isEmpty();
-    }
-
     void add(OpenSubscription subscription) {
         open.add(subscription);
         trackCount += subscription.tracks().size();

@@ -108,8 +108,8 @@ final class Auditor {
         }
         if (layoutVersion != view.layoutVersion()) {
             layoutVersion = view.layoutVersion();
-            // A reserve has no duties, and starts its walk when it is called up.
-            int fingerprint = Placement.fingerprint(view) + (self.isReserve() ? 1 : 0);
+
+            int fingerprint = Placement.fingerprint(view);
             if (placement != fingerprint) {
                 placement = fingerprint;
                 startOver();
@@ -135,7 +135,7 @@ final class Auditor {
 
     private void step() {
         walkedThrough = Math.max(walkedThrough, view.cut().firstKeptTick() - 1);
-        if (stepping || walkedThrough >= settledThrough || repairs.isFull() || isReserve()) {
+        if (stepping || walkedThrough >= settledThrough || repairs.isFull()) {
             return;
         }
         stepping = true;
@@ -159,11 +159,6 @@ final class Auditor {
                 step();
             });
         });
-    }
-
-    private boolean isReserve() {
-        Member self = ticks.self();
-        return self != null && self.isReserve();
     }
 
     private List<Duty> dutiesIn(List<Tick> page, Member self) {

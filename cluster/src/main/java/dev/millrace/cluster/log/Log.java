@@ -157,7 +157,7 @@ public final class Log {
         return problems;
     }
 
-    /** A node with no view, such as a reserve that has never woken, leaves its disk and its threads alone. */
+    /** A node with no view cannot tell what its disk should keep. */
     private void doChoresAgainAndAgain() {
         if (view.tickIndex() > 0) {
             doChores();

@@ -46,7 +46,7 @@ final class TickStore implements TickHistory {
     private long syncedThrough;
     private final long[] lastSyncsMs = new long[3];
     private boolean saving;
-    private boolean searched;
+
     private int failuresInARow;
 
     TickStore(Environment environment, Messenger messenger, Ticks ticks) {
@@ -91,7 +91,7 @@ final class TickStore implements TickHistory {
 
     /** Gives a tick to start from, in search of the stream's first kept batch that ends after the offset. */
     void findTick(StreamInfo stream, long offset, Consumer<Long> then) {
-        searched = true;
+
         Horizon horizon = Horizon.of(view);
         long firstKeptTick = view.cut().firstKeptTick();
         io.submit(() -> archive.findTick(stream, offset, horizon, firstKeptTick), then);
@@ -99,7 +99,7 @@ final class TickStore implements TickHistory {
 
     /** Starts to bring the disk up to the view, unless that is under way. */
     void save() {
-        if (!saving && view.tickIndex() > 0 && isWanted()) {
+        if (!saving && view.tickIndex() > 0) {
             saving = true;
             storeThenContinue(List.of(), view.tickIndex());
         }
@@ -133,12 +133,6 @@ final class TickStore implements TickHistory {
         return failuresInARow < FAILURES_TO_REPORT
                 ? List.of()
                 : List.of("no node that answers has tick " + (syncedThrough + 1) + " of the log");
-    }
-
-    /** A reserve that wakes to serve subscribers would otherwise fetch the whole history from the voters, for nothing. */
-    private boolean isWanted() {
-        Member self = view.member(messenger.address());
-        return searched || self == null || !self.isReserve();
     }
 
     private void storeThenContinue(List<Tick> page, long goal) {
@@ -218,7 +212,6 @@ final class TickStore implements TickHistory {
         Collections.rotate(peers, environment.random().nextInt(Math.max(1, peers.size())));
         List<String> others = new ArrayList<>();
         view.members().stream()
-                .filter(member -> !member.isReserve())
                 .map(Member::address)
                 .filter(address -> !peers.contains(address))
                 .forEach(others::add);

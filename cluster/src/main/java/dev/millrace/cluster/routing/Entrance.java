@@ -32,7 +32,6 @@ import org.jspecify.annotations.Nullable;
 public final class Entrance {
     private static final int MOST_HOPS = 4;
     private static final int LARGEST_PASSED_BYTES = 4 << 20;
-    private static final long RESERVE_RETRY_MS = 100;
 
     /** What a request that got no answer says of the delay at the node that it was passed to. */
     private static final double SILENT_DELAY_MS = 1000;
@@ -76,23 +75,6 @@ public final class Entrance {
     /** The reply fails only with a {@link MillraceException}. */
     public void ingest(Ingest request, CompletableFuture<Ack> reply) {
         route(request, FROM_CLIENT, reply);
-    }
-
-    /** Passes a reserve's request to a working node, which takes it as its own client's. */
-    public void handOver(Ingest request, Member self, Member to, CompletableFuture<Ack> reply, Runnable onSilence) {
-        long bytes = memoryFor(request);
-        if (!memory.tryTake(bytes, Priority.HIGH)) {
-            reply.completeExceptionally(new MillraceException(
-                    ErrorCode.OVERLOADED, "this node has no memory for more records", RESERVE_RETRY_MS));
-            return;
-        }
-        reply.thenAccept(ack -> rowsRoutedOn += newRowsIn(ack));
-        forwarding.send(request, new Leg(Reason.RESERVE, Homes.NO_TAG, 0, address, 0), self, to, reply, answer -> {
-            memory.giveBack(bytes);
-            if (answer == null) {
-                onSilence.run();
-            }
-        });
     }
 
     /** See {@link dev.millrace.cluster.access.NodeApi#nextNode}. Safe from any thread. */

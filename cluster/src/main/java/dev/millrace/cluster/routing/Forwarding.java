@@ -41,9 +41,7 @@ final class Forwarding {
         /** The sender is busy. */
         SPILL,
         /** The receiver has been taking this producer, or is to try it. */
-        HOME,
-        /** The sender takes nothing into the log, so the receiver treats the request as its own client's. */
-        RESERVE
+        HOME
     }
 
     /** How a request comes to a node, and the delay that its sender would have given it. */

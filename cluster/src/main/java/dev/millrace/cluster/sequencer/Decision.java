@@ -21,6 +21,7 @@ public sealed interface Decision
                 Decision.StopQuery,
                 Decision.Split,
                 Decision.Rejoin {
+    /** Only release 0.1.0 admitted a {@code reservist}. */
     record Admit(String address, String rack, long startId, boolean reservist) implements Decision {}
 
     record Presence(int memberId, boolean up) implements Decision {}
@@ -42,7 +43,7 @@ public sealed interface Decision
     /** Only in logs of release 0.1.0. Begins to move a query to another partition of its lane. */
     record SplitOff(long queryId, int partition) implements Decision {}
 
-    /** Puts a reserve to work. */
+    /** Put a reserve to work. Only logs of release 0.1.0 have it. */
     record CallUp(int memberId) implements Decision {}
 
     /** Makes {@link Change.RulesChanged}, unless an earlier tick did. */

@@ -118,10 +118,9 @@ public final class Sequencer implements Root {
         for (NodeReport report : nodeReports) {
             agreedClock.observe(report.address(), report.wallMs(), report.heldStepMs());
             if (report.joining() && !isOverdue(report)) {
-                boolean reservist = report.service() != NodeReport.Service.REGULAR;
+
                 admissions.put(
-                        report.address(),
-                        new Decision.Admit(report.address(), report.rack(), report.startId(), reservist));
+                        report.address(), new Decision.Admit(report.address(), report.rack(), report.startId(), false));
             }
         }
     }

@@ -30,7 +30,7 @@ public record ClusterStatus(
      * One node of the cluster.
      *
      * @param state up, starting, down, draining, drained or lost
-     * @param roles any of leader, voter, relay and owner, or else reserve
+     * @param roles any of leader, voter, relay and owner
      * @param copiesShort batches that it should hold and has yet to fetch
      * @param cpuMs used by its process since it started
      * @param peers the nodes that it has heard from in the last 30 s

@@ -99,7 +99,7 @@ public final class EventLog implements Ticks.Listener {
     private static void tell(Member member) {
         if (member.isActive() && !member.up()) {
             LOG.warn("Node {} is down", member.address());
-        } else if (!member.isReserve()) {
+        } else {
             String state = member.isActive() ? "up" : member.standing().name().toLowerCase(Locale.ROOT);
             LOG.info("Node {} is {}", member.address(), state);
         }

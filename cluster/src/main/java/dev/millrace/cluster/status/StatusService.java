@@ -128,7 +128,7 @@ public final class StatusService {
         addIf(view.voters().contains(member.address()), "voter", roles);
         addIf(view.roles().isRelay(member), "relay", roles);
         addIf(view.roles().isOwner(member), "owner", roles);
-        addIf(member.isReserve(), "reserve", roles);
+
         return new ClusterStatus.NodeStatus(
                 member.address(),
                 member.rack(),
@@ -164,7 +164,7 @@ public final class StatusService {
     private String stateOf(Member member) {
         return switch (member.standing()) {
             case LOST -> "lost";
-            case RESERVE -> member.up() ? "up" : "down";
+            case RESERVE -> "down";
             case DRAINING -> isDrained(member) ? "drained" : "draining";
             case ACTIVE -> !member.up() ? "down" : healthOf(member).ready() ? "up" : "starting";
         };

@@ -11,14 +11,14 @@ import java.util.List;
  * One node's figures for monitoring. They need no leader, so they are still there when the cluster is not.
  *
  * @param health as of its latest report, a few times a second
- * @param isDozing it is a reserve that follows no ticks, so what it knows of the cluster is out of date
+ *
  * @param tickSilenceMs how long ago it last had a tick
  * @param overloaded the windows are so far behind that all nodes refuse ingest
  */
 public record Vitals(
         NodeReport.Health health,
         boolean isLeader,
-        boolean isDozing,
+
         long tickSilenceMs,
         boolean overloaded,
         int activeNodes,
@@ -33,7 +33,6 @@ public record Vitals(
     public static Vitals of(
             NodeReport.Health health,
             boolean isLeader,
-            boolean isDozing,
             Ticks ticks,
             long recordsLate,
             DelayMeter delays,
@@ -43,7 +42,6 @@ public record Vitals(
         return new Vitals(
                 health,
                 isLeader,
-                isDozing,
                 ticks.silenceMs(),
                 view.isOverloaded(),
                 active.size(),

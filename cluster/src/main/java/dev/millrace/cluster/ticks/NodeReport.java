@@ -24,19 +24,13 @@ public record NodeReport(
         long wallMs,
         long heldStepMs,
         long historySynced,
-        Service service,
+
         int cores,
         int[] timedProducers,
         Health health) {
 
     /** Stands for any number of producers that cannot be told apart. */
     public static final int UNNAMED_PRODUCER = 0;
-    /** Whether the node was started as a reserve, and if so whether it has the view. */
-    public enum Service {
-        REGULAR,
-        DOZING,
-        AWAKE
-    }
 
     /**
      * How the node's parts are doing.

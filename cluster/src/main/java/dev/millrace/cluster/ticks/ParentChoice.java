@@ -24,7 +24,7 @@ final class ParentChoice {
     private List<String> candidates = List.of();
     private @Nullable String candidatesLeader;
     private long candidatesVersion = -1;
-    private @Nullable String sponsor;
+
     private int detours;
     private boolean retryingNatural;
     private long detourEndsAtMs;
@@ -55,12 +55,6 @@ final class ParentChoice {
             endDetour();
         }
         return candidates.get(retryingNatural ? 0 : detours % candidates.size());
-    }
-
-    /** A node that is worth asking first while the view is empty. */
-    void suggest(String address) {
-        sponsor = address;
-        candidatesVersion = -1;
     }
 
     /** A former parent goes on pushing for a while. If it is first with a tick, its silence was no fault of its own. */
@@ -98,8 +92,6 @@ final class ParentChoice {
         Member member = view.member(self);
         if (member != null) {
             view.roles().tree().relaysFor(member).forEach(relay -> ordered.add(relay.address()));
-        } else if (sponsor != null) {
-            ordered.add(sponsor);
         }
         if (leader != null) {
             ordered.add(leader);

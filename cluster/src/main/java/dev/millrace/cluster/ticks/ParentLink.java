@@ -71,21 +71,12 @@ final class ParentLink {
         check();
     }
 
-    void stop() {
-        reporter = null;
-        nextCheck.cancel();
-    }
-
     boolean is(String address) {
         return address.equals(parent);
     }
 
     String address() {
         return parent;
-    }
-
-    void suggest(String firstParent) {
-        choice.suggest(firstParent);
     }
 
     void hurry() {

@@ -61,7 +61,7 @@ public final class TickLink implements Ticks {
             if (!from.equals(environment.address())) {
                 children.onFollow(from, follow);
             }
-            passUp(follow.report());
+            passUp(new Upward(0, List.of(), List.of(follow.report())));
         });
         messenger.on(TickRun.class, this::onRun);
         messenger.on(WholeView.class, this::onWholeView);
@@ -72,19 +72,9 @@ public final class TickLink implements Ticks {
         parent.start(reporter);
     }
 
-    /** Stops following until the next start. The view grows stale, as if this node were cut off. */
-    public void stop() {
-        parent.stop();
-    }
-
     /** Drawn at random by this start of the node. */
     public long startId() {
         return startId;
-    }
-
-    /** Sends another node's report on towards the leader. */
-    public void passUp(NodeReport report) {
-        passUp(new Upward(0, List.of(), List.of(report)));
     }
 
     /** A node that knows of no leader may be in no cluster yet, and must not bring strangers' requests into one. */
@@ -92,12 +82,6 @@ public final class TickLink implements Ticks {
         if (leader() != null) {
             uplink.take(message);
         }
-    }
-
-    /** For a node that is not following: the leader, and a node to get its first view from. */
-    public void hint(@Nullable String leader, String firstParent) {
-        hintedLeader = leader;
-        parent.suggest(firstParent);
     }
 
     @Override

@@ -6,7 +6,7 @@ package dev.millrace.cluster.view;
  * @param rack its failure domain; a node that was given none has its own address here
  * @param startId drawn at random by its newest start, to which the sequencer gave {@code incarnation}
  * @param up whether the leader has heard from it lately: a hint for choosing nodes, and never proof of anything
- * @param reservist it was started to wait in reserve, and may since have been called up
+ * @param reservist release 0.1.0 last started it as a reserve. Nothing reads it, but it is stored
  */
 public record Member(
         int id,
@@ -24,7 +24,7 @@ public record Member(
         DRAINING,
         /** Others take over its copies. It becomes active again if it returns. */
         LOST,
-        /** Has no work, copies or roles until it is called up. No member comes back to this. */
+        /** A reserve of release 0.1.0, which holds nothing. It becomes active when it next starts. */
         RESERVE
     }
 

@@ -16,14 +16,7 @@ public final class Redundancy {
         if (!member.isActive()) {
             return null;
         }
-        List<Member> left = new ArrayList<>(working(view, other -> other.id() != member.id()));
-        // A reserve is called up for each regular node that is not working.
-        long regulars =
-                view.members().stream().filter(other -> !other.reservist()).count();
-        left.addAll(view.members().stream()
-                .filter(other -> other.isReserve() && other.up())
-                .limit(Math.max(0, regulars - left.size()))
-                .toList());
+        List<Member> left = working(view, other -> other.id() != member.id());
         String refusal = "draining " + member.address() + " would end fault tolerance: ";
         if (left.size() < ClusterView.COPIES) {
             return refusal + "that needs " + ClusterView.COPIES + " working nodes, and " + left.size()

@@ -8,8 +8,6 @@ import java.util.stream.Collectors;
 
 /** The jobs and periods that follow from the view alone, so that every node finds the same. */
 public final class Roles {
-    /** How often a reserve reports. */
-    public static final long CHECK_IN_PERIOD_MS = 1000;
 
     /** The longest gap between two ticks. It divides 200, so that the long panes close on a tick. */
     public static final long IDLE_TICK_MS = 50;
@@ -18,6 +16,7 @@ public final class Roles {
     public static final List<Long> TICK_PERIODS_MS = List.of(5L, 10L, 25L, IDLE_TICK_MS);
 
     private static final long SHORTEST_REPORT_PERIOD_MS = 250;
+    private static final long LONGEST_REPORT_PERIOD_MS = 1000;
     private static final long MOST_REPORTS_A_SECOND = 2000;
 
     private final ClusterView view;
@@ -87,11 +86,6 @@ public final class Roles {
 
     public long reportPeriodMs() {
         long affordableMs = active().size() * 1000L / MOST_REPORTS_A_SECOND;
-        return Math.min(CHECK_IN_PERIOD_MS, Math.max(SHORTEST_REPORT_PERIOD_MS, affordableMs));
-    }
-
-    /** A reserve may be dozing. */
-    public long reportPeriodMs(Member member) {
-        return member.isReserve() ? CHECK_IN_PERIOD_MS : reportPeriodMs();
+        return Math.min(LONGEST_REPORT_PERIOD_MS, Math.max(SHORTEST_REPORT_PERIOD_MS, affordableMs));
     }
 }

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,8 @@ public final class ShardMap {
     /** A cluster has at most this many forks that are not retired. */
     public static final int MOST_FORKS = 2048;
 
+    private static final Comparator<Stay> BY_KEY =
+            Comparator.comparing(stay -> stay.keys().from(), KeyRange::compare);
     private static final int LEAST_SLICES = 8;
     private static final int SLICES_PER_NODE = 2;
     private static final int MORE_SLICES_AT_LIMIT = 4;
@@ -35,7 +38,9 @@ public final class ShardMap {
     private final Long2ObjectMap<List<Fork>> forksByQuery = new Long2ObjectOpenHashMap<>();
     private final Map<ShardId, List<Fork>> childrenByParent = new LinkedHashMap<>();
     private final Map<ShardId, Long> floors = new LinkedHashMap<>();
-    private List<Fork> unretired = List.of();
+    /** Null once a stage has changed, until it is next needed. */
+    private @Nullable List<Fork> unretired;
+
     private long changedAt;
 
     ShardMap(ClusterView view) {
@@ -44,12 +49,17 @@ public final class ShardMap {
 
     /** Those that are not retired, oldest first. */
     public List<Fork> forks() {
+        if (unretired == null) {
+            unretired = forks.values().stream()
+                    .filter(fork -> stageOf(fork) != Fork.Stage.RETIRED)
+                    .toList();
+        }
         return unretired;
     }
 
     /** Those that still have a query that is neither dropped, stopped nor split off. */
     public List<Fork> workingForks() {
-        return unretired.stream()
+        return forks().stream()
                 .filter(fork ->
                         !foldedAfter(fork.shard(), fork.queryIds(), view.time()).isEmpty())
                 .toList();
@@ -108,7 +118,7 @@ public final class ShardMap {
     }
 
     public boolean hasNewborn() {
-        return unretired.stream().anyMatch(fork -> stageOf(fork) == Fork.Stage.NEWBORN);
+        return forks().stream().anyMatch(fork -> stageOf(fork) == Fork.Stage.NEWBORN);
     }
 
     /** Whether the shard may save a checkpoint of this time, once its floor is raised to it. */
@@ -119,22 +129,16 @@ public final class ShardMap {
 
     /** The query's whole history, in order of place and then of key. The first stay is in its founding shard. */
     public List<Stay> stays(QueryInfo query) {
-        List<Stay> stays = new ArrayList<>();
-        stays.add(new Stay(query.shard(), KeyRange.ALL, 0, leavesAt(query.shard(), query.id()), false));
-        for (Fork fork : forksOf(query.id())) {
-            long through = leavesAt(fork.shard(), query.id());
-            stays.add(new Stay(fork.shard(), fork.keys(), fork.edge(), through, stageOf(fork) == Fork.Stage.RETIRED));
-        }
-        stays.sort(Comparator.comparingLong(Stay::after)
-                .thenComparing(stay -> stay.keys().from(), KeyRange::compare));
-        return stays;
+        return unsortedStays(query)
+                .sorted(Comparator.comparingLong(Stay::after).thenComparing(BY_KEY))
+                .toList();
     }
 
     /** The stays that give the window with this place, in order of key. */
     public List<Stay> at(QueryInfo query, long place) {
-        return stays(query).stream()
+        return unsortedStays(query)
                 .filter(stay -> stay.gives(place))
-                .sorted(Comparator.comparing(stay -> stay.keys().from(), KeyRange::compare))
+                .sorted(BY_KEY)
                 .toList();
     }
 
@@ -204,7 +208,7 @@ public final class ShardMap {
 
     /** An epoch at or before the floor has been closed by some replica, so it is known to fit. */
     public boolean canSplit(ShardId shard, long epochEnd) {
-        return epochEnd > floorOf(shard) && unretired.size() < MOST_FORKS;
+        return epochEnd > floorOf(shard) && forks().size() < MOST_FORKS;
     }
 
     /**
@@ -240,9 +244,7 @@ public final class ShardMap {
         if (stage == Fork.Stage.RETIRED) {
             floors.remove(shard);
         }
-        unretired = forks.values().stream()
-                .filter(fork -> stageOf(fork) != Fork.Stage.RETIRED)
-                .toList();
+        unretired = null;
     }
 
     void raiseFloor(ShardId shard, long time) {
@@ -255,7 +257,7 @@ public final class ShardMap {
 
     /** A retired fork tells a late reader that windows were deleted, for as long as the catalog knows its queries. The newest keeps the count. */
     void forgetRetired() {
-        if (forks.size() == unretired.size()) {
+        if (forks.size() == forks().size()) {
             return;
         }
         for (Fork fork : List.copyOf(forks.headMap(forks.lastKey()).values())) {
@@ -287,8 +289,25 @@ public final class ShardMap {
         forksByQuery.clear();
         childrenByParent.clear();
         floors.clear();
-        unretired = List.of();
+        unretired = null;
         changedAt = 0;
+    }
+
+    private Stream<Stay> unsortedStays(QueryInfo query) {
+        List<Fork> all = forksOf(query.id());
+        Map<ShardId, Long> edges = new HashMap<>();
+        all.forEach(fork -> edges.putIfAbsent(fork.parent(), fork.edge()));
+        Stay first =
+                new Stay(query.shard(), KeyRange.ALL, 0, edges.getOrDefault(query.shard(), Stay.STILL_THERE), false);
+        return Stream.concat(
+                Stream.of(first),
+                all.stream()
+                        .map(fork -> new Stay(
+                                fork.shard(),
+                                fork.keys(),
+                                fork.edge(),
+                                edges.getOrDefault(fork.shard(), Stay.STILL_THERE),
+                                stageOf(fork) == Fork.Stage.RETIRED)));
     }
 
     private List<Fork> forksOf(long queryId) {

@@ -44,14 +44,11 @@ public final class Tree {
 
     /** Its parent and then the stand-ins, all to be tried before the leader. No member is ever found above itself. */
     public List<Member> relaysFor(Member member) {
-        List<Member> active = view.roles().active();
-        if (view.voters().contains(member.address()) || active.isEmpty()) {
+
+        if (view.voters().contains(member.address())) {
             return List.of();
         }
-        if (member.isReserve()) {
-            Member sponsor = active.get(member.id() % active.size());
-            return sponsor.up() ? List.of(sponsor) : List.of();
-        }
+
         Set<Member> above = new LinkedHashSet<>();
         for (int span = FAN_OUT; span <= member.id(); span *= FAN_OUT) {
             above.addAll(fitBefore(member, span));

@@ -48,9 +48,7 @@ final class MetricsPage {
         metrics.addNode(vitals);
         metrics.addAccounts(vitals.health().accounts());
         metrics.addTimings(vitals.timings());
-        if (!vitals.isDozing()) {
-            metrics.addCluster(vitals);
-        }
+        metrics.addCluster(vitals);
         metrics.addHttp(site);
         metrics.addProcess(vitals.health());
         ByteArrayOutputStream text = new ByteArrayOutputStream();

@@ -51,7 +51,7 @@ public final class Fleet {
         this.trace = trace;
         dice = new Dice(world.random());
         seeds = IntStream.range(0, shape.nodes()).mapToObj(addresses).toList();
-        IntStream.range(0, shape.nodes() + shape.reserves()).forEach(number -> addHost());
+        IntStream.range(0, shape.nodes()).forEach(number -> addHost());
         world.every(RESTART_GAP_MS, () -> {
             breakCallsToTheDead();
             hosts.forEach(Host::startIfDue);
@@ -85,12 +85,8 @@ public final class Fleet {
         machine.setCpuCount(dice.between(1, shape.mostCpus()));
         machine.setMemory(shape.memoryBytes(), shape.heapBytes());
         String rack = shape.racks() == 0 ? null : "rack" + number % shape.racks();
-        boolean reserve = number >= shape.nodes() && number < shape.nodes() + shape.reserves();
-        Predicate<String> mayJoin = seed -> !reserve || !seed.equals(machine.address());
-        Host host = new Host(
-                machine,
-                () -> new NodeOptions(
-                        seeds.stream().filter(mayJoin).toList(), rack, Routers.DEFAULT, shape.shardBudget(), reserve));
+
+        Host host = new Host(machine, () -> new NodeOptions(seeds, rack, Routers.DEFAULT, shape.shardBudget()));
 
         hosts.add(host);
         if (seeds.size() == 1) {

@@ -7,18 +7,16 @@ import dev.millrace.cluster.NodeOptions;
  *
  * @param racks 0 if every node is a failure domain of its own
  * @param memoryBytes what the queues and caches are sized by
- * @param reserves how many more nodes start in reserve
  */
-public record Shape(
-        int nodes, int racks, int mostCpus, long memoryBytes, long heapBytes, long shardBudget, int reserves) {
+public record Shape(int nodes, int racks, int mostCpus, long memoryBytes, long heapBytes, long shardBudget) {
     /** Far below a real heap, so that a small load fills the caches and queues. */
     private static final long LEAST_MEMORY_BYTES = 128 << 10;
 
     /** No query of a run comes near the limits of a heap this large. */
     private static final long AMPLE_HEAP_BYTES = 64 << 20;
 
-    public Shape(int nodes, int racks, int mostCpus, long memoryBytes, long shardBudget, int reserves) {
-        this(nodes, racks, mostCpus, memoryBytes, Math.max(AMPLE_HEAP_BYTES, memoryBytes), shardBudget, reserves);
+    public Shape(int nodes, int racks, int mostCpus, long memoryBytes, long shardBudget) {
+        this(nodes, racks, mostCpus, memoryBytes, Math.max(AMPLE_HEAP_BYTES, memoryBytes), shardBudget);
     }
 
     /** Mostly small, since those runs are quick. There is one relay from 18 nodes, and several at 40 and 70. */
@@ -28,11 +26,10 @@ public record Shape(
         int racks = dice.chance(0.3) ? dice.between(2, 4) : 0;
         // With a tiny budget, shards keep splitting and rejoining all through the faults.
         long shardBudget = dice.chance(0.5) ? dice.anyScale(1, 100) : NodeOptions.DEFAULT_SHARD_BUDGET;
-        int reserves = nodes >= 3 && roll % 7 == 0 ? 1 + roll % 3 : 0;
+
         long memoryBytes = dice.anyScale(LEAST_MEMORY_BYTES, 256 << 20);
         long heapBytes = dice.chance(0.3) ? dice.anyScale(2 << 20, 8 << 20) : Math.max(AMPLE_HEAP_BYTES, memoryBytes);
-        return new Shape(
-                nodes, racks, dice.between(1, 4), Math.min(memoryBytes, heapBytes), heapBytes, shardBudget, reserves);
+        return new Shape(nodes, racks, dice.between(1, 4), Math.min(memoryBytes, heapBytes), heapBytes, shardBudget);
     }
 
     /** With less memory a node has none to spare for forks' live partials, so they ask for every batch once it is overdue. */
@@ -46,7 +43,7 @@ public record Shape(
     }
 
     public Shape withHeap(long bytes) {
-        return new Shape(nodes, racks, mostCpus, bytes, bytes, shardBudget, reserves);
+        return new Shape(nodes, racks, mostCpus, bytes, bytes, shardBudget);
     }
 
     private static int sizeFor(int roll, Dice dice) {
@@ -58,14 +55,10 @@ public record Shape(
     }
 
     public Shape withShardBudget(long budget) {
-        return new Shape(nodes, racks, mostCpus, memoryBytes, heapBytes, budget, reserves);
-    }
-
-    public Shape withReserves(int count) {
-        return new Shape(nodes, racks, mostCpus, memoryBytes, heapBytes, shardBudget, count);
+        return new Shape(nodes, racks, mostCpus, memoryBytes, heapBytes, budget);
     }
 
     public static Shape ofNodes(int nodes) {
-        return new Shape(nodes, 0, 1, 256 << 20, 256 << 20, NodeOptions.DEFAULT_SHARD_BUDGET, 0);
+        return new Shape(nodes, 0, 1, 256 << 20, 256 << 20, NodeOptions.DEFAULT_SHARD_BUDGET);
     }
 }
