@@ -143,7 +143,7 @@ Each figure is the thread's CPU time in one run, on a shared 32-core AMD EPYC VM
 
 ### 1,000 nodes on one box
 
-**16 nodes work, and the other 984 are [reserves](../docs/reserves.md).** These figures are from release 0.1.0: three storms with 40,000 queries on an otherwise
+**16 nodes work, and the other 984 are [reserves](reserves.md).** These figures are from release 0.1.0: three storms with 40,000 queries on an otherwise
 idle 32-core AMD EPYC VM, which also ran the driver. There are 120 producers, each sending every 100 ms.
 
 | | Run 1 | Run 2 | Run 3 |
