@@ -49,6 +49,7 @@ record Verdict(Settings settings, Workload workload, Ledger ledger, Drive drive)
             failures.add("there were no results to check");
         }
         failures.addAll(findings.examples());
+        failures.addAll(findings.shortfalls());
         FaultPlan faults = settings.faults();
         List<Recovery> recoveries = Recovery.of(drive.disruptions(), delays);
         if (faults == null) {

@@ -69,6 +69,10 @@ public final class Checker {
             }
             nextOffset = accepted.firstOffset() + accepted.request().rows();
             lastAcceptedAt = accepted.acceptedAt();
+            if (accepted.late() > 0 && !subject.canBeLate(accepted, startedAt)) {
+                ledger.findings().addWrong("no watermark makes just that many records late: " + accepted);
+            }
+            ledger.findings().countLate(accepted.late(), accepted.sentOnTime());
             long dueAt = startedAt + accepted.request().dueMs();
             lateness.add(accepted.acceptedAt(), dueAt);
             delays.addAck(dueAt, ack.ackedAt());

@@ -12,10 +12,35 @@ public final class Findings {
     private final LongAdder checked = new LongAdder();
     private final LongAdder wrong = new LongAdder();
     private final LongAdder missing = new LongAdder();
+    private final LongAdder lateRecords = new LongAdder();
+    private final LongAdder lateThoughSentOnTime = new LongAdder();
+    private final LongAdder stoppedQueries = new LongAdder();
     private final List<String> examples = new ArrayList<>();
 
     void countChecked() {
         checked.increment();
+    }
+
+    void countLate(int records, boolean sentOnTime) {
+        lateRecords.add(records);
+        lateThoughSentOnTime.add(sentOnTime ? records : 0);
+    }
+
+    void countStopped() {
+        stoppedQueries.increment();
+    }
+
+    /** What fails a run without being a wrong answer. */
+    public List<String> shortfalls() {
+        List<String> shortfalls = new ArrayList<>();
+        if (lateRecords.sum() > 0) {
+            shortfalls.add("%d records were accepted too late for their windows, of which %d were sent on time"
+                    .formatted(lateRecords.sum(), lateThoughSentOnTime.sum()));
+        }
+        if (stoppedQueries.sum() > 0) {
+            shortfalls.add(stoppedQueries.sum() + " queries ended in an error");
+        }
+        return shortfalls;
     }
 
     /** A result that differs from the reference, or any other broken promise. */

@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
@@ -25,9 +26,12 @@ public final class Ledger {
     /** In place of the time at which a window was decoded, when its subscriber was slow on purpose. */
     public static final long UNTIMED = 0;
 
+    /** In place of a window's rows, in the entry that says up to when a query that stopped had answered. */
+    static final int STOPPED = -1;
+
     record AckEntry(AcceptedRequest accepted, long ackedAt) {}
 
-    record WindowEntry(long end, int queryId, long digest, int rows, long decodedAt) {}
+    record WindowEntry(long end, int queryId, long digest, int rows, boolean marked, long decodedAt) {}
 
     private final Schedule schedule;
     private final Admissions admissions;
@@ -56,11 +60,16 @@ public final class Ledger {
     }
 
     public void addAck(Request request, Ack ack, long ackedAt) {
+        addAck(request, ack, ackedAt, true);
+    }
+
+    public void addAck(Request request, Ack ack, long ackedAt, boolean sentOnTime) {
         if (ack.accepted() != request.rows()) {
             findings.addWrong("a request of " + request.rows() + " records was answered with " + ack);
         }
-        acks.append(
-                request.region(), ack.acceptedAt(), ack.firstOffset(), request.producer(), request.number(), ackedAt);
+        int late = Objects.requireNonNullElse(ack.late(), 0);
+        long packed = pack(request.producer(), late << 1 | (sentOnTime ? 1 : 0));
+        acks.append(request.region(), ack.acceptedAt(), ack.firstOffset(), packed, request.number(), ackedAt);
         admissions.addAccepted(request);
         acceptedRows.add(ack.accepted());
         latestAcceptedAt.accumulate(ack.acceptedAt());
@@ -72,10 +81,27 @@ public final class Ledger {
         admissions.addRefused(request);
     }
 
-    public void addWindow(Query query, long end, long digest, int rows, long decodedAt) {
-        windows.append(query.region(), end, query.id(), digest, rows, decodedAt);
-        resultRows.add(rows);
+    public void addWindow(Query query, long end, long digest, int rows, boolean marked, long decodedAt) {
+        append(query.region(), new WindowEntry(end, query.id(), digest, rows, marked, decodedAt));
         slowestResultMs.accumulate(decodedAt - end - query.waitMs());
+    }
+
+    /** Notes a query that ended in an error, having given every window that ends at or before a time. */
+    public void addStop(Query query, long answeredUntil) {
+        append(query.region(), new WindowEntry(answeredUntil, query.id(), 0, STOPPED, false, UNTIMED));
+    }
+
+    private void append(int region, WindowEntry it) {
+        windows.append(region, it.end, it.queryId, it.digest, pack(it.rows, it.marked ? 1 : 0), it.decodedAt);
+        resultRows.add(Math.max(0, it.rows));
+    }
+
+    private static long pack(int low, int high) {
+        return (long) high << Integer.SIZE | Integer.toUnsignedLong(low);
+    }
+
+    private static int highOf(long packed) {
+        return (int) (packed >>> Integer.SIZE);
     }
 
     /** Moves what has been added to disk. Calling it every second or so is what bounds the memory. */
@@ -126,13 +152,13 @@ public final class Ledger {
                     AcceptedRequest it = ack.accepted();
                     addAck(
                             it.request(),
-                            new Ack(it.request().rows(), it.acceptedAt(), it.firstOffset(), false),
-                            ack.ackedAt() - clockErrorMs);
+                            new Ack(it.request().rows(), it.acceptedAt(), it.firstOffset(), false, it.late()),
+                            ack.ackedAt() - clockErrorMs,
+                            it.sentOnTime());
                 }
                 for (WindowEntry it : other.windows(region, epoch)) {
                     long decodedAt = it.decodedAt() == UNTIMED ? UNTIMED : it.decodedAt() - clockErrorMs;
-                    windows.append(region, it.end(), it.queryId(), it.digest(), it.rows(), decodedAt);
-                    resultRows.add(it.rows());
+                    append(region, new WindowEntry(it.end, it.queryId, it.digest, it.rows, it.marked, decodedAt));
                 }
             }
             flush();
@@ -181,8 +207,11 @@ public final class Ledger {
         List<AckEntry> entries = acks.read(region, epoch, in -> {
             long acceptedAt = in.get();
             long firstOffset = in.get();
-            Request request = schedule.request((int) in.get(), in.get());
-            return new AckEntry(new AcceptedRequest(request, acceptedAt, firstOffset), in.get());
+            long packed = in.get();
+            Request request = schedule.request((int) packed, in.get());
+            int late = highOf(packed) >>> 1;
+            boolean sentOnTime = (highOf(packed) & 1) != 0;
+            return new AckEntry(new AcceptedRequest(request, acceptedAt, firstOffset, late, sentOnTime), in.get());
         });
         entries.removeIf(entry -> entry.accepted.acceptedAt() >= horizon);
         entries.sort(Comparator.comparingLong(entry -> entry.accepted.firstOffset()));
@@ -190,7 +219,12 @@ public final class Ledger {
     }
 
     List<WindowEntry> windows(int region, long epoch) {
-        return windows.read(
-                region, epoch, in -> new WindowEntry(in.get(), (int) in.get(), in.get(), (int) in.get(), in.get()));
+        return windows.read(region, epoch, in -> {
+            long end = in.get();
+            int queryId = (int) in.get();
+            long digest = in.get();
+            long packed = in.get();
+            return new WindowEntry(end, queryId, digest, (int) packed, highOf(packed) != 0, in.get());
+        });
     }
 }

@@ -22,6 +22,9 @@ final class RegionCheck {
     private final Reference reference;
     private final Map<WindowKey, Ledger.WindowEntry> unmatched = new HashMap<>();
 
+    /** By query, the time after which one that ended in an error owes no window. */
+    private final Map<Integer, Long> stops = new HashMap<>();
+
     RegionCheck(int region, Subject subject, long startedAt, Ledger ledger, Lateness lateness, Delays delays) {
         this.region = region;
         this.ledger = ledger;
@@ -38,7 +41,10 @@ final class RegionCheck {
         for (long epoch : epochs) {
             for (Ledger.WindowEntry window : ledger.windows(region, epoch)) {
                 WindowKey key = new WindowKey(window.queryId(), window.end());
-                if (window.end() <= horizon && unmatched.putIfAbsent(key, window) != null) {
+                if (window.rows() == Ledger.STOPPED) {
+                    stops.put(window.queryId(), window.end());
+                    findings.countStopped();
+                } else if (window.end() <= horizon && unmatched.putIfAbsent(key, window) != null) {
                     findings.addWrong(describe(key) + " came twice");
                 }
             }
@@ -53,7 +59,9 @@ final class RegionCheck {
         WindowKey key = new WindowKey(expected.query().id(), expected.end());
         Ledger.WindowEntry got = unmatched.remove(key);
         if (got == null) {
-            findings.addMissing(() -> describe(key) + " never came: " + expected.query());
+            if (key.end <= stops.getOrDefault(key.queryId, Long.MAX_VALUE)) {
+                findings.addMissing(() -> describe(key) + " never came: " + expected.query());
+            }
             delays.addMissing(expected);
             return;
         }
@@ -61,6 +69,9 @@ final class RegionCheck {
         if (got.digest() != expected.digest()) {
             findings.addWrong("%s differs from the reference (%d rows, expected %d): %s"
                     .formatted(describe(key), got.rows(), expected.rows(), expected.query()));
+        }
+        if (expected.needsMark() && !got.marked()) {
+            findings.addWrong(describe(key) + " lacks a record that was sent on time, and is not marked");
         }
         if (got.decodedAt() != Ledger.UNTIMED) {
             delays.addResult(

@@ -5,6 +5,7 @@ import dev.millrace.bench.workload.Query;
 /** Checks the order of one subscription's lines as they arrive. One thread at a time may report lines to it. */
 public final class SubscriptionCheck {
     public static final long NOT_ENDED = -1;
+    public static final long STOPPED = -2;
 
     /** One followed query's place in the subscription. */
     public static final class Position {
@@ -20,7 +21,7 @@ public final class SubscriptionCheck {
             return query;
         }
 
-        /** What the subscription said when the query was dropped, or {@link #NOT_ENDED}. */
+        /** What the subscription said when the query was dropped, {@link #STOPPED} or {@link #NOT_ENDED}. */
         public long endsAt() {
             return endsAt;
         }
@@ -57,6 +58,12 @@ public final class SubscriptionCheck {
             findings.addWrong("query " + position.query.id() + " ended twice");
         }
         position.endsAt = endsAt;
+    }
+
+    /** Ends a query that got an error. Returns the time up to which the subscription had vouched for its windows. */
+    public long onStop(Position position) {
+        onEnd(position, STOPPED);
+        return Math.max(position.lastEnd, progress);
     }
 
     public long progress() {

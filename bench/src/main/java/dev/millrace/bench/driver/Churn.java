@@ -2,6 +2,7 @@ package dev.millrace.bench.driver;
 
 import dev.millrace.bench.LoadClock;
 import dev.millrace.bench.Observer;
+import dev.millrace.bench.check.SubscriptionCheck;
 import dev.millrace.bench.measure.Percentiles;
 import dev.millrace.bench.reference.LiveQuery;
 import dev.millrace.bench.workload.Load;
@@ -82,7 +83,7 @@ public final class Churn implements AutoCloseable {
     }
 
     private void finish(LiveQuery dropped, Subscriber subscriber) {
-        if (subscriber.endsAt(0) != dropped.endsAt()) {
+        if (subscriber.endsAt(0) != dropped.endsAt() && subscriber.endsAt(0) != SubscriptionCheck.STOPPED) {
             session.ledger
                     .findings()
                     .addWrong("a subscriber was told of an end at " + subscriber.endsAt(0) + ": " + dropped);

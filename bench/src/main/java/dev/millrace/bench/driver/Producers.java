@@ -3,6 +3,7 @@ package dev.millrace.bench.driver;
 import dev.millrace.bench.LoadClock;
 import dev.millrace.bench.measure.Delays;
 import dev.millrace.bench.measure.Percentiles;
+import dev.millrace.bench.mix.LateRecords;
 import dev.millrace.bench.workload.Grid;
 import dev.millrace.bench.workload.Request;
 import dev.millrace.bench.workload.Schedule;
@@ -14,7 +15,6 @@ import dev.millrace.records.MillraceException;
 import dev.millrace.records.text.RecordFormat;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -124,32 +124,32 @@ public final class Producers implements AutoCloseable {
                     "a request",
                     CompletableFuture.completedFuture(request)
                             .thenComposeAsync(due -> send(due, readyMs, clock), threads)
-                            .handle((ack, error) -> onAnswer(request, ack, error))
                             .thenAccept(next -> sendAll(next, clock.nowMs(), clock)));
         }
     }
 
-    private CompletableFuture<Ack> send(Request request, long readyMs, LoadClock clock) {
+    private CompletableFuture<List<Request>> send(Request request, long readyMs, LoadClock clock) {
         CompletableFuture<Ack> ack = producers[request.producer()].send(
                 encoders.get().encode(request, session.share.isAlone() ? clock.startedAt() : session.share.startsAt()),
                 format);
         if (request.dueMs() >= schedule.load().warmupMs()) {
             lagMs.recordValue(Math.max(0, Math.min(Delays.NEVER_MS, clock.nowMs() - readyMs)));
         }
-        return ack;
+        boolean onTime = clock.nowMs() - request.dueMs() <= LateRecords.MOST_SEND_LAG_MS;
+        return ack.handle((reply, error) -> onAnswer(request, onTime, reply, error));
     }
 
     /** Returns the requests that can now be sent. A 429 gets this far only if the producer abandons such requests. */
-    private List<Request> onAnswer(Request request, Ack ack, @Nullable Throwable error) {
-        if (error == null && Objects.requireNonNullElse(ack.late(), 0) > 0) {
-            throw new MillraceException(
-                    ErrorCode.UNAVAILABLE, ack.late() + " records were accepted too late for their windows");
-        } else if (error == null) {
-            session.ledger.addAck(request, ack, System.currentTimeMillis());
-        } else if (error.getCause() instanceof MillraceException refusal && refusal.code() == ErrorCode.OVERLOADED) {
+    private List<Request> onAnswer(Request request, boolean sentOnTime, Ack ack, @Nullable Throwable error) {
+        if (error == null) {
+            session.ledger.addAck(request, ack, System.currentTimeMillis(), sentOnTime);
+            return inFlight.onAnswered(request);
+        }
+        Throwable cause = error instanceof CompletionException ? error.getCause() : error;
+        if (cause instanceof MillraceException refusal && refusal.code() == ErrorCode.OVERLOADED) {
             session.ledger.addRefusal(request);
         } else {
-            throw new CompletionException(error.getCause());
+            throw new CompletionException(cause);
         }
         return inFlight.onAnswered(request);
     }

@@ -10,7 +10,9 @@ import dev.millrace.client.MillraceClient;
 import dev.millrace.client.Subscription;
 import dev.millrace.client.SubscriptionListener;
 import dev.millrace.client.Window;
+import dev.millrace.records.MillraceException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Follows some queries from their start, and takes down a digest of each window with the time it was decoded. */
@@ -70,7 +72,7 @@ final class Subscriber implements SubscriptionListener {
                 addValue(window, row, column);
             }
         }
-        session.ledger.addWindow(query, window.end(), digest.hash(), window.rowCount(), decodedAt);
+        session.ledger.addWindow(query, window.end(), digest.hash(), window.rowCount(), window.gap(), decodedAt);
         observer.onWindow(query, window);
     }
 
@@ -89,9 +91,19 @@ final class Subscriber implements SubscriptionListener {
 
     @Override
     public void onQueryEnded(String query, long endsAt) {
-        positions.stream()
-                .filter(position -> session.nameOf(position.query()).equals(query))
-                .forEach(position -> check.onEnd(position, endsAt));
+        positionsOf(query).forEach(position -> check.onEnd(position, endsAt));
+    }
+
+    /** The run goes on, so that all other answers are checked, and fails at its end. */
+    @Override
+    public void onQueryError(String query, MillraceException error) {
+        observer.say(query + " has stopped: " + error.getMessage());
+        positionsOf(query).forEach(position -> session.ledger.addStop(position.query(), check.onStop(position)));
+    }
+
+    private Stream<SubscriptionCheck.Position> positionsOf(String query) {
+        return positions.stream()
+                .filter(position -> session.nameOf(position.query()).equals(query));
     }
 
     private void addValue(Window window, int row, int column) {

@@ -36,6 +36,7 @@ public final class Layout {
     private final int members;
     private final double hotShare;
     private int tableKey = -1;
+    private int stampField = -1;
     private String watermark = "";
 
     /** {@code hotShare} of each region's records come from the first member of its first three sites. */
@@ -67,8 +68,18 @@ public final class Layout {
 
     /** Adds the stream's measured time. */
     Num stamp(String name) {
+        stampField = fields.size();
         watermark = ", WATERMARK FOR " + name + " AS accepted_at - " + Query.interval(WATERMARK_DELAY_MS);
         return integer(name, ColumnType.TIMESTAMP, (slot, member, chance) -> -Math.floor(chance * OLDEST_STAMP_MS));
+    }
+
+    boolean hasStamp() {
+        return stampField >= 0;
+    }
+
+    /** The measured time of the record that stands for a reading. */
+    long stampOf(long bits, long dueAt) {
+        return dueAt + (long) fields.get(stampField).draw.at(0, 0, chance(bits, stampField));
     }
 
     /** Adds a key to the stream, and a table with a row for each key. Returns the table's other column. */

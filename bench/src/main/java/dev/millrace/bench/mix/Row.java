@@ -8,6 +8,11 @@ final class Row {
     final @Nullable String[] texts;
     int site;
 
+    /** Whether the stream's watermark had passed its stamp, and if so whether that was the cluster's doing. */
+    boolean late;
+
+    boolean sentOnTime;
+
     Row(int fields) {
         numbers = new double[fields];
         texts = new String[fields];

@@ -10,7 +10,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,10 @@ final class WindowsAnswer extends Answer {
     private final Map<List<@Nullable Object>, Integer> groupByKey = new HashMap<>();
     private final List<List<@Nullable Object>> keys = new ArrayList<>();
     private final NavigableMap<Long, long[]> panesByStart = new TreeMap<>();
+
+    /** The starts of the panes that lack a record which was sent on time. */
+    private final NavigableSet<Long> spoiledPanes = new TreeSet<>();
+
     private long[] latestPane = {};
     private long latestStart = -1;
     private long nextEnd;
@@ -45,6 +51,12 @@ final class WindowsAnswer extends Answer {
     void add(Row row, long acceptedAt, long dueMs) {
         long time =
                 windows.stamp() == null ? acceptedAt : (long) windows.stamp().in(row);
+        if (row.late && windows.stamp() != null) {
+            if (row.sentOnTime) {
+                spoiledPanes.add(time - time % windows.slideMs());
+            }
+            return;
+        }
         int at = groupOf(row) * stride;
         if (time < latestStart || time >= latestStart + windows.slideMs()) {
             latestStart = time - time % windows.slideMs();
@@ -67,7 +79,8 @@ final class WindowsAnswer extends Answer {
             digest.begin(start, start < live.startsAt());
             addRows(sumOf(panesByStart.headMap(nextEnd).values()));
             if (digest.values() > 0) {
-                out.accept(ExpectedWindow.of(query, nextEnd, digest, List.of()));
+                ExpectedWindow window = ExpectedWindow.of(query, nextEnd, digest, List.of());
+                out.accept(spoiledPanes.subSet(start, nextEnd).isEmpty() ? window : window.needingMark());
             }
         }
     }

@@ -1,8 +1,10 @@
 package dev.millrace.bench.subject;
 
+import dev.millrace.bench.mix.LateRecords;
 import dev.millrace.bench.mix.Mix;
 import dev.millrace.bench.mix.MixReference;
 import dev.millrace.bench.mix.NaivePass;
+import dev.millrace.bench.reference.AcceptedRequest;
 import dev.millrace.bench.reference.ExpectedWindow;
 import dev.millrace.bench.reference.LiveQuery;
 import dev.millrace.bench.reference.Reference;
@@ -80,6 +82,12 @@ public final class MixSubject implements Subject {
     @Override
     public Reference reference(int region, List<LiveQuery> queries, long startedAt, Consumer<ExpectedWindow> out) {
         return new MixReference(mix.layout(), region, queries, generator, startedAt, out);
+    }
+
+    @Override
+    public boolean canBeLate(AcceptedRequest accepted, long startedAt) {
+        return LateRecords.watermarkOf(accepted, mix.layout(), generator, startedAt)
+                .isPresent();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.millrace.bench.subject;
 
+import dev.millrace.bench.reference.AcceptedRequest;
 import dev.millrace.bench.reference.ExpectedWindow;
 import dev.millrace.bench.reference.LiveQuery;
 import dev.millrace.bench.reference.Reference;
@@ -41,6 +42,11 @@ public interface Subject {
 
     /** {@code startedAt} is the time from which requests' due times count. */
     Reference reference(int region, List<LiveQuery> queries, long startedAt, Consumer<ExpectedWindow> out);
+
+    /** Whether some watermark that the stream could have had gives the count of late records in the request's ack. */
+    default boolean canBeLate(AcceptedRequest accepted, long startedAt) {
+        return false;
+    }
 
     /** Tests whatever the reference takes for granted about these queries, and describes each thing that is untrue. */
     default List<String> falseAssumptions(List<Query> queries) {

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.Test;
@@ -35,6 +36,7 @@ class CheckerTest {
     private List<NaiveRun.Window> windows = new ArrayList<>(RUN.windows);
     private List<NaiveRun.Sent> sent = new ArrayList<>(RUN.sent);
     private ToLongFunction<NaiveRun.Window> waitMs = window -> 40;
+    private Consumer<Ledger> more = ledger -> {};
     private Findings findings;
 
     @TempDir
@@ -108,6 +110,28 @@ class CheckerTest {
         assertThat(findings.missing()).isEqualTo(1);
         assertThat(findings.wrong()).isZero();
         assertThat(delays.bounded().get("meter_sums").max()).isGreaterThanOrEqualTo(Delays.NEVER_MS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 0})
+    void aQueryThatStopsFailsTheRunAndOwesOnlyTheWindowsUpToThen(int stopAfterEndMs) {
+        NaiveRun.Window lost = windows.remove(500);
+        windows.removeIf(window -> window.query().equals(lost.query()) && window.end() > lost.end());
+        more = ledger -> ledger.addStop(lost.query(), lost.end() + stopAfterEndMs);
+
+        check();
+
+        assertThat(findings.missing()).isEqualTo(stopAfterEndMs < 0 ? 0 : 1);
+        assertThat(findings.shortfalls()).containsExactly("1 queries ended in an error");
+    }
+
+    @Test
+    void catchesLateRecordsInAStreamWithNoWatermark() {
+        NaiveRun.Sent last = sent.remove(sent.size() - 1);
+        sent.add(new NaiveRun.Sent(last.request(), last.ack().withLate(1)));
+
+        assertOneWrong("no watermark");
+        assertThat(findings.shortfalls()).singleElement().asString().startsWith("1 records were accepted too late");
     }
 
     @Test
@@ -208,6 +232,7 @@ class CheckerTest {
         sent.forEach(one -> ledger.addAck(one.request(), one.ack(), one.ack().acceptedAt() + 5));
         ledger.flush();
         addWindows(ledger, window -> true, 0);
+        more.accept(ledger);
         return Checker.check(run.workload, new StormSubject(run.workload), ledger, NaiveRun.STARTED_AT, run.horizon);
     }
 
@@ -223,6 +248,7 @@ class CheckerTest {
                             window.end(),
                             window.digest(),
                             rows,
+                            false,
                             window.end() + waitMs.applyAsLong(window) + clockErrorMs);
                 });
     }
