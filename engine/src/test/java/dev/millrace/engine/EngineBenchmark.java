@@ -126,14 +126,7 @@ public final class EngineBenchmark {
         graphs.stream().skip(1).forEach(graph -> queries.forEach(graph::add));
         queries.forEach(query -> shardOf(query).add(query));
         runFor(WARMUP_SECONDS);
-        costs = new Costs();
-
-        LongSummaryStatistics seconds = new LongSummaryStatistics();
-        for (int second = 0; second < MEASURED_SECONDS; second++) {
-            started = cpuNanos();
-            runFor(1);
-            seconds.accept(cpuNanos() - started);
-        }
+        LongSummaryStatistics seconds = measure();
         double records = (double) workload.recordsPerSecond() * MEASURED_SECONDS;
         double nanos = seconds.getSum() / records;
 
@@ -165,6 +158,18 @@ public final class EngineBenchmark {
                                 .sum()
                         / 1e6,
                 checkpointCost());
+    }
+
+    /** A method of its own, by which a profile can leave the warm-up out. */
+    private LongSummaryStatistics measure() {
+        costs = new Costs();
+        LongSummaryStatistics seconds = new LongSummaryStatistics();
+        for (int second = 0; second < MEASURED_SECONDS; second++) {
+            long started = cpuNanos();
+            runFor(1);
+            seconds.accept(cpuNanos() - started);
+        }
+        return seconds;
     }
 
     private void runFor(int seconds) {

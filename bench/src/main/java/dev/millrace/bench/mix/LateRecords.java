@@ -8,7 +8,7 @@ import java.util.OptionalLong;
 
 /** One watermark judges all of a request, so the count in its ack says which records were late: the oldest. */
 public final class LateRecords {
-    /** A record is this much younger than the watermark's delay if it is sent on time. docs/time.md asks for it. */
+    /** A record that is sent on time is at least this much younger than the watermark's delay. docs/time.md asks for it. */
     private static final int SLACK_MS = 1000;
 
     /** How far behind its schedule the driver may send a request, for all of its records to be on time. */

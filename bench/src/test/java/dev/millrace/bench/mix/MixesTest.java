@@ -2,11 +2,16 @@ package dev.millrace.bench.mix;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.bench.reference.AcceptedRequest;
 import dev.millrace.bench.workload.Query;
 import dev.millrace.bench.workload.QueryKind;
+import dev.millrace.bench.workload.ReadingGenerator;
+import dev.millrace.bench.workload.Request;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Random;
+import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -49,6 +54,22 @@ class MixesTest {
 
         assertThat(NaivePass.over(layout, List.of(mix.standing(1, 0)), 5, 1).surprises())
                 .hasSize(5);
+    }
+
+    @Test
+    void aCountOfLateRecordsIsBelievedOnlyIfAWatermarkThatHadComeGivesIt() {
+        Layout layout = Mixes.named("assets", 1).layout();
+        ReadingGenerator generator = new ReadingGenerator(1);
+        Request request = new Request(0, 0, 5000, 3000, 0);
+        BiFunction<Integer, Integer, OptionalLong> watermark = (late, waitedMs) -> LateRecords.watermarkOf(
+                new AcceptedRequest(request, 5000 + waitedMs, 0, late, true), layout, generator, 0);
+
+        assertThat(watermark.apply(3000, Layout.WATERMARK_DELAY_MS + 1)).hasValue(5001);
+        assertThat(watermark.apply(3000, Layout.WATERMARK_DELAY_MS)).isEmpty();
+        // Only those counts that split no millisecond's records.
+        assertThat(IntStream.rangeClosed(1, 3000)
+                        .filter(late -> watermark.apply(late, 9000).isPresent()))
+                .hasSize(Layout.OLDEST_STAMP_MS);
     }
 
     @Test
