@@ -47,7 +47,7 @@ final class PaceTest {
     @ValueSource(ints = {3, 24})
     void aHealthyClusterAnswersWithinAPeriodAndAFewHops(int nodes) {
         begin(nodes);
-        assertThat(view().roles().tickPeriodMs()).isEqualTo(5);
+        assertThat(view().topology().tickPeriodMs()).isEqualTo(5);
         assertThat(longestWaitIn(1000)).isLessThan(20);
     }
 
@@ -90,7 +90,7 @@ final class PaceTest {
     @CsvSource({"KILLED", "PAUSED", "SLOW_LINK"})
     void aRelaysChildrenGoRoundIt(Trouble trouble) {
         begin(24);
-        suffer(hostAt(view().roles().relays().get(0).address()), trouble);
+        suffer(hostAt(view().topology().relays().get(0).address()), trouble);
         assertThat(longestWaitIn(7000)).isLessThan(130);
     }
 

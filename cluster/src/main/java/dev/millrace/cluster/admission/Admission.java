@@ -192,8 +192,8 @@ public final class Admission implements Ticks.Listener {
     private void refuseOverdue() {
         long nowMs = clock.steadyMs();
         for (Rank rank : ranks) {
-            long patienceMs =
-                    view.roles().tickPeriodMs() + (nowMs < rank.overloadedUntilMs ? OVERLOAD_PATIENCE_MS : PATIENCE_MS);
+            long patienceMs = view.topology().tickPeriodMs()
+                    + (nowMs < rank.overloadedUntilMs ? OVERLOAD_PATIENCE_MS : PATIENCE_MS);
             for (Waiter oldest = rank.line.oldest(); oldest != null; oldest = rank.line.oldest()) {
                 if (progressMs - oldest.arrivedAtProgressMs <= patienceMs
                         && nowMs - oldest.arrivedAtMs < LONGEST_WAIT_MS) {
@@ -228,7 +228,7 @@ public final class Admission implements Ticks.Listener {
 
     /** A request may wait a period for its batch, and another for its tick. */
     private long paceMs() {
-        return 2 * view.roles().tickPeriodMs();
+        return 2 * view.topology().tickPeriodMs();
     }
 
     /** By then, what is under way now will have finished. */

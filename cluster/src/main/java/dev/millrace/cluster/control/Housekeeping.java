@@ -62,7 +62,7 @@ final class Housekeeping {
 
         long available = view.members().stream().filter(Member::isAvailable).count();
         for (Member member : view.members()) {
-            long downAfterMs = MISSED_REPORTS_WHEN_DOWN * view.roles().reportPeriodMs();
+            long downAfterMs = MISSED_REPORTS_WHEN_DOWN * view.topology().reportPeriodMs();
             long silenceMs = reports.silenceMs(member.address());
             if (member.up() && silenceMs > downAfterMs) {
                 decide.accept(new Decision.Presence(member.id(), false));
@@ -87,7 +87,7 @@ final class Housekeeping {
     /** Like a batch, a shard's state counts as safe on two disks, so one dead replica does not hold the log. */
     private long savedThrough(ShardId shard) {
         List<Member> replicas = view.replicaMembers(shard.partition());
-        int disks = Math.min(2, view.roles().active().size());
+        int disks = Math.min(2, view.topology().active().size());
         return reachedBy(disks, reports.of(shard, replicas).stream().mapToLong(NodeReport.ShardProgress::savedThrough));
     }
 
@@ -96,7 +96,7 @@ final class Housekeeping {
         if (view.catalog().tables().isEmpty()) {
             return view.time();
         }
-        List<Member> active = view.roles().active();
+        List<Member> active = view.topology().active();
         int disks = Math.min(ClusterView.COPIES, active.size() / 2 + 1);
         return reachedBy(disks, healthOf(active).mapToLong(NodeReport.Health::tablesSavedThrough));
     }

@@ -96,7 +96,7 @@ final class NodeHealth {
     void review(Consumer<Change> make) {
         long stepMs = Math.min(LONGEST_STEP_MS, view.time() - reviewedAt);
         reviewedAt = view.time();
-        List<Member> active = view.roles().active();
+        List<Member> active = view.topology().active();
         Set<Integer> slow = slowerThanMost();
         ShardId.ORDINARY.forEach(shard -> addTrailingReplicas(shard, slow));
         long room = active.size() / NODES_PER_SLOW_ONE
@@ -123,7 +123,7 @@ final class NodeHealth {
     }
 
     private List<Integer> idsOf(Predicate<Member> chosen) {
-        return view.roles().active().stream().filter(chosen).map(Member::id).toList();
+        return view.topology().active().stream().filter(chosen).map(Member::id).toList();
     }
 
     private Standing standingOf(Member member) {
@@ -166,7 +166,7 @@ final class NodeHealth {
         ToLongFunction<NodeReport> slownessMs = report -> report.health().slownessMs();
         long limitMs = 3 * reports.median(view, slownessMs) + SLOWER_BY_MS;
         Set<Integer> slow = new HashSet<>();
-        for (Member member : view.roles().active()) {
+        for (Member member : view.topology().active()) {
             NodeReport report = reports.of(member);
             if (member.up() && report != null && slownessMs.applyAsLong(report) > limitMs) {
                 slow.add(member.id());

@@ -89,7 +89,7 @@ public final class Reports implements Evidence {
 
     /** Of the active members that are up and have reported, the lower of the middle two if there are two. 0 if there are none. */
     long median(ClusterView view, ToLongFunction<NodeReport> figure) {
-        long[] sorted = view.roles().active().stream()
+        long[] sorted = view.topology().active().stream()
                 .filter(Member::up)
                 .map(this::of)
                 .filter(Objects::nonNull)

@@ -24,7 +24,7 @@ final class ShardLateness {
         for (Lane lane : Lane.ORDINARY) {
             LongStream lags = ShardId.allOf(lane).flatMapToLong(shard -> reports.lagMs(shard, view).stream());
             // A shard lags by a whole epoch from the moment that one ends.
-            long epochMs = Math.max(lane.epochEnd(0), view.roles().tickPeriodMs());
+            long epochMs = Math.max(lane.epochEnd(0), view.topology().tickPeriodMs());
             worstMs = Math.max(worstMs, Housekeeping.reachedBy(ClusterView.PARTITIONS / 2 + 1, lags) - epochMs);
         }
         recentMs[next] = Math.max(0, worstMs - ALLOWED_MS);

@@ -107,6 +107,6 @@ final class SilenceWatch {
     }
 
     private boolean isSilent(Member member) {
-        return reports.silenceMs(member.address()) > view.roles().reportPeriodMs() + Ticks.HELD_UP_MS;
+        return reports.silenceMs(member.address()) > view.topology().reportPeriodMs() + Ticks.HELD_UP_MS;
     }
 }

@@ -4,7 +4,7 @@ import dev.millrace.cluster.ticks.Envelope;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
-import dev.millrace.cluster.view.Roles;
+import dev.millrace.cluster.view.Topology;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.function.Consumer;
@@ -49,7 +49,7 @@ final class TickPace {
         if (view.shardsLateMs() > 0) {
             periodMs = Math.max(periodMs, WHILE_LATE_MS);
         }
-        long currentMs = view.roles().tickPeriodMs();
+        long currentMs = view.topology().tickPeriodMs();
         if (periodMs >= currentMs) {
             neededAt = view.time();
         }
@@ -61,11 +61,11 @@ final class TickPace {
 
     /** Ticks gain little by coming faster than a message gets through a node, which is also how a full machine shows. */
     static long periodFor(int senders, long cores, long slownessMs) {
-        return Roles.TICK_PERIODS_MS.stream()
+        return Topology.TICK_PERIODS_MS.stream()
                 .filter(periodMs -> senders * 1000L <= MOST_BATCHES_A_SECOND * periodMs
                         && periodMs * Math.max(1, cores) >= CORE_MS_A_PERIOD
                         && periodMs >= slownessMs)
                 .findFirst()
-                .orElse(Roles.IDLE_TICK_MS);
+                .orElse(Topology.IDLE_TICK_MS);
     }
 }

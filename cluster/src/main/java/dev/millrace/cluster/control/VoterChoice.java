@@ -27,7 +27,7 @@ final class VoterChoice {
     }
 
     List<String> wantedVoters(List<String> voters) {
-        Comparator<Member> ownersLast = Comparator.comparing(view.roles()::isOwner);
+        Comparator<Member> ownersLast = Comparator.comparing(view.topology()::isOwner);
         List<Member> members =
                 voters.stream().map(view::member).filter(Objects::nonNull).toList();
         // A founder that has yet to join keeps its place for as long as a dead voter would.
@@ -39,7 +39,7 @@ final class VoterChoice {
         if (!awaited.isEmpty()) {
             return voters;
         }
-        int nodes = view.roles().active().size();
+        int nodes = view.topology().active().size();
         int count = nodes >= MOST_VOTERS ? MOST_VOTERS : Math.min(nodes, 3);
 
         List<Member> next = new ArrayList<>(members);

@@ -48,7 +48,7 @@ final class HostedShard implements ShardResults {
         dataLost = null;
         ResultBlock results = store.append(from, to, computed);
         store.addStops(stops);
-        if (results.windowCount() > 0 && view.roles().primaryOf(shard).equals(publisher.address())) {
+        if (results.windowCount() > 0 && view.topology().primaryOf(shard).equals(publisher.address())) {
             timings.reach(Timings.Stage.CLOSED, shard.lane(), results.windowEnds()[0]);
         }
         for (Watch watch : watches.values()) {

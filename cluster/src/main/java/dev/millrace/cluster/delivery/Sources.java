@@ -74,7 +74,7 @@ final class Sources {
     /** All of a shard's replicas. One on this node costs nothing, so it is first, and the primary is next. */
     static List<String> ranked(ShardId shard, ClusterView view, Messenger messenger) {
         String self = messenger.address();
-        String primary = view.roles().primaryOf(shard);
+        String primary = view.topology().primaryOf(shard);
         List<String> replicas = new ArrayList<>(ReplicaRead.replicasOf(shard, view));
         // The same for all of a node's shards, so that they share messages, and different between nodes.
         Collections.rotate(replicas, self.hashCode());

@@ -177,7 +177,9 @@ final class Subscriptions implements Ticks.Listener {
         Member self = ticks.self();
         boolean wasSlow = slow;
         slow = self != null && view.isSlow(self);
-        if (slow && !wasSlow && view.roles().active().stream().anyMatch(other -> other.up() && !view.isSlow(other))) {
+        if (slow
+                && !wasSlow
+                && view.topology().active().stream().anyMatch(other -> other.up() && !view.isSlow(other))) {
             List.copyOf(open)
                     .forEach(subscription -> subscription.fail(
                             new MillraceException(ErrorCode.UNAVAILABLE, "this node is slow; resume on another node")));

@@ -64,7 +64,7 @@ final class Budget {
     }
 
     /** How many can all be at their limit at once. */
-    static int foundingFoldersIn(MemoryAccount memory) {
+    static int foundingWorkersIn(MemoryAccount memory) {
         long forEach = Math.max(1, PIECES_FOR_FOUNDING_SHARDS * memory.pieceBytes());
         return (int) Math.min(Integer.MAX_VALUE, memory.share(MemoryUse.FOLDS).limitBytes() / forEach);
     }

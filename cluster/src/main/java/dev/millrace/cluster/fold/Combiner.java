@@ -95,10 +95,10 @@ public final class Combiner implements Ticks.Listener {
         return new StepCounts("combine", batchesSentDirect, batchesSentUp, batchesCombined);
     }
 
-    /** One silent folder must not make the shards ask for its whole group's batches, so the rest go on before they would. */
+    /** One silent worker must not make the shards ask for its whole group's batches, so the rest go on before they would. */
     @Override
     public void onTick(Tick tick) {
-        long overdueThrough = tick.time() - view.roles().tickPeriodMs() - PeerHealth.SLACK_MS / 3;
+        long overdueThrough = tick.time() - view.topology().tickPeriodMs() - PeerHealth.SLACK_MS / 3;
         gatherings.entrySet().removeIf(entry -> passIfDue(entry.getKey(), entry.getValue(), overdueThrough));
     }
 
@@ -181,11 +181,11 @@ public final class Combiner implements Ticks.Listener {
         if (tick == null || self == null) {
             return null;
         }
-        int[] folders = tick.batches().stream()
+        int[] workers = tick.batches().stream()
                 .filter(batch -> batch.concerns(lane))
                 .mapToInt(batch -> batch.holders()[0])
                 .toArray();
-        return CombiningTree.placeOf(self.id(), folders);
+        return CombiningTree.placeOf(self.id(), workers);
     }
 
     private MemoryAccount.Share share() {

@@ -3,8 +3,8 @@ package dev.millrace.cluster.fold;
 import java.util.Arrays;
 
 /**
- * Who passes one tick's partials on to whom. It follows from the tick alone, so all its folders agree, and none that had no part in the
- * tick is needed. Members are grouped by id, 16 and then 256 to a group, and the last folder of a group combines for it. So a node only
+ * Who passes one tick's partials on to whom. It follows from the tick alone, so all its workers agree, and none that had no part in the
+ * tick is needed. Members are grouped by id, 16 and then 256 to a group, and the last worker of a group combines for it. So a node only
  * ever deals with a few others.
  */
 final class CombiningTree {
@@ -24,16 +24,16 @@ final class CombiningTree {
      */
     record Place(int parent, int owedBatches, boolean combines) {}
 
-    /** {@code folders} has the entry node of each batch. */
-    static Place placeOf(int member, int[] folders) {
-        int[] sorted = folders.clone();
+    /** {@code workers} has the entry node of each batch. */
+    static Place placeOf(int member, int[] workers) {
+        int[] sorted = workers.clone();
         Arrays.sort(sorted);
         int shift = 0;
         int parent = SHARDS;
         while (parent == SHARDS && groupsIn(sorted, shift) > MOST_DIRECT) {
             int last = member;
-            for (int folder : sorted) {
-                last = isInGroup(folder, member, shift + BITS_OF_FAN_IN) ? Math.max(last, folder) : last;
+            for (int worker : sorted) {
+                last = isInGroup(worker, member, shift + BITS_OF_FAN_IN) ? Math.max(last, worker) : last;
             }
             if (last == member) {
                 shift += BITS_OF_FAN_IN;
@@ -43,17 +43,17 @@ final class CombiningTree {
         }
         int owed = 0;
         boolean combines = false;
-        for (int folder : sorted) {
-            if (isInGroup(folder, member, shift)) {
+        for (int worker : sorted) {
+            if (isInGroup(worker, member, shift)) {
                 owed++;
-                combines |= folder != member;
+                combines |= worker != member;
             }
         }
         return new Place(parent, owed, combines);
     }
 
-    private static boolean isInGroup(int folder, int member, int shift) {
-        return folder >> shift == member >> shift;
+    private static boolean isInGroup(int worker, int member, int shift) {
+        return worker >> shift == member >> shift;
     }
 
     private static int groupsIn(int[] sorted, int shift) {

@@ -44,7 +44,7 @@ final class Family {
     /** Written on the loop, and read on the queue. */
     private volatile boolean cancelled;
 
-    private @Nullable Folder folder;
+    private @Nullable FoldWorker worker;
     private @Nullable FoldJob job;
     private @Nullable FoldTask task;
     private boolean stepping;
@@ -108,7 +108,7 @@ final class Family {
 
     /** Finishing them frees memory, and so need not wait for any. */
     boolean hasPartialsToSend() {
-        return task == null && folder != null && folder.hasPartialsEndingBy(line.closedThrough());
+        return task == null && worker != null && worker.hasPartialsEndingBy(line.closedThrough());
     }
 
     /** What its next step may add to what it holds: a whole limit at first, and then going by its steps so far. */
@@ -118,16 +118,16 @@ final class Family {
 
     /** Only when it {@link #isReady}. */
     void step(boolean memoryIsShort, Runnable then) {
-        Folder worker = folder == null ? newFolder() : folder;
+        FoldWorker chosen = worker == null ? newWorker() : worker;
         if (task == null) {
             job = hasPartialsToSend() ? null : line.queue.takeNext(true);
             // Hundreds of families must not each keep an open partial, and the graph that goes with it.
             task = line.taskFor(job, memoryIsShort && job != null ? Long.MAX_VALUE : line.closedThrough());
-            worker.expect(task);
+            chosen.expect(task);
         }
-        folder = worker;
+        worker = chosen;
         stepping = true;
-        worker.step(task, STEP_WORK, step -> {
+        chosen.step(task, STEP_WORK, step -> {
             stepping = false;
             workedAtMs = nowMs();
             mostStepBytes = Math.max(mostStepBytes, step.addedBytes());
@@ -140,19 +140,19 @@ final class Family {
 
     /** There may be hundreds of families, so one that has nothing to do gives up its graph. */
     void tidy(boolean memoryIsShort) {
-        if (folder != null
+        if (worker != null
                 && task == null
-                && !folder.hasPartialsEndingBy(Long.MAX_VALUE)
+                && !worker.hasPartialsEndingBy(Long.MAX_VALUE)
                 && (memoryIsShort || nowMs() - workedAtMs > KEEP_IDLE_GRAPH_MS)) {
-            folder.retire();
-            folder = null;
+            worker.retire();
+            worker = null;
         }
     }
 
     void cancel() {
         cancelled = true;
-        if (folder != null) {
-            folder.retire();
+        if (worker != null) {
+            worker.retire();
         }
         if (!stepping) {
             settle();
@@ -171,14 +171,14 @@ final class Family {
         }
     }
 
-    private Folder newFolder() {
+    private FoldWorker newWorker() {
         List<RegisteredQuery> queries = tenures.stream()
                 .map(tenure -> view.catalog().query(tenure.queryId()))
                 .filter(Objects::nonNull)
                 .map(query -> query.registration().inPartition(0))
                 .toList();
         long rulesChangedAt = view.rulesChangedAt();
-        Folder made = new Folder(queue, 1, () -> 0, node.environment().memory());
+        FoldWorker made = new FoldWorker(queue, 1, () -> 0, node.environment().memory());
         made.change(graph -> {
             graph.changeRulesAt(rulesChangedAt);
             queries.forEach(graph::add);

@@ -15,7 +15,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The jobs for one set of queries, from when they are offered until their partials have gone out. Its owner has the folders. */
+/** The jobs for one set of queries, from when they are offered until their partials have gone out. Its owner has the workers. */
 final class FoldLine {
     final FoldQueue queue;
 
@@ -103,13 +103,13 @@ final class FoldLine {
         }
     }
 
-    /** For when the folders' open partials are lost. The shards will ask for their batches again. */
+    /** For when the workers' open partials are lost. The shards will ask for their batches again. */
     void restart() {
         unsentLanes.clear();
         queue.restart().forEach(job -> job.batches().forEach(this::markUnsent));
     }
 
-    /** Gives up every job that no folder has. */
+    /** Gives up every job that no worker has. */
     void close() {
         queue.takeAll().forEach(this::end);
     }

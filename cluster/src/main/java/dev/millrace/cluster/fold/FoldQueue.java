@@ -13,12 +13,12 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The jobs that no folder has yet, oldest first. One is ready once this node has the queries and tables of its tick. */
+/** The jobs that no worker has yet, oldest first. One is ready once this node has the queries and tables of its tick. */
 final class FoldQueue {
     /** A job that has waited this long for a table is given up, and the shards ask another node for its batches. */
     private static final long MOST_TABLE_WAIT_MS = 500;
 
-    /** Enough for what one folder leaves unsent, so that the reruns after a death go first. */
+    /** Enough for what one worker leaves unsent, so that the reruns after a death go first. */
     private static final long MOST_SPARE_CREDIT = 1_000_000;
 
     private final Clock clock;
@@ -89,7 +89,7 @@ final class FoldQueue {
         return liveReady && mayBeLive ? takeLive() : null;
     }
 
-    /** A job for a folder that is still busy. There is none while a spare job waits for its turn. */
+    /** A job for a worker that is still busy. There is none while a spare job waits for its turn. */
     @Nullable
     FoldJob takeAhead() {
         return (spareCredit <= 0 || !isSpareReady()) && isNextReady(live) ? takeLive() : null;

@@ -19,19 +19,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * This node's instance of the match and fold steps. The founding shards' jobs wait in one line, oldest first, in front of a few
- * {@link Folder}s. Each busy folder makes its own partials, so no more of them work than the load needs.
+ * {@link FoldWorker}s. Each busy worker makes its own partials, so no more of them work than the load needs.
  */
 public final class FoldStage {
 
-    private static final int MOST_FOLDERS = 6;
+    private static final int MOST_WORKERS = 6;
 
-    /** An idle folder learns of a burst of queries at this pace, which leaves the CPU to those that have batches to fold. */
+    /** An idle worker learns of a burst of queries at this pace, which leaves the CPU to those that have batches to fold. */
     private static final int CHANGES_A_TICK = 128;
 
-    /** Ticks without batches are far apart, and whatever a folder has not learnt by then holds up its first batch. */
+    /** Ticks without batches are far apart, and whatever a worker has not learnt by then holds up its first batch. */
     private static final int CHANGES_AN_EMPTY_TICK = 4096;
 
-    /** With jobs in hand, a folder need not stand idle until the loop has heard of the last. */
+    /** With jobs in hand, a worker need not stand idle until the loop has heard of the last. */
     private static final int MOST_JOBS_IN_HAND = 8;
 
     /** A job in hand is folded with the queries as they were, so none must wait behind one that may lead to a split. */
@@ -41,9 +41,9 @@ public final class FoldStage {
     private final ClusterView view;
     private final FoldLine line;
     private final ForkFolds forks;
-    private final FolderDemand demand;
-    private final int folderCount;
-    private final List<Folder> folders = new ArrayList<>();
+    private final WorkerDemand demand;
+    private final int workerCount;
+    private final List<FoldWorker> workers = new ArrayList<>();
 
     public FoldStage(Environment environment, TickLink ticks, TableSource tables, Consumer<LanePartial> output) {
         this.environment = environment;
@@ -51,12 +51,12 @@ public final class FoldStage {
         FoldContext node = new FoldContext(environment, ticks, tables);
         line = new FoldLine(node, Scope.FOUNDING, Budget.ofFoundingShards(ticks, environment.memory()), output);
         forks = new ForkFolds(node, output);
-        demand = new FolderDemand(environment.clock());
-        folderCount = Math.max(
+        demand = new WorkerDemand(environment.clock());
+        workerCount = Math.max(
                 1,
                 Math.min(
-                        Math.min(MOST_FOLDERS, environment.cpuCount()),
-                        Budget.foundingFoldersIn(environment.memory())));
+                        Math.min(MOST_WORKERS, environment.cpuCount()),
+                        Budget.foundingWorkersIn(environment.memory())));
         tables.onProgress(() -> {
             if (line.queue.awaitsTables()) {
                 run();
@@ -101,27 +101,27 @@ public final class FoldStage {
 
     /** A graph takes a while to build, so they are all kept up before any batch comes. */
     private void prepare() {
-        if (folders.isEmpty()) {
+        if (workers.isEmpty()) {
             Consumer<MegaGraph> standingQueries = FoundingQueries.in(view);
 
             LongSupplier cpuNanos = environment.clock()::threadCpuNanos;
-            while (folders.size() < folderCount) {
-                Folder folder =
-                        new Folder(environment.newCpuQueue(), ClusterView.PARTITIONS, cpuNanos, environment.memory());
-                folder.change(standingQueries);
-                folders.add(folder);
+            while (workers.size() < workerCount) {
+                FoldWorker worker = new FoldWorker(
+                        environment.newCpuQueue(), ClusterView.PARTITIONS, cpuNanos, environment.memory());
+                worker.change(standingQueries);
+                workers.add(worker);
             }
         }
     }
 
     /** Call before any of the tick's batches is given to this stage, and {@link #run} after the last. */
     public void learn(Tick tick) {
-        if (!tick.changes().isEmpty() && !folders.isEmpty()) {
+        if (!tick.changes().isEmpty() && !workers.isEmpty()) {
             List<Consumer<MegaGraph>> changes = FoundingQueries.after(tick, view);
-            folders.forEach(folder -> folder.changeSoon(changes));
+            workers.forEach(worker -> worker.changeSoon(changes));
         }
         int most = tick.batches().isEmpty() ? CHANGES_AN_EMPTY_TICK : CHANGES_A_TICK;
-        folders.forEach(folder -> folder.catchUp(most));
+        workers.forEach(worker -> worker.catchUp(most));
         prepare();
         forks.learn(tick);
         // By the next turn the tick's own batches have been offered, and can join the partials that it closes.
@@ -130,8 +130,8 @@ public final class FoldStage {
 
     /** Open partials are lost with the old graphs, and the shards will ask for their batches again. */
     public void onViewReplaced() {
-        folders.forEach(Folder::retire);
-        folders.clear();
+        workers.forEach(FoldWorker::retire);
+        workers.clear();
         line.restart();
         forks.onViewReplaced();
     }
@@ -141,9 +141,9 @@ public final class FoldStage {
         line.queue.review();
         startJobs();
         long closedThrough = line.closedThrough();
-        for (Folder folder : folders) {
-            if (folder.hasPartialsEndingBy(closedThrough)) {
-                start(null, folder);
+        for (FoldWorker worker : workers) {
+            if (worker.hasPartialsEndingBy(closedThrough)) {
+                start(null, worker);
             }
         }
     }
@@ -158,15 +158,16 @@ public final class FoldStage {
             return;
         }
         prepare();
-        List<Folder> needed = folders.subList(0, Math.min(folders.size(), demand.foldersFor(line.unfinishedWork())));
-        for (Folder folder : folders) {
-            FoldJob job = folder.taskCount() == 0 ? line.queue.takeNext(needed.contains(folder)) : null;
+        List<FoldWorker> needed =
+                workers.subList(0, Math.min(workers.size(), demand.workersFor(line.unfinishedWork())));
+        for (FoldWorker worker : workers) {
+            FoldJob job = worker.taskCount() == 0 ? line.queue.takeNext(needed.contains(worker)) : null;
             if (job != null) {
-                start(job, folder);
+                start(job, worker);
             }
         }
         while (true) {
-            Folder leastBusy = Collections.min(needed, Comparator.comparingInt(Folder::taskCount));
+            FoldWorker leastBusy = Collections.min(needed, Comparator.comparingInt(FoldWorker::taskCount));
             boolean hasRoom = leastBusy.taskCount() < MOST_JOBS_IN_HAND && leastBusy.bytesInHand() < MOST_BYTES_IN_HAND;
             FoldJob job = hasRoom ? line.queue.takeAhead() : null;
             if (job == null) {
@@ -176,10 +177,10 @@ public final class FoldStage {
         }
     }
 
-    private void start(@Nullable FoldJob job, Folder folder) {
+    private void start(@Nullable FoldJob job, FoldWorker worker) {
         FoldTask task = line.taskFor(job);
-        folder.expect(task);
-        folder.step(task, Long.MAX_VALUE, step -> {
+        worker.expect(task);
+        worker.step(task, Long.MAX_VALUE, step -> {
             if (job != null) {
                 demand.onDone(job.work(), step.cpuNanos());
             }

@@ -18,7 +18,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A job as a folder's queue does it: it adds batches to partials, and finishes those that are full or whose epochs have ended. The loop
+ * A job as a worker's queue does it: it adds batches to partials, and finishes those that are full or whose epochs have ended. The loop
  * makes it, and looks at it only between steps.
  */
 final class FoldTask {

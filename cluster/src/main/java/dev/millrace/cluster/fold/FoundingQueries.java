@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** What the founding shards' graphs must be told. It is worked out on the loop, and applied on each folder's queue. */
+/** What the founding shards' graphs must be told. It is worked out on the loop, and applied on each worker's queue. */
 final class FoundingQueries {
     private FoundingQueries() {}
 

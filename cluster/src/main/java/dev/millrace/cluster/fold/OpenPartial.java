@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A partial in the making. It belongs to its folder's queue. */
+/** A partial in the making. It belongs to its worker's queue. */
 final class OpenPartial {
     final Lane lane;
     final long epochEnd;

@@ -52,7 +52,7 @@ public final class ShardMail {
         Map<String, Set<Integer>> first = new TreeMap<>();
         Map<String, Set<Integer>> second = new TreeMap<>();
         for (ShardId shard : shards) {
-            String primary = view.roles().primaryOf(shard);
+            String primary = view.topology().primaryOf(shard);
             for (Member replica : view.replicaMembers(shard.partition())) {
                 if (replica.up()) {
                     (shard.lane().closesEveryTick() || replica.address().equals(primary) ? first : second)

@@ -9,7 +9,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 
-/** What a folder's queue alone may touch: a copy of the mega graph, and the partials that live batches are being added to. */
+/** What a worker's queue alone may touch: a copy of the mega graph, and the partials that live batches are being added to. */
 final class Workbench {
     /** A partial is sent once it holds this much work, so that a death leaves little to fold again. */
     private static final long MOST_UNSENT_WORK = 50_000_000;

@@ -47,7 +47,7 @@ final class HolderChoice {
 
     /** While a cluster is being founded, its first member is not alone: the other voters have yet to be admitted. */
     int syncsNeeded() {
-        return view.roles().active().size() == 1
+        return view.topology().active().size() == 1
                         && view.members().size() >= view.voters().size()
                 ? 1
                 : 2;

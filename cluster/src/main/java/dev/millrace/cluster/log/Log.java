@@ -167,7 +167,7 @@ public final class Log {
 
     /** Longer in a larger cluster, since small syncs and messages are its costs. */
     private long choreGapMs() {
-        return Math.min(5_000, 1_000 + 4L * view.roles().active().size());
+        return Math.min(5_000, 1_000 + 4L * view.topology().active().size());
     }
 
     private void doChores() {

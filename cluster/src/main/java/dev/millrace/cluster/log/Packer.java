@@ -123,7 +123,7 @@ final class Packer {
 
     private void sendRound() {
         roundComing = false;
-        nextRoundMs = clock.steadyMs() + ticks.view().roles().tickPeriodMs();
+        nextRoundMs = clock.steadyMs() + ticks.view().topology().tickPeriodMs();
         List<OpenBatch> batches = List.copyOf(openByStream.values());
         openByStream.clear();
         batches.forEach(this::send);

@@ -43,7 +43,7 @@ final class Rankings {
         }
         nextAskAtMs = clock.steadyMs() + ASK_EVERY_MS;
         List<String> owners = view.members().stream()
-                .filter(member -> member.up() && view.roles().isOwner(member))
+                .filter(member -> member.up() && view.topology().isOwner(member))
                 .map(Member::address)
                 .toList();
         byOwner.keySet().retainAll(owners);

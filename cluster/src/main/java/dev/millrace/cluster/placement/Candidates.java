@@ -16,7 +16,7 @@ public final class Candidates {
 
     public static @Nullable Member best(
             ClusterView view, List<Member> beside, List<Member> excluded, Comparator<Member> byLoad) {
-        return view.roles().active().stream()
+        return view.topology().active().stream()
                 .filter(member -> member.up() && !excluded.contains(member))
                 .min(Comparator.<Member>comparingLong(member -> rackmates(member, beside))
                         .thenComparing(byLoad))

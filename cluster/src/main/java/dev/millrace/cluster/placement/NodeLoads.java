@@ -25,7 +25,7 @@ final class NodeLoads implements Comparator<Member> {
     /** Of voting and the founding shards, which never make way for a fork. */
     NodeLoads(ClusterView view) {
         points = new int[view.members().size()];
-        int voter = view.roles().active().size() >= ROOMY_NODES ? REPLICA : 1;
+        int voter = view.topology().active().size() >= ROOMY_NODES ? REPLICA : 1;
         for (Member member : view.members()) {
             add(member, (view.voters().contains(member.address()) ? voter : 0));
         }
@@ -38,7 +38,7 @@ final class NodeLoads implements Comparator<Member> {
     void addForks(ClusterView view, List<Fork> working) {
         view.slow().forEach(id -> points[id] += AVOIDED);
         ShardId.allOf(Lane.WHOLE_SECONDS)
-                .flatMap(shard -> Stream.ofNullable(view.member(view.roles().primaryOf(shard))))
+                .flatMap(shard -> Stream.ofNullable(view.member(view.topology().primaryOf(shard))))
                 .forEach(primary -> add(primary, 2 * REPLICA));
         working.forEach(fork -> view.replicas(fork.shard().partition()).forEach(id -> points[id] += REPLICA));
     }

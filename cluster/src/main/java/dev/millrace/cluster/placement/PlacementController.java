@@ -42,13 +42,13 @@ public final class PlacementController {
     private final ClusterView view;
     private final ShardMap map;
     private final Evidence evidence;
-    private final Predicate<Member> shunned;
+    private final Predicate<Member> evicted;
     private final long workBudget;
     private final Laggards laggards;
 
-    /** Shards leave a node that is {@code shunned} for being slow. */
-    public PlacementController(ClusterView view, Evidence evidence, Predicate<Member> shunned, long workBudget) {
-        this.shunned = shunned;
+    /** Shards leave a node that is {@code evicted} for being slow. */
+    public PlacementController(ClusterView view, Evidence evidence, Predicate<Member> evicted, long workBudget) {
+        this.evicted = evicted;
         this.view = view;
         this.evidence = evidence;
         this.workBudget = workBudget;
@@ -82,7 +82,7 @@ public final class PlacementController {
         rooms.stops().forEach(orders::stop);
         rooms.stopsForDisks().forEach(orders::stop);
         if (mayMove) {
-            ReplicaMoves moves = new ReplicaMoves(view, evidence, shunned);
+            ReplicaMoves moves = new ReplicaMoves(view, evidence, evicted);
             moves.ofFoundingShards().forEach(orders::make);
             moves.ofForks(rooms).forEach(orders::make);
         }
@@ -90,13 +90,14 @@ public final class PlacementController {
 
     /** Whether every founding partition has its full number of nodes, and none is about to move. */
     public boolean isSettled() {
-        return new ReplicaMoves(view, evidence, shunned).ofFoundingShards().isEmpty()
+        return new ReplicaMoves(view, evidence, evicted).ofFoundingShards().isEmpty()
                 && IntStream.range(0, ClusterView.PARTITIONS)
                         .allMatch(partition -> view.replicas(partition).size() == ReplicaMoves.copies(view));
     }
 
     private long spareForks() {
-        long cores = view.roles().active().stream().mapToLong(evidence::coresOf).sum();
+        long cores =
+                view.topology().active().stream().mapToLong(evidence::coresOf).sum();
         return cores * MOST_REPLICAS_PER_CORE / Math.max(1, ReplicaMoves.copies(view))
                 - map.workingForks().size();
     }

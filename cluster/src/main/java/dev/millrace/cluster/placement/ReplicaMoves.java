@@ -29,15 +29,15 @@ final class ReplicaMoves {
     private final NodeLoads loads;
     private final List<Change.ReplicasChanged> steps = new ArrayList<>();
 
-    ReplicaMoves(ClusterView view, Evidence evidence, Predicate<Member> shunned) {
+    ReplicaMoves(ClusterView view, Evidence evidence, Predicate<Member> evicted) {
         this.view = view;
         this.evidence = evidence;
         loads = new NodeLoads(view);
-        view.members().stream().filter(shunned).forEach(member -> loads.add(member, NodeLoads.AVOIDED));
+        view.members().stream().filter(evicted).forEach(member -> loads.add(member, NodeLoads.AVOIDED));
     }
 
     static int copies(ClusterView view) {
-        return Math.min(ClusterView.COPIES, view.roles().active().size());
+        return Math.min(ClusterView.COPIES, view.topology().active().size());
     }
 
     /** At most one step for each partition. Call it once, before {@link #ofForks}. */
@@ -54,7 +54,9 @@ final class ReplicaMoves {
         steps.clear();
         List<Fork> working = view.shardMap().workingForks();
         loads.addForks(view, working);
-        view.roles().active().stream().filter(rooms::isCrowded).forEach(member -> loads.add(member, NodeLoads.AVOIDED));
+        view.topology().active().stream()
+                .filter(rooms::isCrowded)
+                .forEach(member -> loads.add(member, NodeLoads.AVOIDED));
         working.stream()
                 .flatMap(this::trailingReplicas)
                 .distinct()

@@ -79,13 +79,13 @@ final class Rooms {
     /** One full disk does no harm while two others go on. */
     List<QueryStop> stopsForDisks() {
         Map<Long, Integer> disks = new LinkedHashMap<>();
-        for (Member member : view.roles().active()) {
+        for (Member member : view.topology().active()) {
             for (long queryId : member.up() ? evidence.diskHogsOf(member) : new long[0]) {
                 disks.merge(queryId, 1, Integer::sum);
             }
         }
         long needed =
-                Math.min(2, view.roles().active().stream().filter(Member::up).count());
+                Math.min(2, view.topology().active().stream().filter(Member::up).count());
         String message =
                 "its results are filling the disks; PURGE it to free them, and give it fewer rows, a longer slide or a shorter retention";
         return disks.keySet().stream()

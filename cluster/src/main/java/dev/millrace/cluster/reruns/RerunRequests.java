@@ -75,7 +75,7 @@ public final class RerunRequests {
 
     /** How long a healthy node may take over a partial, or over an answer. */
     long deadlineMs() {
-        return patienceMs() + view.roles().tickPeriodMs();
+        return patienceMs() + view.topology().tickPeriodMs();
     }
 
     private long patienceMs() {
@@ -197,7 +197,7 @@ public final class RerunRequests {
         List<String> others = new ArrayList<>();
         Set<String> holders = new LinkedHashSet<>();
         if (isBacklog) {
-            List<Member> active = view.roles().active();
+            List<Member> active = view.topology().active();
             Member helper = active.get(
                     (batch.entryNode() + Math.floorMod(HashCommon.mix(batch.key()), MOST_HELPERS)) % active.size());
             if (helper.up() && !view.isDegraded(helper) && active.size() > ClusterView.COPIES) {

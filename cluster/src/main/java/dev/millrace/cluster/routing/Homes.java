@@ -39,7 +39,8 @@ public final class Homes {
         this.address = address;
         places = new LayoutCache<>(view, Int2ObjectOpenHashMap::new);
         sound = new LayoutCache<>(
-                view, () -> view.roles().active().stream().filter(this::isSound).toList());
+                view,
+                () -> view.topology().active().stream().filter(this::isSound).toList());
     }
 
     static int tagOf(int hash) {

@@ -57,7 +57,7 @@ final class Membership {
         if (member == null) {
             return new Outcome.Refused(ErrorCode.UNKNOWN_NODE, "no such node: " + set.address());
         }
-        if (set.standing() != Member.Standing.ACTIVE && view.roles().active().equals(List.of(member))) {
+        if (set.standing() != Member.Standing.ACTIVE && view.topology().active().equals(List.of(member))) {
             return new Outcome.Refused(ErrorCode.BAD_REQUEST, set.address() + " is the only active node");
         }
         change(member.with(set.standing(), member.up() && set.standing() != Member.Standing.LOST));

@@ -9,8 +9,8 @@ import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Root;
 import dev.millrace.cluster.ticks.TickLink;
 import dev.millrace.cluster.view.Member;
-import dev.millrace.cluster.view.Roles;
 import dev.millrace.cluster.view.Tick;
+import dev.millrace.cluster.view.Topology;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
@@ -155,7 +155,7 @@ public final class Sequencer implements Root {
 
     /** A tick costs every node something, so between the idle ones there is one only for a submission. */
     private long untilNextTickMs(long agreedMs) {
-        long periodMs = waiting.isEmpty() ? Roles.IDLE_TICK_MS : state.view().tickPeriodMs();
+        long periodMs = waiting.isEmpty() ? Topology.IDLE_TICK_MS : state.view().tickPeriodMs();
         return periodMs - Math.floorMod(agreedMs, periodMs);
     }
 

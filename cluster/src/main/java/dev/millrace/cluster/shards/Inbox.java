@@ -41,7 +41,7 @@ final class Inbox {
     private final MemoryAccount memory;
     private final MemoryAccount.Share share;
     private final MemoryAccount.Share.Holding holding;
-    private final Allowance.Claim turn;
+    private final ByteQuota.Claim turn;
     private final TreeMap<Long, Epoch> epochsByEnd = new TreeMap<>();
 
     /** What each epoch held when it was last counted. Settling one only frees bytes. */
@@ -57,7 +57,7 @@ final class Inbox {
     private long turnThrough;
     private long turnUsedAt;
 
-    Inbox(ShardId shard, ClusterView view, MemoryAccount memory, Allowance pulls) {
+    Inbox(ShardId shard, ClusterView view, MemoryAccount memory, ByteQuota pulls) {
         this.shard = shard;
         this.view = view;
         this.memory = memory;

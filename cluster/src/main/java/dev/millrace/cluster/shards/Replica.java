@@ -55,7 +55,7 @@ final class Replica {
     private final @Nullable Fork fork;
 
     /** Held by a fork, or a large founding shard, from when it looks for a checkpoint or begins one, until that is restored or saved. */
-    private final Allowance.Claim copying;
+    private final ByteQuota.Claim copying;
 
     private @Nullable ShardRun run;
     private @Nullable Checkpoint own;
@@ -346,7 +346,7 @@ final class Replica {
         if (start.time() <= view.time()) {
             then.run();
         } else if (!closed) {
-            context.environment().loop().schedule(view.roles().tickPeriodMs(), () -> whenViewReaches(start, then));
+            context.environment().loop().schedule(view.topology().tickPeriodMs(), () -> whenViewReaches(start, then));
         }
     }
 

@@ -24,8 +24,8 @@ record ShardContext(
         TickHistory history,
         TableHost tables,
         CheckpointTransfer transfer,
-        Allowance pulls,
-        Allowance copies,
+        ByteQuota pulls,
+        ByteQuota copies,
         AtomicLong growingBytes,
         long workBudget) {
     ClusterView view() {

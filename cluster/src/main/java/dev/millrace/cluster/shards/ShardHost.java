@@ -76,9 +76,9 @@ public final class ShardHost implements Ticks.Listener {
         CheckpointTransfer transfer = new CheckpointTransfer(
                 transfers, this::freshCheckpoint, new ParentCheckpoints(environment.loop(), this::fileOf));
         MemoryAccount memory = environment.memory();
-        Allowance pulls = new Allowance(
+        ByteQuota pulls = new ByteQuota(
                 () -> Math.max(LEAST_PULL_BYTES, memory.share(MemoryUse.INBOXES).limitBytes() / 4));
-        Allowance copies = new Allowance(() -> memory.share(MemoryUse.WINDOWS).limitBytes() / 4);
+        ByteQuota copies = new ByteQuota(() -> memory.share(MemoryUse.WINDOWS).limitBytes() / 4);
         context = new ShardContext(
                 environment, ticks, log.history(), tables, transfer, pulls, copies, new AtomicLong(), shardBudget);
         tables.onProgress(() -> replicas.values().stream()

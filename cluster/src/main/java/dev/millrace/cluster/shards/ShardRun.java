@@ -442,7 +442,7 @@ final class ShardRun {
 
     private boolean isOurTurnFor(long epochEnd) {
         Member self = ticks.self();
-        int turn = self == null ? 0 : ticks.view().roles().turnOf(self.address(), shard);
+        int turn = self == null ? 0 : ticks.view().topology().turnOf(self.address(), shard);
         return turn == 0 || ticks.view().time() >= epochEnd + turn * TURN_MS;
     }
 

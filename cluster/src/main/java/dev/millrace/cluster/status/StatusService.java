@@ -100,8 +100,8 @@ public final class StatusService {
                 view.members().stream().map(this::describe).toList();
         List<ClusterStatus.ShardStatus> shards =
                 view.shards().stream().map(this::describe).toList();
-        boolean ready = !view.roles().active().isEmpty()
-                && view.roles().active().stream()
+        boolean ready = !view.topology().active().isEmpty()
+                && view.topology().active().stream()
                         .allMatch(member -> stateOf(member).equals("up"))
                 && haveAllReplicasReported()
                 && control.isSettled()
@@ -126,8 +126,8 @@ public final class StatusService {
         List<String> roles = new ArrayList<>();
         addIf(member.address().equals(messenger.address()), "leader", roles);
         addIf(view.voters().contains(member.address()), "voter", roles);
-        addIf(view.roles().isRelay(member), "relay", roles);
-        addIf(view.roles().isOwner(member), "owner", roles);
+        addIf(view.topology().isRelay(member), "relay", roles);
+        addIf(view.topology().isOwner(member), "owner", roles);
 
         return new ClusterStatus.NodeStatus(
                 member.address(),
@@ -171,9 +171,9 @@ public final class StatusService {
     }
 
     private boolean isDrained(Member member) {
-        return !view.roles().isOwner(member)
+        return !view.topology().isOwner(member)
                 && !view.voters().contains(member.address())
-                && view.roles().active().stream().allMatch(other -> {
+                && view.topology().active().stream().allMatch(other -> {
                     NodeReport.Health health = healthOf(other);
                     return other.up()
                             && health.copiesShort() == 0

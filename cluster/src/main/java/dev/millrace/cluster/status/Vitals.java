@@ -38,7 +38,7 @@ public record Vitals(
             DelayMeter delays,
             Timings timings) {
         ClusterView view = ticks.view();
-        List<Member> active = view.roles().active();
+        List<Member> active = view.topology().active();
         return new Vitals(
                 health,
                 isLeader,

@@ -80,9 +80,9 @@ public final class RecordLog implements AutoCloseable {
     /** Appends the parts as one record, and gives its position. A segment must stay under 2 GiB. */
     public long append(Bytes... parts) {
         long position = position(activeSegment, activeBytes);
-        RecordHeader header = new RecordHeader(Parts.length(parts), syncedBytes, version, Parts.checksum(parts));
+        RecordHeader header = new RecordHeader(Pieces.length(parts), syncedBytes, version, Pieces.checksum(parts));
         activeBytes = Math.addExact(activeBytes, RecordHeader.BYTES + header.length());
-        activeFile.append(Parts.prepend(header.encode(position), parts));
+        activeFile.append(Pieces.prepend(header.encode(position), parts));
         return position;
     }
 

@@ -28,12 +28,12 @@ public record SealedFile(Disk disk, String path, int version) {
     /** The content is the parts laid end to end. It is durable when this returns. */
     public void write(Bytes... parts) {
         Bytes versionBytes = new ByteWriter(Integer.BYTES).putInt(version).view();
-        Bytes[] checked = Parts.prepend(versionBytes, parts);
+        Bytes[] checked = Pieces.prepend(versionBytes, parts);
         Bytes checksum =
-                new ByteWriter(Integer.BYTES).putInt(Parts.checksum(checked)).view();
+                new ByteWriter(Integer.BYTES).putInt(Pieces.checksum(checked)).view();
         try (Disk.File draft = disk.open(draftPath())) {
             draft.truncate(0);
-            draft.append(Parts.prepend(checksum, checked));
+            draft.append(Pieces.prepend(checksum, checked));
             draft.sync();
         }
         disk.rename(draftPath(), path);

@@ -91,7 +91,7 @@ final class ParentChoice {
         Set<String> ordered = new LinkedHashSet<>();
         Member member = view.member(self);
         if (member != null) {
-            view.roles().tree().relaysFor(member).forEach(relay -> ordered.add(relay.address()));
+            view.topology().tree().relaysFor(member).forEach(relay -> ordered.add(relay.address()));
         }
         if (leader != null) {
             ordered.add(leader);

@@ -6,7 +6,7 @@ import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.TreeMessages.FollowTicks;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
-import dev.millrace.cluster.view.Roles;
+import dev.millrace.cluster.view.Topology;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -149,11 +149,11 @@ final class ParentLink {
 
     /** Besides the gap between two pushes, a parent may be silent for this long. */
     long graceMs() {
-        return messenger.health().patienceMs() + 2 * view.roles().tickPeriodMs();
+        return messenger.health().patienceMs() + 2 * view.topology().tickPeriodMs();
     }
 
     private long silentAtMs() {
-        long pushGapMs = Roles.IDLE_TICK_MS + (followingEagerly ? 0 : 2 * Children.IDLE_PUSH_GAP_MS);
+        long pushGapMs = Topology.IDLE_TICK_MS + (followingEagerly ? 0 : 2 * Children.IDLE_PUSH_GAP_MS);
         int doublings = Math.min(Math.max(0, silentParents - PARENTS_TRIED_QUICKLY), MOST_PATIENCE_DOUBLINGS);
         return Math.max(excusedUntilMs, Math.max(servedAtMs, followedSinceMs) + ((pushGapMs + graceMs()) << doublings));
     }
@@ -178,7 +178,7 @@ final class ParentLink {
             followedSinceMs = nowMs;
         }
         followingEagerly = eager;
-        heartbeatAtMs = nowMs + view.roles().reportPeriodMs();
+        heartbeatAtMs = nowMs + view.topology().reportPeriodMs();
         if (rewind) {
             rewoundAtMs = nowMs;
         }
@@ -189,11 +189,11 @@ final class ParentLink {
 
     private boolean wantsEachTickAtOnce(long nowMs) {
         Member self = ticks.self();
-        Roles roles = view.roles();
+        Topology topology = view.topology();
         return self == null
                 || nowMs < eagerUntilMs
-                || roles.isOwner(self)
-                || roles.isRelay(self)
+                || topology.isOwner(self)
+                || topology.isRelay(self)
                 || view.voters().contains(self.address())
                 || children.anyIsEager();
     }

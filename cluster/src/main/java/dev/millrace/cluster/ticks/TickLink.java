@@ -10,9 +10,9 @@ import dev.millrace.cluster.ticks.TreeMessages.WholeView;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Outcome;
-import dev.millrace.cluster.view.Roles;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.Tick;
+import dev.millrace.cluster.view.Topology;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.wire.Bytes;
@@ -55,7 +55,7 @@ public final class TickLink implements Ticks {
         submissions = new Submissions(environment.clock(), this::sendUp);
         ParentChoice choice = new ParentChoice(environment.address(), seeds, root, view, environment.clock());
         parent = new ParentLink(environment, messenger, this, choice, children, submissions);
-        uplink = new Uplink(environment, messenger, root, view.roles(), parent::address);
+        uplink = new Uplink(environment, messenger, root, view.topology(), parent::address);
         messenger.on(Upward.class, (from, message) -> passUp(message));
         messenger.on(FollowTicks.class, (from, follow) -> {
             if (!from.equals(environment.address())) {
@@ -136,8 +136,8 @@ public final class TickLink implements Ticks {
     /** Call it when Raft names another leader, so that submissions find their way at once. */
     public void check() {
         if (environment.address().equals(root.leader())) {
-            children.adopt(view.roles().active().stream()
-                    .filter(member -> member.up() && view.roles().tree().parentOf(member) == null)
+            children.adopt(view.topology().active().stream()
+                    .filter(member -> member.up() && view.topology().tree().parentOf(member) == null)
                     .map(Member::address)
                     .filter(address -> !address.equals(environment.address()))
                     .toList());
@@ -176,7 +176,7 @@ public final class TickLink implements Ticks {
         } else if (known < run.ticks().size()) {
             hintedLeader = run.leader();
             List<Bytes> news = run.ticks().subList((int) known, run.ticks().size());
-            boolean hadStopped = silenceMs() > Roles.IDLE_TICK_MS + parent.graceMs() / 2;
+            boolean hadStopped = silenceMs() > Topology.IDLE_TICK_MS + parent.graceMs() / 2;
             advance(news.stream().map(TICKS::decode).toList(), news);
             if (hadStopped) {
                 // The way was broken somewhere above, and may have been when this node last tried it.
@@ -190,7 +190,7 @@ public final class TickLink implements Ticks {
     private void onWholeView(String from, WholeView whole) {
         // A former parent may think this node far behind. To jump a tick for that would cost it its open partials.
         boolean needless = !parent.is(from)
-                && (nowMs() < nextWholeViewAtMs || silenceMs() <= Roles.IDLE_TICK_MS + parent.graceMs());
+                && (nowMs() < nextWholeViewAtMs || silenceMs() <= Topology.IDLE_TICK_MS + parent.graceMs());
         if (whole.tickIndex() > view.tickIndex() && !needless) {
             replaceView(Codec.of(ClusterView.Snapshot.class).decode(whole.snapshot()));
             parent.onServed();

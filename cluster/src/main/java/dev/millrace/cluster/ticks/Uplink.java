@@ -4,7 +4,7 @@ import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.TreeMessages.Upward;
-import dev.millrace.cluster.view.Roles;
+import dev.millrace.cluster.view.Topology;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -17,7 +17,7 @@ final class Uplink {
     private final Environment environment;
     private final Messenger messenger;
     private final Root root;
-    private final Roles roles;
+    private final Topology topology;
     private final Supplier<String> parent;
     private final List<Envelope> envelopes = new ArrayList<>();
     private final List<NodeReport> reports = new ArrayList<>();
@@ -25,11 +25,11 @@ final class Uplink {
     private Loop.Timer nextFlush = () -> {};
     private long quietUntilMs;
 
-    Uplink(Environment environment, Messenger messenger, Root root, Roles roles, Supplier<String> parent) {
+    Uplink(Environment environment, Messenger messenger, Root root, Topology topology, Supplier<String> parent) {
         this.environment = environment;
         this.messenger = messenger;
         this.root = root;
-        this.roles = roles;
+        this.topology = topology;
         this.parent = parent;
         quietUntilMs = environment.clock().steadyMs();
     }
@@ -76,7 +76,7 @@ final class Uplink {
             messenger.send(parent.get(), gathered);
         }
         if (!gathered.envelopes().isEmpty()) {
-            quietUntilMs = environment.clock().steadyMs() + roles.tickPeriodMs() / 2;
+            quietUntilMs = environment.clock().steadyMs() + topology.tickPeriodMs() / 2;
         }
     }
 

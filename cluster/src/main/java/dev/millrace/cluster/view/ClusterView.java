@@ -53,7 +53,7 @@ public final class ClusterView {
     private long rulesChangedAt = RuleChange.NOT_YET;
     private long layoutVersion;
     private long standingsSinceTick;
-    private final Roles roles = new Roles(this);
+    private final Topology topology = new Topology(this);
 
     /** 0 before the first tick. */
     public long tickIndex() {
@@ -167,7 +167,7 @@ public final class ClusterView {
         return null;
     }
 
-    /** See {@link Roles#tickPeriodMs}. */
+    /** See {@link Topology#tickPeriodMs}. */
     public long tickPeriodMs() {
         return tickPeriodMs;
     }
@@ -176,8 +176,8 @@ public final class ClusterView {
         return slow.contains(member.id());
     }
 
-    public Roles roles() {
-        return roles;
+    public Topology topology() {
+        return topology;
     }
 
     public List<String> voters() {

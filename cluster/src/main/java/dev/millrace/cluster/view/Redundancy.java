@@ -32,7 +32,7 @@ public final class Redundancy {
     /** A cluster that was founded small, and has all its nodes, has none. */
     public static List<String> problems(ClusterView view) {
         List<String> problems = new ArrayList<>();
-        List<String> down = view.roles().active().stream()
+        List<String> down = view.topology().active().stream()
                 .filter(member -> !member.up())
                 .map(Member::address)
                 .toList();
@@ -52,7 +52,10 @@ public final class Redundancy {
     }
 
     private static List<Member> working(ClusterView view, Predicate<Member> counts) {
-        return view.roles().active().stream().filter(Member::up).filter(counts).toList();
+        return view.topology().active().stream()
+                .filter(Member::up)
+                .filter(counts)
+                .toList();
     }
 
     private static long racksOf(List<Member> members) {

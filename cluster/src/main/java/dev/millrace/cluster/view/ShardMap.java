@@ -216,9 +216,9 @@ public final class ShardMap {
      * node that is done only to save it from a stop.
      */
     public int spareSlices(QueryInfo query, boolean atLimit) {
-        int most =
-                Math.max(LEAST_SLICES, SLICES_PER_NODE * view.roles().active().size())
-                        * (atLimit ? MORE_SLICES_AT_LIMIT : 1);
+        int most = Math.max(
+                        LEAST_SLICES, SLICES_PER_NODE * view.topology().active().size())
+                * (atLimit ? MORE_SLICES_AT_LIMIT : 1);
         return most - at(query, Stay.STILL_THERE).size();
     }
 

@@ -25,7 +25,7 @@ public final class Tree {
         this.view = view;
         relays = new LayoutCache<>(
                 view,
-                () -> view.roles().active().stream()
+                () -> view.topology().active().stream()
                         .filter(member -> member.id() >= FAN_OUT && isFit(member))
                         .filter(member -> fitBefore(member, FAN_OUT).isEmpty())
                         .toList());

@@ -21,7 +21,7 @@ class InboxTest {
     private final MemoryAccount memory = new MemoryAccount(25_000);
 
     private final ClusterView view = new ClusterView();
-    private final Allowance pulls = new Allowance(() -> 1);
+    private final ByteQuota pulls = new ByteQuota(() -> 1);
     private final Inbox inbox = inboxOf(0);
 
     @Test

@@ -37,7 +37,7 @@ class TreeTest {
     void losingARelayMovesOnlyItsOwnChildrenAndToTheirStandIn() {
         admit(300);
         List<Integer> before = parents();
-        assertThat(view.roles().tree().relaysFor(view.member(40)))
+        assertThat(view.topology().tree().relaysFor(view.member(40)))
                 .extracting(Member::id)
                 .containsExactly(32, 33);
 
@@ -68,7 +68,7 @@ class TreeTest {
 
     private List<Integer> parents() {
         return view.members().stream()
-                .map(view.roles().tree()::relaysFor)
+                .map(view.topology().tree()::relaysFor)
                 .map(relays -> relays.isEmpty() ? LEADER : relays.get(0).id())
                 .toList();
     }

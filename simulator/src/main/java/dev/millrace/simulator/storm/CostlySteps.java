@@ -22,7 +22,7 @@ final class CostlySteps implements Executor, Clock {
     CostlySteps(Environment plain, int tasksPerFold) {
         this.plain = plain;
         timesByClass = Map.of(
-                "dev.millrace.cluster.fold.Folder", () -> tasksPerFold,
+                "dev.millrace.cluster.fold.FoldWorker", () -> tasksPerFold,
                 "dev.millrace.cluster.log.Parsers", () -> tasksPerParse);
     }
 

@@ -4,10 +4,10 @@ import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.FadingSum;
 
 /**
- * How many folders the load needs. Each that works makes partials of its own, which cost every replica a merge. So it goes
- * by CPU time: where jobs are slow because the cores are busy, more folders would only make them busier.
+ * How many workers the load needs. Each that works makes partials of its own, which cost every replica a merge. So it goes
+ * by CPU time: where jobs are slow because the cores are busy, more workers would only make them busier.
  */
-final class FolderDemand {
+final class WorkerDemand {
     private static final double SHARE_PER_FOLDER = 0.7;
     private static final long BACKLOG_PER_FOLDER_MS = 100;
     private static final double LOAD_MEMORY_MS = 300;
@@ -21,7 +21,7 @@ final class FolderDemand {
     private final FadingSum spentCpuMs = new FadingSum(LOAD_MEMORY_MS);
     private double cpuMsPerRow = FIRST_MS_PER_ROW;
 
-    FolderDemand(Clock clock) {
+    WorkerDemand(Clock clock) {
         this.clock = clock;
     }
 
@@ -40,7 +40,7 @@ final class FolderDemand {
         return cpuMsPerRow;
     }
 
-    int foldersFor(long unfinishedWork) {
+    int workersFor(long unfinishedWork) {
         double share = offeredWork.perMsAt(clock.steadyMs()) * cpuMsPerRow;
         return 1 + (int) Math.max(share / SHARE_PER_FOLDER, unfinishedWork * cpuMsPerRow / BACKLOG_PER_FOLDER_MS);
     }

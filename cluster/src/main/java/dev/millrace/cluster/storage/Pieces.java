@@ -4,8 +4,8 @@ import dev.millrace.records.wire.Bytes;
 import java.util.zip.CRC32C;
 
 /** Bytes that come in several pieces, and are too large to be worth joining. */
-final class Parts {
-    private Parts() {}
+final class Pieces {
+    private Pieces() {}
 
     static Bytes[] prepend(Bytes first, Bytes[] rest) {
         Bytes[] all = new Bytes[rest.length + 1];

@@ -3,11 +3,11 @@ package dev.millrace.cluster.shards;
 import java.util.function.LongSupplier;
 
 /** Lets only so many bytes' worth of a kind of work be under way at once, so that hundreds of forks take turns at it. */
-final class Allowance {
+final class ByteQuota {
     private final LongSupplier limitBytes;
     private long claimedBytes;
 
-    Allowance(LongSupplier limitBytes) {
+    ByteQuota(LongSupplier limitBytes) {
         this.limitBytes = limitBytes;
     }
 

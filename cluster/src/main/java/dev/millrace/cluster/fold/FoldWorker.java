@@ -13,7 +13,7 @@ import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** A {@link Workbench}, with the queue that alone may touch it, as the loop sees them. */
-final class Folder {
+final class FoldWorker {
     /** What any graph takes, for its scratch space. An account that a few of those would use up is charged less. */
     private static final long WORKSPACE_BYTES = 256 << 10;
 
@@ -32,7 +32,7 @@ final class Folder {
     private long bytesInHand;
     private boolean retired;
 
-    Folder(WorkQueue queue, int partitions, LongSupplier cpuNanos, MemoryAccount memory) {
+    FoldWorker(WorkQueue queue, int partitions, LongSupplier cpuNanos, MemoryAccount memory) {
         this.queue = queue;
         this.cpuNanos = cpuNanos;
         bench = new Workbench(partitions);
@@ -80,7 +80,7 @@ final class Folder {
         }
     }
 
-    /** A task that is not done after a step must have the folder to itself. */
+    /** A task that is not done after a step must have the worker to itself. */
     void step(FoldTask task, long work, Consumer<Step> then) {
         catchUp(Integer.MAX_VALUE);
         long inputBytes = task.inputBytes();

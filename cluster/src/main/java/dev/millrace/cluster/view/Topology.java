@@ -7,7 +7,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /** The jobs and periods that follow from the view alone, so that every node finds the same. */
-public final class Roles {
+public final class Topology {
 
     /** The longest gap between two ticks. It divides 200, so that the long panes close on a tick. */
     public static final long IDLE_TICK_MS = 50;
@@ -25,7 +25,7 @@ public final class Roles {
     private final LayoutCache<Set<Integer>> owners;
     private final LayoutCache<Turns> turns;
 
-    Roles(ClusterView view) {
+    Topology(ClusterView view) {
         this.view = view;
         tree = new Tree(view);
         active = new LayoutCache<>(
