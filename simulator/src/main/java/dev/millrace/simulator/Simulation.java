@@ -28,6 +28,9 @@ public final class Simulation {
     /** How long nodes that started with a wrong clock doubt its correction. */
     private static final long CLOCK_DOUBT_MS = 300_000;
 
+    /** About what a frame costs a small virtual machine whose traffic goes through a tunnel. */
+    private static final long DEAREST_PACKET_MICROS = 50;
+
     private static final long CALM_MS = 1500;
     private static final long POLL_MS = 100;
 
@@ -49,7 +52,9 @@ public final class Simulation {
         world = new World(seed);
         Shape shape = Shape.draw(new Dice(world.random()));
         fleet = new Fleet(world, shape, trace);
-        fleet.note(shape.toString());
+        long packetMicros = fleet.dice().chance(0.5) ? fleet.dice().anyScale(1, DEAREST_PACKET_MICROS) : 0;
+        world.network().setPacketMicros(packetMicros);
+        fleet.note(shape + ", and a frame costs " + packetMicros + " microseconds");
         history.forksAreFedLive = shape.feedsForksLive();
         operator = new Operator(fleet);
         workload = new Workload(fleet, history);
@@ -97,7 +102,10 @@ public final class Simulation {
         await("the cluster mends", () -> nemesis.isMended() ? List.of() : List.of("a lost disk or node"));
         sitOutClockDoubt();
         AtomicBoolean ready = new AtomicBoolean();
-        operator.whenReady(() -> operator.whenStatus(this::keepsTime, () -> ready.set(true)));
+        operator.whenReady(() -> operator.whenStatus(this::keepsTime, () -> {
+            history.readyFrom = world.wallMs() + Math.max(0, faultsEndAtMs - world.nowMs());
+            operator.whenStatus(status -> keepsTime(status) && isLevel(status), () -> ready.set(true));
+        }));
         await("the cluster is ready", () -> ready.get() ? List.of() : List.of("the status"));
         world.runFor(Math.max(0, faultsEndAtMs - world.nowMs()));
         long readyAt = world.wallMs();
@@ -118,10 +126,12 @@ public final class Simulation {
     }
 
     private boolean keepsTime(ClusterStatus status) {
-        return status.ready()
-                && status.heavyQueries().stream()
-                        .allMatch(forked -> forked.lagMs() < LEVEL_LAG_MS * (history.forksAreFedLive ? 1 : 5))
-                && Math.abs(status.time() - world.wallMs()) < 100;
+        return status.ready() && Math.abs(status.time() - world.wallMs()) < 100;
+    }
+
+    private boolean isLevel(ClusterStatus status) {
+        return status.heavyQueries().stream()
+                .allMatch(forked -> forked.lagMs() < LEVEL_LAG_MS * (history.forksAreFedLive ? 1 : 5));
     }
 
     private void await(String goal, Supplier<List<String>> outstanding) {

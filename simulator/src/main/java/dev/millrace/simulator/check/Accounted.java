@@ -16,10 +16,6 @@ public final class Accounted {
     /** The graphs that always work, one for each processor and one for the forks, keep scratch space that does not shrink with the heap. */
     private static final long SCRATCH_BYTES = 2 << 20;
 
-    /** The others set aside room for the largest page or request, which is more than a small heap. */
-    private static final List<MemoryUse> GROW_WITH_QUERIES =
-            List.of(MemoryUse.FOLDS, MemoryUse.INBOXES, MemoryUse.WINDOWS, MemoryUse.RESULTS, MemoryUse.SUBSCRIBERS);
-
     private final Fleet fleet;
 
     public Accounted(Fleet fleet) {
@@ -37,17 +33,27 @@ public final class Accounted {
 
     private static void check(Host host) {
         MemoryAccount memory = host.machine().memory();
-        for (MemoryUse use : GROW_WITH_QUERIES) {
-            MemoryAccount.Share share = memory.share(use);
-            // One shard may take a quarter of the windows' room in a step.
-            long slackBytes = PIECES_AT_WORK * memory.indivisiblePieceBytes()
-                    + (use == MemoryUse.FOLDS ? SCRATCH_BYTES : use == MemoryUse.WINDOWS ? share.limitBytes() / 4 : 0);
-            if (host.machine().isUp() && share.usedBytes() > share.limitBytes() + slackBytes) {
+        for (MemoryAccount.Share share : memory.shares()) {
+            if (host.machine().isUp() && share.usedBytes() - share.limitBytes() > slackBytes(share, memory)) {
                 throw new Violation(
                         "Accounted",
                         host + " has " + share.usedBytes() + " bytes of " + share.use() + ", whose limit is "
                                 + share.limitBytes());
             }
         }
+    }
+
+    private static long slackBytes(MemoryAccount.Share share, MemoryAccount memory) {
+        long pieceBytes = memory.indivisiblePieceBytes();
+        return switch (share.use()) {
+            case FOLDS -> PIECES_AT_WORK * pieceBytes + SCRATCH_BYTES;
+            // One shard may take a quarter of the windows' room in a step.
+            case WINDOWS -> PIECES_AT_WORK * pieceBytes + share.limitBytes() / 4;
+            case INBOXES, RESULTS, SUBSCRIBERS -> PIECES_AT_WORK * pieceBytes;
+            // Each read sets aside room for the largest page, which is more than a small heap.
+            case LOG_READS -> Long.MAX_VALUE;
+            // An empty share takes one piece of any size.
+            default -> pieceBytes;
+        };
     }
 }

@@ -2,6 +2,7 @@ package dev.millrace.simulator.check;
 
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.simulator.history.History;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Each subscription gets the reference's windows after its cursor: in order, once each, bit for bit, and none skipped. */
 final class Final implements Promise {
+    /** The least time that a dropped query has to give its last windows. */
+    private static final long GRACE_MS = 2000;
+
     @Override
     public void check(History history, Reference reference) {
         for (Session session : history.sessions) {
@@ -90,20 +94,32 @@ final class Final implements Promise {
                 .filter(each -> each.startsAt() == stopped.query().startsAt())
                 .findAny()
                 .orElseThrow();
+        Change.QueryStopped stop = history.stops.stream()
+                .filter(each -> each.queryId() == stopped.query().id())
+                .findFirst()
+                .orElseThrow(() -> new Violation("Final", where + ": no tick orders " + stopped));
         require(
-                life.spec().isGreedy()
-                        || (history.stoppedOnFullDisks.contains(stopped.query().id())
-                                && stopped.message().contains("filling the disks"))
-                        || (life.isDropped() && stopped.message().contains("dropped")),
-                () -> where + ": " + stopped.message());
+                stopped.message().contains("dropped")
+                        ? hadItsGrace(life, stop, history)
+                        : life.spec().isGreedy()
+                                || (history.stoppedOnFullDisks.contains(
+                                                stopped.query().id())
+                                        && stopped.message().contains("filling the disks")),
+                () -> where + ": " + stop + " of " + life);
         require(
-                history.stops.stream()
-                        .anyMatch(stop -> stop.queryId() == stopped.query().id()
-                                && (next == null
-                                        || !next.life().equals(life)
-                                        || next.end() >= stop.stop().at())),
+                next == null
+                        || !next.life().equals(life)
+                        || next.end() >= stop.stop().at(),
                 () -> where + ": the stop skips " + next);
         return life;
+    }
+
+    /** It was in a fork, which had still not reached the DROP when the grace was over. */
+    private static boolean hadItsGrace(Life life, Change.QueryStopped stop, History history) {
+        return life.isDropped()
+                && stop.time() > life.endsAt() + GRACE_MS
+                && stop.stop().at() <= life.endsAt() + 1
+                && history.forks.stream().anyMatch(fork -> fork.has(stop.queryId()));
     }
 
     /** Progress may run a little ahead of the line that says so, but not for good. */
