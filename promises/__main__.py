@@ -24,13 +24,15 @@ def run_local(options):
                 options.seed,
                 recorder,
                 lambda: faults.cause(cluster, options.faults, options.seconds, random, recorder),
+                options.kafka,
             )
     return judge(options)
 
 
 def run_remote(options):
     with closing(history.Recorder(options.out)) as recorder:
-        session.record(options.urls.split(","), options.seed, recorder, lambda: time.sleep(options.seconds))
+        urls = options.urls.split(",")
+        session.record(urls, options.seed, recorder, lambda: time.sleep(options.seconds), options.kafka)
     return judge(options)
 
 
@@ -81,13 +83,15 @@ def parse_arguments():
     load = argparse.ArgumentParser(add_help=False)
     load.add_argument("--seconds", type=float, default=90)
     load.add_argument("--seed", type=int, default=1, help="draws the records and the faults")
+    kafka = argparse.ArgumentParser(add_help=False)
+    kafka.add_argument("--kafka", metavar="HOST:PORT", help="a test broker to copy from and to; needs kcat")
 
     parser = argparse.ArgumentParser(prog="python3 -m promises", description="Checks Millrace against its promises.")
     commands = parser.add_subparsers(required=True)
-    local = commands.add_parser("local", parents=[output, own, tls, load], help="break a new cluster under load")
+    local = commands.add_parser("local", parents=[output, own, tls, load, kafka], help="break a new cluster under load")
     local.add_argument("--faults", nargs="*", choices=faults.FAULTS, default=list(faults.FAULTS))
     local.set_defaults(run=run_local)
-    remote = commands.add_parser("remote", parents=[output, load], help="load a cluster that something else breaks")
+    remote = commands.add_parser("remote", parents=[output, load, kafka], help="load a cluster that others break")
     remote.add_argument("urls", help="every node's URL, with commas between")
     remote.set_defaults(run=run_remote)
     again = commands.add_parser("judge", help="judge a history again")

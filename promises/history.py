@@ -13,6 +13,7 @@
 | `raised` | What an alarm said was raised |
 | `position` | How far a node said that the source had been read |
 | `tail`, `file` | How a `tail` ended, and what an `ingest` of a file left in its stream |
+| `topic` | How many messages each partition was sent, and what `kafka in` left in its stream |
 | `bad_point` | The mark of a point that was sent to be rejected |
 | `rejected`, `audit` | All the rejected rows, and the whole audit record, as one node gave them |
 | `probe` | A call that only one answer would satisfy, for the check that it names |

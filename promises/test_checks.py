@@ -132,6 +132,13 @@ def _held(start, until):
     return _adding("holds", body={"lines": [{"holds": [{"from": start, "until": until}]}]})
 
 
+def _held_up_unmarked(events):
+    """Request b takes 3 s to be accepted, and no hold waits for it."""
+    events["log"][0].records[1][1] = 4025
+    _add(events, "life", name="smeasured", template="measured", stream="s", starts_at=1000, sent=990, got=1001)
+    _add(events, "line", content={"query": "smeasured", "window_start": 200, "window_end": 1200, "rows": [{"n": 1}]})
+
+
 def _log_gets(*entry):
     return lambda events: events["log"][0].records.append(list(entry))
 
@@ -187,6 +194,8 @@ FORGERIES = [
     ("each_position_is_read_once", _all(_set("request", 0, purpose="move"), _set("request", 1, purpose="move"))),
     ("positions_are_up_to_date", _all(_set("request", 0, purpose="move"), _adding("position", sent=1100, position=0))),
     ("a_resumed_file_counts_once", _adding("file", stream="f", rows=2, found=[0, 0, 1], code=0, complaints="")),
+    ("kafka_messages_count_once", _adding("topic", stream="t", sent=[2], found=[[0, 0], [0, 0], [0, 1]])),
+    ("kafka_messages_count_once", _adding("topic", stream="t", sent=[2], found=[[0, 1], [0, 0]])),
     ("tables_show_acknowledged_changes", _wrong_probe("tables")),
     ("added_columns_work_at_once", _wrong_probe("added_columns")),
     ("dropped_streams_are_gone", _wrong_probe("dropped_streams")),
@@ -197,6 +206,8 @@ FORGERIES = [
     ("raised_keys_match_the_changes", _set("raised", 0, body={"lines": [{"as_of": 1020, "raised": []}]})),
     ("late_rows_are_counted", _set_ack(0, late=1)),
     ("holds_keep_their_bound", _held(-40_000, 0)),
+    ("outages_hold_the_watermark", _outage(1300, 5000)),
+    ("rows_sent_on_time_count_or_are_marked", _held_up_unmarked),
     ("only_gaps_mark_windows", _set_line(0, gap=True)),
     ("only_gaps_mark_windows", _set_line(4, gap=True, window_end=1270)),
     ("only_gaps_mark_windows", _all(_held(-40_000, -19_000), _set("attempt", 4, status=404), _set_line(4, gap=True))),

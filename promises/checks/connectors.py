@@ -54,10 +54,19 @@ def a_resumed_file_counts_once(evidence):
         yield unless(kept, lambda: f"{file.stream} has {len(file.found)} rows; exit {file.code}: {file.complaints}")
 
 
+def kafka_messages_count_once(evidence):
+    """Each partition's are in the stream once and in order. What `kafka out` writes is judged as a subscription."""
+    for topic in evidence.events["topic"]:
+        for partition, sent in enumerate(topic.sent):
+            found = [n for part, n in topic.found if part == partition]
+            yield unless(found == list(range(sent)), lambda: f"{topic.stream} has {found} of {sent} messages")
+
+
 CHECKS = [
     points_count_once,
     bad_points_are_kept_once,
     each_position_is_read_once,
     positions_are_up_to_date,
     a_resumed_file_counts_once,
+    kafka_messages_count_once,
 ]

@@ -4,10 +4,13 @@ from collections import Counter
 
 from ..alarms import ALARMS, Held, OnWindows, Silent
 from ..queries import QUERIES
-from ..workload import DELAY_MS
+from ..workload import DELAY_MS, MAX_AHEAD_MS
 from .evidence import unless
 from .holds import BOUND_MS, RETRIES_MS
 from .ticks import overlapping
+
+# How long a slow or silent node may go unnoticed.
+_NOTICE_MS = 1000
 
 
 def late_rows_are_counted(evidence):
@@ -25,6 +28,24 @@ def holds_keep_their_bound(evidence):
         stalled = max((end - begin for begin, end in overlapping(evidence.ticks.quiet, start, until)), default=0)
         kept = until - start - stalled <= BOUND_MS + RETRIES_MS + 1000
         yield unless(kept, lambda: f"the watermark was held from {start} until {until}")
+
+
+def outages_hold_the_watermark(evidence):
+    """The other checks believe the cluster's list of holds. This one and the next do not."""
+    for start, end in evidence.ticks.stopped:
+        kept = evidence.holds.covers(end) or evidence.holds.may_not_have_waited(start, end)
+        yield unless(kept, lambda: f"no hold covers the outage from {start} to {end}")
+
+
+def rows_sent_on_time_count_or_are_marked(evidence):
+    """Promise 9, for rows that were first sent with the slack that the manual asks for."""
+    name = evidence.run.stream.removesuffix("readings") + "measured"
+    unmarked = [line for line in evidence.lines if line.get("query") == name and "rows" in line and "gap" not in line]
+    for row in evidence.expectations.rows[evidence.run.stream]:
+        sent = min(attempt.sent for attempt in evidence.requests[row["request"]].attempts)
+        if row["seen"] is not None and -MAX_AHEAD_MS < sent - row["seen"] <= DELAY_MS - _NOTICE_MS:
+            kept = not row["late"] or not any(w["window_start"] <= row["seen"] < w["window_end"] for w in unmarked)
+            yield unless(kept, lambda: f"{row} was sent at {sent}, and is missing from a window with no mark")
 
 
 def _windows(evidence):
@@ -96,6 +117,8 @@ def every_copy_has_the_same_mark(evidence):
 CHECKS = [
     late_rows_are_counted,
     holds_keep_their_bound,
+    outages_hold_the_watermark,
+    rows_sent_on_time_count_or_are_marked,
     only_gaps_mark_windows,
     every_gap_marks_its_windows,
     held_up_rows_mark_timers,

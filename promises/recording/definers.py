@@ -21,13 +21,13 @@ class Definer:
         self.apply(random, workload.create_stream(run.brief_stream, retention=brief, priority="low"))
         self.apply(random, workload.create_stream(run.replay_stream, "seen", priority="high"))
         self.apply(random, workload.create_table(run.stream))
-        self._create(random, run.brief_query, "sliding", retention=brief)
-        self._create(random, run.replay_query, "measured", run.replay_stream)
+        self.create(random, run.brief_query, "sliding", retention=brief)
+        self.create(random, run.replay_query, "measured", run.replay_stream)
         for template in QUERIES | ALARMS:
-            self._create(random, run.prefix + template, template)
+            self.create(random, run.prefix + template, template)
             run.standing.append(run.prefix + template)
         run.alarms += [run.prefix + template for template in ALARMS]
-        self._create(random, run.replaced_query, REPLACEABLE[0])
+        self.create(random, run.replaced_query, REPLACEABLE[0])
         run.standing.append(run.replaced_query)
 
     def churn_query(self, random):
@@ -36,7 +36,7 @@ class Definer:
         name = run.unique("churn")
         for life in range(random.randint(1, 3)):
             template, other = random.sample(sorted(QUERIES), 2)
-            text, created = self._create(random, name, template)
+            text, created = self.create(random, name, template)
             with api.subscribe(random.choice(run.urls), {name: 0}) as lines:
                 found = api.Reply(200, lines.sent, api.now()) if lines.status == 200 else lines.whole()
             run.probe("no_404_after_create", f"subscribing to {name}", found, 200)
@@ -46,7 +46,7 @@ class Definer:
             clash = QUERIES[other].create(name, run.stream)
             run.probe("names_in_use", clash, self._execute(random, clash), 409, "name_in_use")
             run.stopping.wait(random.choice([0, 0.3, 2, 5]))
-            self._drop(random, name)
+            self.drop(random, name)
 
     def create_stream(self, random):
         run = self._run
@@ -81,7 +81,7 @@ class Definer:
         described = api.call(random.choice(run.urls), "GET", f"/v1/streams/{name}")
         run.probe("all_or_none", f"describing {name}", described, 404, "unknown_stream")
 
-    def _create(self, random, name, template, stream=None, **settings):
+    def create(self, random, name, template, stream=None, **settings):
         stream = stream or self._run.stream
         text = (QUERIES | ALARMS)[template].create(name, stream, **settings)
         asked = api.now()
@@ -92,15 +92,15 @@ class Definer:
         )
         return text, reply
 
-    def _drop(self, random, name):
+    def drop(self, random, name):
         text = f"DROP QUERY {name}"
         asked = api.now()
         reply = self.apply(random, text)
-        self._run.recorder.write(
-            "drop", name=name, ends_at=reply.body["results"][0]["ends_at"], sent=asked, got=reply.got
-        )
+        ends_at = reply.body["results"][0]["ends_at"]
+        self._run.recorder.write("drop", name=name, ends_at=ends_at, sent=asked, got=reply.got)
         if random.random() < 0.5:
             self._run.probe("repeated_statements", text, self._execute(random, text), 200, body=reply.body)
+        return ends_at
 
     def apply(self, random, text):
         reply = self._execute(random, text)

@@ -3,7 +3,7 @@
 from functools import partial
 
 from .. import api
-from . import readers, tools
+from . import kafka, readers, tools
 from .connectors import Connector, send_points
 from .definers import Definer
 from .heavy_user import use_heavily
@@ -13,7 +13,7 @@ from .run import PATIENCE_S, Run
 from .tokens import TokenKeeper, read_audit
 
 
-def record(urls, seed, recorder, meanwhile):
+def record(urls, seed, recorder, meanwhile, broker=None):
     """Loads the cluster while `meanwhile()` runs. When that returns, every node must be on its way back."""
     run = Run(urls, seed, recorder)
     names = ("urls", "stream", "brief_stream", "brief_query", "replay_stream")
@@ -22,11 +22,15 @@ def record(urls, seed, recorder, meanwhile):
     _start_writers(run)
     _start_definers(run)
     _start_readers(run)
+    last_steps = kafka.start(run, broker) if broker else []
     try:
         meanwhile()
     finally:
         run.stopping.set()
         run.join()
+    for step in last_steps:
+        run.spawn(partial(step, run.random()))
+    run.join()
     end = api.now() + 1000
     for url in urls:
         run.spawn(partial(_read_back, run, url, end))

@@ -14,11 +14,11 @@ from .definers import Definer
 
 _TEMPLATES = ["echo", "joined", "by_label", "sliding", "shifted", "held"]
 _UNAVAILABLE = "57P03"
-_COULD_NOT_REACH = 3
+COULD_NOT_REACH = 3
 _FILE_ROWS = 3000
 
 
-def _write_down(run, purpose, node, sent, cursors, lines, through):
+def write_down(run, purpose, node, sent, cursors, lines, through):
     texts = map(json.dumps, [*lines, {"progress": through}])
     run.recorder.write(
         "subscription",
@@ -47,7 +47,7 @@ def select(run, random):
         if refusal.args[0] == _UNAVAILABLE:
             return
         raise
-    _write_down(run, "SELECT", url, sent, {name: after}, _as_lines(name, rows), through)
+    write_down(run, "SELECT", url, sent, {name: after}, _as_lines(name, rows), through)
 
 
 def _as_lines(name, rows):
@@ -58,7 +58,7 @@ def _as_lines(name, rows):
     return [{"query": name} | head | {"rows": list(members)} for head, members in groupby(rows, take_head)]
 
 
-def _run_until_killed(run, seconds, *arguments):
+def run_until_killed(run, seconds, *arguments):
     """Gives the exit code, which is negative if time ran out first, and what the command printed."""
     command = [MILLRACE, *arguments, "--url", ",".join(run.urls)]
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
@@ -79,9 +79,9 @@ def tail(run, random):
 
     sent, after = api.now(), cursor()
     options = ["--from-start", "--json", "--cursor", path]
-    code, printed, complaints = _run_until_killed(run, random.uniform(1, 8), "tail", name, *options)
+    code, printed, complaints = run_until_killed(run, random.uniform(1, 8), "tail", name, *options)
     run.recorder.write("tail", sent=sent, got=api.now(), code=code, printed=len(printed), complaints=complaints)
-    _write_down(run, "tail", "any", sent, {name: after}, map(json.loads, printed.split(b"\n")[:-1]), cursor())
+    write_down(run, "tail", "any", sent, {name: after}, map(json.loads, printed.split(b"\n")[:-1]), cursor())
 
 
 def ingest_file(run, random):
@@ -96,8 +96,8 @@ def ingest_file(run, random):
     def attempt():
         nonlocal seconds
         seconds *= 1.2
-        code, _, complaints = _run_until_killed(run, seconds, "ingest", stream, path, "--producer-id", stream)
-        return (code, complaints) if code >= 0 and code != _COULD_NOT_REACH else None
+        code, _, complaints = run_until_killed(run, seconds, "ingest", stream, path, "--producer-id", stream)
+        return (code, complaints) if code >= 0 and code != COULD_NOT_REACH else None
 
     code, complaints = run.insist(f"ingesting into {stream}", attempt)
     read = run.final_reply(f"reading {stream}", random, lambda url: api.read_lines(url, api.records_path(stream)))
