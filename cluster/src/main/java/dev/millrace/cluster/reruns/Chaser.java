@@ -33,7 +33,7 @@ public final class Chaser {
 
     /** Asks for the batches that are overdue, oldest first. Returns whether one of them seems lost for good. */
     public boolean chase(long sealedThrough, RerunRequests reruns) {
-        int slower = shard.isForked() ? RerunRequests.FORKS_SLOWER : 1;
+        int slower = Rerun.timeFactorOf(shard);
         long overdueThrough = Math.min(sealedThrough, ticks.view().time() - Math.min(2, slower) * reruns.deadlineMs());
         boolean lost = false;
         long rows = 0;

@@ -12,6 +12,8 @@ import java.util.List;
  * @param insists they are to be folded again unless their first run is still under way. Otherwise it only asks whether it is
  */
 public record Rerun(Lane lane, int[] partitions, List<BatchRef> batches, boolean insists) {
+    private static final int FORKS_SLOWER = 4;
+
     public enum Status {
         /** A partial is still to come from this node. */
         WORKING,
@@ -29,5 +31,14 @@ public record Rerun(Lane lane, int[] partitions, List<BatchRef> batches, boolean
     /** The same for all that one run would serve. */
     public static ShardId servedAs(ShardId shard) {
         return shard.isForked() ? shard : new ShardId(shard.lane(), 0);
+    }
+
+    /** Forks are background work, so their deadlines and turns are this many times as long. */
+    static int timeFactorOf(ShardId shard) {
+        return shard.isForked() ? FORKS_SLOWER : 1;
+    }
+
+    ShardId served() {
+        return servedAs(new ShardId(lane, partitions[0]));
     }
 }

@@ -37,9 +37,6 @@ public final class RerunRequests {
     private static final int MOST_DOUBLINGS = 3;
     private static final int MOST_HELPERS = 48;
 
-    /** Forks are background work, so their deadlines and turns are longer. */
-    static final int FORKS_SLOWER = 4;
-
     private static final long NOT_AWAITED = Long.MAX_VALUE;
 
     private record Wanted(ShardId served, long firstKey) {}
@@ -122,7 +119,7 @@ public final class RerunRequests {
         chases.values().removeIf(chase -> chase.partitions.isEmpty());
         Map<String, Map<Chase, Rerun>> byHolder = new TreeMap<>();
         chases.forEach((wanted, chase) -> {
-            String holder = holderToAsk(chase, wanted.served().isForked() ? FORKS_SLOWER : 1);
+            String holder = holderToAsk(chase, Rerun.timeFactorOf(wanted.served()));
             if (holder != null) {
                 int[] partitions =
                         chase.partitions.stream().mapToInt(Integer::intValue).toArray();
@@ -182,9 +179,9 @@ public final class RerunRequests {
     private void onStatus(Chase chase, Rerun rerun, Rerun.Status status, long askedAtMs) {
         chase.gone = status == Rerun.Status.GONE;
         if (chase.awaitedSinceMs == askedAtMs) {
-            boolean slow = status != Rerun.Status.IDLE && new ShardId(rerun.lane(), rerun.partitions()[0]).isForked();
+            int slower = status == Rerun.Status.IDLE ? 1 : Rerun.timeFactorOf(rerun.served());
             chase.awaitedSinceMs = NOT_AWAITED;
-            chase.askAtMs = clock.steadyMs() + (slow ? FORKS_SLOWER : 1) * patienceMs();
+            chase.askAtMs = clock.steadyMs() + slower * patienceMs();
             chase.insists |= status != Rerun.Status.WORKING;
         }
     }

@@ -129,7 +129,7 @@ public final class RerunService {
             ticks.hurry();
             return Rerun.Status.WORKING;
         }
-        ShardId served = stage.servedAs(Rerun.servedAs(new ShardId(rerun.lane(), rerun.partitions()[0])));
+        ShardId served = stage.servedAs(rerun.served());
         Set<Integer> partitions = Arrays.stream(rerun.partitions()).boxed().collect(Collectors.toSet());
         LongSet wanted = LongOpenHashSet.toSet(rerun.batches().stream().mapToLong(BatchRef::key));
         boolean anyGone = wanted.longStream().anyMatch(gone::contains);
@@ -171,7 +171,7 @@ public final class RerunService {
                 || !Arrays.stream(earlier.covered()).allMatch(wanted::contains)) {
             return false;
         }
-        long resendMs = RESEND_MS * (item.served().isForked() ? RerunRequests.FORKS_SLOWER : 1);
+        long resendMs = RESEND_MS * Rerun.timeFactorOf(item.served());
         if (partitions.stream()
                 .anyMatch(partition -> earlier.sentAtMs().getOrDefault(new Recipient(asker, partition), Long.MIN_VALUE)
                         <= nowMs() - resendMs)) {

@@ -142,6 +142,10 @@ public final class TickLink implements Ticks {
                     .filter(address -> !address.equals(environment.address()))
                     .toList());
         }
+        if (root.leader() != null) {
+            // It may be the very node that was given up on, and it makes no tick until the voters have told it the time.
+            parent.onLeaderInReach();
+        }
         parent.check();
     }
 
