@@ -3,8 +3,11 @@ package dev.millrace.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.millrace.cluster.Node;
 import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.records.Ack;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -37,16 +40,37 @@ class ExpiredLivesTest {
     @Test
     void aThousandExpiredLivesLaterOnlyTheEndIsKnown() {
         long lastWindowEnd = liveExpireAndLiveAgain();
-        for (String statement : List.of(CREATE, "DROP QUERY brief")) {
-            String forEach = IntStream.range(0, 1_000)
-                    .mapToObj(number -> statement.replace("brief", "other" + number))
-                    .collect(Collectors.joining(";"));
-            scene.await(scene.node(0).sql(forEach, null));
-        }
+        createAndDrop(1_000);
         scene.world.runFor(25_000);
 
         assertThatThrownBy(() -> scene.subscribe(0, "brief", lastWindowEnd))
                 .hasMessageContaining("a dropped query named brief");
+    }
+
+    @Test
+    void queriesThatWereDroppedTogetherExpireAThousandATick() {
+        createAndDrop(2_500);
+        ClusterView view = ((Node) scene.node(0)).ticks().view();
+        List<Integer> counts = new ArrayList<>(List.of(2_501));
+        scene.world.runUntil(
+                () -> {
+                    int count = view.catalog().queries().size();
+                    if (!counts.contains(count)) {
+                        counts.add(count);
+                    }
+                    return count == 1;
+                },
+                30_000);
+        assertThat(counts).containsExactly(2_501, 1_501, 501, 1);
+    }
+
+    private void createAndDrop(int count) {
+        for (String statement : List.of(CREATE, "DROP QUERY brief")) {
+            String forEach = IntStream.range(0, count)
+                    .mapToObj(number -> statement.replace("brief", "other" + number))
+                    .collect(Collectors.joining(";"));
+            scene.await(scene.node(0).sql(forEach, null));
+        }
     }
 
     private long liveExpireAndLiveAgain() {

@@ -19,6 +19,9 @@ final class Housekeeping {
     /** Long enough for a reboot, since giving up on a node means copying all that it held. */
     private static final long GIVE_UP_AFTER_MS = 5 * 60_000;
 
+    /** Every node's loop does them in one go, and 40,000 held up the whole cluster for half a second. */
+    private static final int MOST_EXPIRED_AT_ONCE = 1000;
+
     private final ClusterView view;
     private final Reports reports;
     private final ShardLateness lateness = new ShardLateness();
@@ -43,6 +46,10 @@ final class Housekeeping {
                 view.shards().stream().mapToLong(this::savedThrough).reduce(tablesSavedThrough(), Math::min);
         if (savedThrough > view.cut().time()) {
             decide.accept(new Decision.ShardsSaved(savedThrough));
+        }
+        long[] expired = view.catalog().dueToExpireBy(view.cut().time(), MOST_EXPIRED_AT_ONCE);
+        if (expired.length > 0) {
+            decide.accept(new Decision.Make(new Change.QueriesExpired(expired)));
         }
         long lateMs = lateness.review(view, reports);
         if (lateMs != view.shardsLateMs()) {

@@ -143,7 +143,8 @@ public final class TickLink implements Ticks {
                     .toList());
         }
         if (root.leader() != null) {
-            // It may be the very node that was given up on, and it makes no tick until the voters have told it the time.
+            // It may be the very node that was given up on, and it makes no tick until the voters have told it the
+            // time.
             parent.onLeaderInReach();
         }
         parent.check();

@@ -14,10 +14,11 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.WeakHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,9 +35,8 @@ public final class Catalog {
     private final Set<String> droppedStreamKeys = new HashSet<>();
     private final Long2ObjectLinkedOpenHashMap<QueryInfo> queries = new Long2ObjectLinkedOpenHashMap<>();
     private final Map<String, List<QueryInfo>> livesByKey = new Object2ObjectOpenHashMap<>();
-    private final PriorityQueue<Expiry> droppedByExpiry =
-            new PriorityQueue<>(Comparator.comparingLong(Expiry::runningTime)
-                    .thenComparingLong(expiry -> expiry.query().id()));
+    private final NavigableSet<Expiry> droppedByExpiry = new TreeSet<>(Comparator.comparingLong(Expiry::runningTime)
+            .thenComparingLong(expiry -> expiry.query().id()));
     private final ForgottenLives forgotten = new ForgottenLives();
     private final ExpiredLives expired = new ExpiredLives(forgotten::add);
     private RunningTime running = RunningTime.UNBROKEN;
@@ -273,36 +273,67 @@ public final class Catalog {
     /** A query may end within the skip or after it, so expiries are worked out again, as they would be from a snapshot. */
     void leaveUncounted(Gap skip) {
         running = running.without(skip);
-        List<QueryInfo> dropped = droppedByExpiry.stream().map(Expiry::query).toList();
+        List<QueryInfo> dropped = droppedByExpiry.stream()
+                .map(Expiry::query)
+                .filter(query -> !hasExpired(query))
+                .toList();
         droppedByExpiry.clear();
         dropped.forEach(query -> droppedByExpiry.add(new Expiry(expiry(query), query)));
     }
 
-    /** A registration that moved stays as long as its heir, so that a reader can learn what was deleted. */
-    void forgetExpiredBy(long time) {
+    /** The first few dropped queries that may expire once the log is cut at this time. */
+    public long[] dueToExpireBy(long time, int most) {
+        return droppedByExpiry.stream()
+                .takeWhile(expiry -> expiry.runningTime() <= running.at(time))
+                .map(Expiry::query)
+                .filter(query -> !hasExpired(query))
+                .limit(most)
+                .mapToLong(QueryInfo::id)
+                .toArray();
+    }
+
+    void expire(long[] queryIds) {
+        for (long id : queryIds) {
+            QueryInfo query = queries.get(id);
+            if (query != null) {
+                expire(query);
+            }
+        }
+        while (!droppedByExpiry.isEmpty() && hasExpired(droppedByExpiry.first().query())) {
+            droppedByExpiry.pollFirst();
+        }
+    }
+
+    Change.QueriesExpired expiredSnapshot() {
+        return new Change.QueriesExpired(
+                expired.all().stream().mapToLong(QueryInfo::id).toArray());
+    }
+
+    void forgetTablesDroppedBy(long time) {
         tables.values().removeIf(table -> table.droppedAt() <= time);
-        while (!droppedByExpiry.isEmpty() && droppedByExpiry.element().runningTime() <= running.at(time)) {
-            QueryInfo query = droppedByExpiry.remove().query();
-            queryBytes -= bytesOf(queries.remove(query.id()));
-            stops.remove(query.id());
-            if (query.isUnderstudy()) {
-                continue;
-            }
-            List<QueryInfo> lives = new ArrayList<>();
-            for (QueryInfo life : lives(query.name())) {
-                if (life.startsAt() == query.startsAt() && life.id() <= query.id()) {
-                    queryBytes -= bytesOf(queries.remove(life.id()));
-                    stops.remove(life.id());
-                    expired.add(life);
-                } else {
-                    lives.add(life);
-                }
-            }
-            if (lives.isEmpty()) {
-                livesByKey.remove(query.name().key());
+    }
+
+    /** A registration that moved stays as long as its heir, so that a reader can learn what was deleted. */
+    private void expire(QueryInfo query) {
+        queryBytes -= bytesOf(queries.remove(query.id()));
+        stops.remove(query.id());
+        if (query.isUnderstudy()) {
+            return;
+        }
+        List<QueryInfo> lives = new ArrayList<>();
+        for (QueryInfo life : lives(query.name())) {
+            if (life.startsAt() == query.startsAt() && life.id() <= query.id()) {
+                queryBytes -= bytesOf(queries.remove(life.id()));
+                stops.remove(life.id());
+                expired.add(life);
             } else {
-                livesByKey.put(query.name().key(), List.copyOf(lives));
+                lives.add(life);
             }
+        }
+        if (lives.isEmpty()) {
+            livesByKey.remove(query.name().key());
+        } else {
+            livesByKey.put(query.name().key(), List.copyOf(lives));
         }
     }
 

@@ -43,7 +43,8 @@ public sealed interface Change
                 Change.PaceChanged,
                 Change.AbsencesChanged,
                 Change.ShardsLate,
-                Change.ResultsPurged {
+                Change.ResultsPurged,
+                Change.QueriesExpired {
     record StreamCreated(StreamInfo stream) implements Change {}
 
     record QueryCreated(QueryInfo query) implements Change {}
@@ -74,6 +75,9 @@ public sealed interface Change
 
     /** Opens the lane, or replaces what was known of it. */
     record HeavyLaneChanged(HeavyLane lane) implements Change {}
+
+    /** Dropped queries that are past their retention and the cut. A name's lives come in order, and any may have expired already. */
+    record QueriesExpired(long[] queryIds) implements Change {}
 
     /** Only in snapshots: what is left of the queries that the catalog has forgotten. */
     record LivesForgotten(List<String> nameKeys, long[] ends, long othersThrough) implements Change {}

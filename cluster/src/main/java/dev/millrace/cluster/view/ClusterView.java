@@ -263,9 +263,11 @@ public final class ClusterView {
             layoutVersion += heavyLanes.put(changed.lane().lane(), changed.lane()) == null ? 1 : 0;
         } else if (change instanceof Change.Cut newCut) {
             cut = newCut;
-            catalog.forgetExpiredBy(cut.time());
+            forgetBeforeCut();
             shardMap.forgetRetired();
             purges.forgetOthers(catalog);
+        } else if (change instanceof Change.QueriesExpired expired) {
+            catalog.expire(expired.queryIds());
         } else if (change instanceof Change.ResultsPurged purged) {
             purges.add(purged);
         } else if (change instanceof Change.TimeUncounted uncounted) {
@@ -287,6 +289,14 @@ public final class ClusterView {
                 || change instanceof Change.TimeBent
                 || change instanceof Change.RowsWritten)) {
             applyToLayout(change);
+        }
+    }
+
+    /** In the log of release 0.1.0 it is the cut that expires queries, and no change names them. */
+    private void forgetBeforeCut() {
+        catalog.forgetTablesDroppedBy(cut.time());
+        if (rulesChangedAt == RuleChange.NOT_YET) {
+            catalog.expire(catalog.dueToExpireBy(cut.time(), Integer.MAX_VALUE));
         }
     }
 
@@ -344,6 +354,7 @@ public final class ClusterView {
         }
         catalog.tables().forEach(table -> changes.add(new Change.TableChanged(table)));
         catalog.rememberedQueries().forEach(query -> changes.add(new Change.QueryCreated(query)));
+        changes.add(catalog.expiredSnapshot());
         changes.addAll(catalog.stops());
         changes.addAll(purges.toChanges());
         changes.add(catalog.forgotten().snapshot());
@@ -365,7 +376,7 @@ public final class ClusterView {
         members.clear();
         membersByAddress.clear();
         snapshot.changes().forEach(this::apply);
-        catalog.forgetExpiredBy(cut.time());
+        forgetBeforeCut();
         nextOffsets = snapshot.nextOffsets().clone();
         tickIndex = standingsSinceTick = snapshot.tickIndex();
         time = snapshot.time();
