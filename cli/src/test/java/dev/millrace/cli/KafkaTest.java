@@ -244,6 +244,40 @@ class KafkaTest {
         assertThat(Logs.column(client, "sites_rejected", "reason")).containsExactly("no value for the key column id");
     }
 
+    @Test
+    void aTombstoneThatWasCompactedAwayUnreadStopsTheConnector() throws Exception {
+        client.sql("CREATE TABLE poles (id INT PRIMARY KEY)");
+        NewTopic topic = new NewTopic("poles", 1, (short) 1)
+                .configs(Map.of(
+                        "cleanup.policy",
+                        "compact",
+                        "segment.ms",
+                        "1",
+                        "min.cleanable.dirty.ratio",
+                        "0",
+                        "delete.retention.ms",
+                        "1"));
+        admin.createTopics(List.of(topic)).all().get();
+        send("poles", 0, "1", "{\"id\": 1}");
+        try (ChildJvm first = connector("in", "poles", "--topic=poles")) {
+            await(() -> Logs.sizeOf(client, "poles") > 0);
+            connectors.remove(first);
+        }
+        send("poles", 0, "1", new String[] {null});
+        try (KafkaConsumer<String, String> consumer = broker.consumer("poles")) {
+            await(() -> {
+                send("poles", 0, "2", "{\"id\": 2}");
+                consumer.seekToBeginning(consumer.assignment());
+                var messages = consumer.poll(Duration.ofSeconds(1)).iterator();
+                return messages.hasNext() && messages.next().offset() > 1;
+            });
+        }
+
+        assertFails(run("in", "poles", "--topic=poles"), "poles may keep rows that were deleted");
+        connector("in", "poles", "--topic=poles", "--skip-lost");
+        await(() -> Logs.sizeOf(client, "poles") > 1);
+    }
+
     /** A position beyond the topic's end is what a broker leaves when it loses messages that had been read. */
     @Test
     void aTopicThatHasGoneBackStopsTheConnector() throws Exception {

@@ -48,6 +48,11 @@ final class PartitionFeed {
         }
     }
 
+    /** Whether some offsets before {@code after} would have given no message. Call it before they are taken. */
+    boolean hasHole(int messageCount, Mark after) {
+        return after.offset() - end.offset() > messageCount;
+    }
+
     boolean isWaiting() {
         return next < messages.size();
     }

@@ -60,6 +60,11 @@ final class StreamWriter {
         }
     }
 
+    /** For a {@link TombstoneWatch}. */
+    Source readThrough() {
+        return new Source(rows, source + ":read-through");
+    }
+
     Mark mark(int partition) {
         return positions.mark(partition);
     }

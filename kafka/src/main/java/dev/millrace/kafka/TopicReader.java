@@ -18,6 +18,8 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.TopicConfig;
+import org.jspecify.annotations.Nullable;
 
 /** One attempt of a {@link TopicImport}. It ends only by throwing. */
 final class TopicReader {
@@ -36,6 +38,10 @@ final class TopicReader {
     private final List<PartitionFeed> feeds = new ArrayList<>();
 
     private final Merge merge;
+
+    /** Null unless a compacted topic fills a table. */
+    private @Nullable TombstoneWatch tombstones;
+
     private long recheckedAtNanos = System.nanoTime();
     private long unhinderedAtNanos = System.nanoTime();
     private boolean hasBegun;
@@ -95,6 +101,9 @@ final class TopicReader {
         }
         markNewPartitions();
         writer.adoptTopic();
+        boolean losesTombstones = writer.schema().isTable()
+                && Topics.cleanupPolicy(topic.admin(), topic.name()).contains(TopicConfig.CLEANUP_POLICY_COMPACT);
+        tombstones = losesTombstones ? TombstoneWatch.load(topic, writer.readThrough()) : null;
         feeds.forEach(this::seek);
     }
 
@@ -134,6 +143,9 @@ final class TopicReader {
             if (isDue) {
                 recheckedAtNanos = System.nanoTime();
                 report(showsProgress);
+                if (tombstones != null) {
+                    tombstones.follow(feeds.stream().map(feed -> feed.partition).toList(), writer::mark);
+                }
             }
         }
     }
@@ -159,11 +171,26 @@ final class TopicReader {
         Schema schema = writer.schema();
         long nowMs = System.currentTimeMillis();
         long nowNanos = System.nanoTime();
-        polled.nextOffsets()
-                .forEach((partition, next) -> feeds.get(partition.partition())
-                        .take(polled.records(partition), Mark.of(next), schema, nowMs, nowNanos));
+        polled.nextOffsets().forEach((partition, next) -> {
+            PartitionFeed feed = feeds.get(partition.partition());
+            if (feed.hasHole(polled.records(partition).size(), Mark.of(next))) {
+                onHole(feed);
+            }
+            feed.take(polled.records(partition), Mark.of(next), schema, nowMs, nowNanos);
+        });
         merge.findIdle(nowNanos);
         return writer.write(merge, feeds, schema);
+    }
+
+    private void onHole(PartitionFeed feed) {
+        if (tombstones != null && tombstones.mayHaveMissedAny()) {
+            onLoss(
+                    "Kafka has compacted " + feed.partition
+                            + " where it lay unread for longer than delete.retention.ms, so " + job.stream()
+                            + " may keep rows that were deleted, until it is created again",
+                    "what is left");
+            tombstones.startAfresh();
+        }
     }
 
     private void report(boolean showsProgress) {

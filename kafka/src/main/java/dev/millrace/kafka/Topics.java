@@ -31,11 +31,15 @@ final class Topics {
     }
 
     static String cleanupPolicy(Admin admin, String topic) {
+        return setting(admin, topic, TopicConfig.CLEANUP_POLICY_CONFIG);
+    }
+
+    static String setting(Admin admin, String topic, String name) {
         ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
         return Objects.requireNonNull(
                         Brokers.await(admin.describeConfigs(List.of(resource)).all())
                                 .get(resource))
-                .get(TopicConfig.CLEANUP_POLICY_CONFIG)
+                .get(name)
                 .value();
     }
 
