@@ -83,7 +83,7 @@ final class Texts {
             return codePoint;
         }
         int inner = mapped(call.operands().get(0), codePoint);
-        return call.operator() == Operator.LOWER ? Character.toLowerCase(inner) : Character.toUpperCase(inner);
+        return call.operator() == Operator.LOWER ? LetterCase.lower(inner) : LetterCase.upper(inner);
     }
 
     private static boolean isAscii(String text) {
