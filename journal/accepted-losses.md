@@ -34,6 +34,18 @@ of NULLs would change counts.
 The new lines do not wait for the change of rules in the log. A cluster that is stuck on a loss may be upgraded before the loss is accepted, and its
 subscribers should hear. If an older release had accepted one in its last 10 s, the replay may add a line or a mark, and changes no row.
 
-## Not covered
+## Two relatives that we missed
 
-Voters that lose the end of their log do not know whether it held anything. That shows as an outage, which marks windows and not alerts.
+**Voters that lose the end of their log** do not know whether it held anything. It showed only as an outage, which marks windows that have rows, and
+no alert. Now the leader that such an election chose says so in its first tick, and every query is told of the whole stretch.
+
+| Option | Verdict |
+|---|---|
+| A line for each window, as for a lost batch | An alert has a window each millisecond, and a restored backup may be weeks old |
+| Mark when the tick is read, as a gap is | Replicas read ahead by different amounts, so they would merge it differently with a lost batch just before |
+| **One line for the stretch, added when the epoch in which it begins is closed** | Built |
+
+On measured time the lines reach `max_ahead` past the last tick that was kept, and the marks as far past the new one.
+
+**A table whose every copy is gone** reads as empty once it is dropped and the loss accepted. Its queries' last windows were unmarked. A batch that is joined
+to such a stand-in now counts as lost, and is folded all the same. That also marks the stream's other queries, which is cheaper than telling them apart.

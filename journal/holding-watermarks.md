@@ -80,3 +80,21 @@ hold ends after about 7 s where it took 23 s. Producers with no id, as in line p
 to the other voters, or its own death would too.
 
 The nodes that are no longer waited for are in the view, so a new leader does not wait again.
+
+## Short delays
+
+With fixed thresholds a paused node was noticed after 0.8 s, so a stream with a delay of 0.5 s had closed short windows by then. The docs said so, which did not make it right.
+
+| Option | Verdict |
+|---|---|
+| Refuse or lengthen delays under 1 s | Breaks programs, or makes every healthy result late |
+| Shorter thresholds for all | Every hiccup of 150 ms would hold every stream for 3 s |
+| **A stream's patience is a third of its delay, and nodes report as often as the least patient stream needs** | Built. Nothing changes from 1.5 s up |
+
+The first form failed when the entry node was also the leader: an election was quicker than the patience, and the new leader then counted silence from zero.
+A change of leader is now itself a sign, for all but the most patient streams.
+
+## A leader with no followers
+
+A leader that was cut off went on proposing 20 ticks, which all committed when its followers came back. So a 6 s outage seemed to begin 0.7 s late, and a silence alarm
+raised 40 keys unmarked. The promise checker saw it, and we first blamed the checker's clock. Twenty ticks had been a short time only at the quickest pace. The bound is now 100 ms.

@@ -68,3 +68,14 @@ The kill test was [changed](connectors.md#a-broker-that-left-a-transaction-hangi
 Kafka's, and no client can mend it. The test kept all its assertions. But it left the connector's answer untested, and that had a hole: it looked only at the cursors' topic. With a transaction hanging in
 the results alone, it would have gone on without a word while readers were blocked. It now waits for every partition of both topics after fencing, and a test holds a transaction open to show that it stops.
 It still looks only when it starts or takes over.
+
+## Tombstones that expire unread
+
+Kafka removes a tombstone `delete.retention.ms` after compacting it, and leaves only a hole in the offsets. Superseded values and transaction markers leave holes too.
+
+| Rule | Verdict |
+|---|---|
+| Stop at any hole | Every compacted topic has them |
+| Go by the messages' timestamps | Producers set those, and the one that matters is gone |
+| Stop after any long absence | A quiet topic would stop it for nothing |
+| **Stop at a hole, if the table was last up to date longer ago than that** | Built. The time is a position of the table, noted ten times in a tombstone's life |

@@ -45,10 +45,12 @@ public interface WindowShard {
     void markWindows(Gap span);
 
     /**
-     * Some of the stream's records that were accepted at this time are in no partial. Every window that they could have been in is
-     * treated as if it had a gap. For the stream's own alerts, alarms and windows, each of those gives a result, even with no rows. Every earlier epoch with records has been advanced past, and theirs has not.
+     * Some of the stream's records that were accepted in this span are in no partial. Every window that they could have been in is
+     * treated as if it had a gap. For the stream's own alerts, alarms and windows, each of those gives a result, even with no rows.
+     * Those that end inside the span are told as one. Every earlier epoch with records has been advanced past, and the one in which
+     * the span begins has not.
      */
-    void markLoss(int streamId, long acceptedAt);
+    void markLoss(int streamId, Gap accepted);
 
     /**
      * The tick with this time moved a watermark that follows the data. Like any change, it comes in the log's order. Such

@@ -19,14 +19,14 @@ final class GapCheckpointTest {
 
     @Test
     void aLossMarksTheWindowsThatHoldItsInstant() {
-        assertFirstTwoWindowsMarked(shard -> shard.markLoss(0, START + 2999));
+        assertFirstTwoWindowsMarked(shard -> shard.markLoss(0, new Gap(START + 2999, START + 3000)));
     }
 
     @Test
     void aLossAtTheStartOfAGapDoesNotShortenIt() {
         assertFirstTwoWindowsMarked(shard -> {
             shard.gap(new Gap(START + 500, START + 2500));
-            shard.markLoss(0, START + 500);
+            shard.markLoss(0, new Gap(START + 500, START + 501));
         });
     }
 
@@ -37,7 +37,7 @@ final class GapCheckpointTest {
         WindowShard shard = Engine.newShard(alert.lane());
         shard.add(alert);
         shard.merge(START + 6, oneRow(stream, alert, START + 5));
-        shard.markLoss(0, START + 5);
+        shard.markLoss(0, new Gap(START + 5, START + 6));
         ResultBlock block = shard.advanceTo(START + 6);
 
         assertThat(block.rowCounts()).containsExactly(1);

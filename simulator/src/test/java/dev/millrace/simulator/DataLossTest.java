@@ -211,6 +211,41 @@ class DataLossTest {
         assertThat(scene.results()).containsExactly(1L, 3L);
     }
 
+    @Test
+    void whatTheVotersMayHaveForgottenIsToldOnceToEveryQuery() {
+        scene.sql(
+                0,
+                "CREATE QUERY counts AS SELECT COUNT(*) AS n FROM TUMBLE(s, accepted_at, INTERVAL '1' SECOND) GROUP BY window_end");
+        scene.world.runFor(2000);
+        scene.machine(0).kill();
+        scene.fleet.hosts().get(0).hold();
+        scene.world.runFor(1500);
+        long forgottenAt = scene.await(scene.ingest(1, 1, 1)).acceptedAt();
+        for (int node = 1; node < 3; node++) {
+            scene.machine(node).kill();
+            scene.machine(node).disk().wipe();
+        }
+        scene.fleet.hosts().get(0).release();
+        scene.world.runFor(8000);
+        scene.await(scene.node(0).acceptLoss());
+        scene.world.runFor(12_000);
+
+        for (int node = 0; node < 3; node++) {
+            assertThat(linesOf("counts", node)).hasSizeBetween(1, 2);
+            assertThatFirstLineIsALossAround(forgottenAt);
+            assertThat(linesOf("q", node)).hasSizeBetween(1, 2);
+            assertThatFirstLineIsALossAround(forgottenAt);
+        }
+    }
+
+    private void assertThatFirstLineIsALossAround(long time) {
+        assertThat(scene.lines)
+                .filteredOn(line -> !(line instanceof ResultLine.Progress))
+                .first()
+                .isInstanceOfSatisfying(
+                        ResultLine.Lost.class, lost -> assertThat(time).isBetween(lost.from(), lost.to() - 1));
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {0, 20_000})
     void aNodeThatHasTicksWhichOldDisksMadeTheVotersForgetStops(long awayMs) {

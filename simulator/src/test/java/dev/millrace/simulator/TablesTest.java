@@ -108,6 +108,10 @@ class TablesTest {
         assertThat(scene.lines)
                 .anyMatch(line -> line instanceof ResultLine.Window window
                         && window.query().name().key().equals("q"));
+        scene.lines.clear();
+        scene.subscribe(0, "j");
+        scene.world.runFor(1000);
+        assertThat(scene.lines).anyMatch(line -> line instanceof ResultLine.Window window && window.gap());
         assertThat(scene.await(scene.node(0).status()).problems()).isEmpty();
     }
 

@@ -51,7 +51,7 @@ final class BlockedElection {
         }
     }
 
-    /** Does nothing unless there is an blockedElection now. */
+    /** Does nothing unless an election is blocked now. */
     void accept() {
         if (problem() != null) {
             acceptedUntilMs = clock.steadyMs() + CONSENT_LIFETIME_MS;

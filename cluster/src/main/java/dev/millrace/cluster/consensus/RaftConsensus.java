@@ -146,6 +146,11 @@ public final class RaftConsensus implements Consensus {
     }
 
     @Override
+    public boolean isLossAccepted() {
+        return blockedElection.isAccepted();
+    }
+
+    @Override
     public @Nullable String problem() {
         return blockedElection.problem();
     }

@@ -66,6 +66,7 @@ public final class Controllers implements Control {
     public void onLeaderChanged() {
         lastReviewTime = 0;
         reports.startListening();
+        silenceWatch.onLeaderChanged();
         health.forget();
     }
 

@@ -69,7 +69,7 @@ final class Housekeeping {
 
         long available = view.members().stream().filter(Member::isAvailable).count();
         for (Member member : view.members()) {
-            long downAfterMs = MISSED_REPORTS_WHEN_DOWN * view.topology().reportPeriodMs();
+            long downAfterMs = MISSED_REPORTS_WHEN_DOWN * view.topology().usualReportPeriodMs();
             long silenceMs = reports.silenceMs(member.address());
             if (member.up() && silenceMs > downAfterMs) {
                 decide.accept(new Decision.Presence(member.id(), false));

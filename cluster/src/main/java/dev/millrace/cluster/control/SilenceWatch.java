@@ -8,6 +8,7 @@ import dev.millrace.cluster.view.Absence;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
+import dev.millrace.cluster.view.Patience;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -34,6 +35,8 @@ final class SilenceWatch {
     private final Reports reports;
     private final Predicate<String> refusesConnections;
     private long lookedAt;
+    private long reportPeriodMs;
+    private boolean isNewLeader;
 
     SilenceWatch(ClusterView view, Reports reports, Predicate<String> refusesConnections) {
         this.view = view;
@@ -41,12 +44,22 @@ final class SilenceWatch {
         this.refusesConnections = refusesConnections;
     }
 
+    void onLeaderChanged() {
+        isNewLeader = true;
+    }
+
     /** For each proposal. The previous tick's time is 0 if there was none. */
     void review(long previousTime, long time, Consumer<Decision> decide) {
-        boolean heldUp = previousTime > 0 && time - previousTime > Ticks.HELD_UP_MS;
+        long overdueMs = previousTime > 0 ? time - previousTime : 0;
+        if (isNewLeader && previousTime > 0) {
+            // Silences now count from zero, which only the most patient streams can afford.
+            overdueMs = Math.max(overdueMs, Patience.MOST_MS);
+        }
+        isNewLeader = false;
         boolean pastBound = false;
-        if (heldUp || time - lookedAt >= LOOK_GAP_MS) {
+        if (time - lookedAt >= LOOK_GAP_MS) {
             lookedAt = time;
+            reportPeriodMs = view.topology().reportPeriodMs();
             List<Absence> absences = new ArrayList<>();
             for (Member member : view.members()) {
                 Absence before = view.absence(member);
@@ -59,16 +72,16 @@ final class SilenceWatch {
                 } else if (before != null) {
                     // Rows that waited for it all this time are about to land, unless that process has indeed ended.
                     pastBound |= !before.ended() || before.incarnation() == member.incarnation();
-                } else {
-                    heldUp |= counts && !member.isReserve() && isSilent(member);
+                } else if (counts && !member.isReserve()) {
+                    overdueMs = Math.max(overdueMs, overdueMs(member));
                 }
             }
             if (!absences.equals(view.absences())) {
                 decide.accept(new Decision.Make(new Change.AbsencesChanged(absences)));
             }
         }
-        if (heldUp || pastBound) {
-            decide.accept(new Decision.AllHeldUp(pastBound));
+        if (overdueMs > Patience.LEAST_MS || pastBound) {
+            decide.accept(new Decision.AllHeldUp(overdueMs, pastBound));
         }
     }
 
@@ -83,7 +96,7 @@ final class SilenceWatch {
         if (refusesConnections.test(member.address()) && silenceMs > GONE_AFTER_MS && hasNoProducerOfItsOwn(member)) {
             return new Absence(member.id(), member.incarnation(), true);
         }
-        return silenceMs > HoldRule.BOUND_MS + Ticks.HELD_UP_MS
+        return silenceMs > HoldRule.BOUND_MS + Patience.MOST_MS
                 ? new Absence(member.id(), member.incarnation(), false)
                 : null;
     }
@@ -107,6 +120,10 @@ final class SilenceWatch {
     }
 
     private boolean isSilent(Member member) {
-        return reports.silenceMs(member.address()) > view.topology().reportPeriodMs() + Ticks.HELD_UP_MS;
+        return overdueMs(member) > Patience.MOST_MS;
+    }
+
+    private long overdueMs(Member member) {
+        return reports.silenceMs(member.address()) - reportPeriodMs;
     }
 }

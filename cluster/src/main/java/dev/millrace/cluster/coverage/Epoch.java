@@ -1,5 +1,6 @@
 package dev.millrace.cluster.coverage;
 
+import dev.millrace.engine.time.Gap;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.wire.Bytes;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -12,6 +13,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One shard's account of one epoch: the batches that the ticks name, and the partials that cover them. */
 public final class Epoch {
@@ -25,10 +27,20 @@ public final class Epoch {
     private final LongList lost = new LongArrayList();
     private final List<Piece> unmerged = new ArrayList<>();
     private final List<Piece> spares = new ArrayList<>();
+    private @Nullable Gap missingLog;
     private long heldBytes;
 
     public void expect(BatchRef batch) {
         expected.add(batch);
+    }
+
+    /** The log itself is missing for this span, which begins in the epoch. */
+    public void expectNothingFor(Gap span) {
+        missingLog = span;
+    }
+
+    public @Nullable Gap missingLog() {
+        return missingLog;
     }
 
     public List<BatchRef> expected() {

@@ -146,7 +146,7 @@ final class FoldTask {
         }
         for (OpenPartial partial : into) {
             partial.covered.add(input.ref().key());
-            if (input.rows() == null) {
+            if (input.rows() == null || input.tables().lacksRows()) {
                 partial.lost.add(input.ref().key());
             }
         }

@@ -4,6 +4,7 @@ import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.Patience;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.records.Ack;
@@ -24,16 +25,18 @@ public final class HoldUps {
     /** A producer that is less far behind catches up in the time that retries get, or else is merely a straggler. */
     static final long BACKLOG_MS = 2_000;
 
-    private static final long CHECK_GAP_MS = 100;
+    private static final long CHECK_GAP_MS = 50;
     private static final long TELLING_GAP_MS = 250;
 
     private static final class Unanswered {
         final @Nullable Integer streamId;
         final long sinceMs;
+        final long patienceMs;
 
-        Unanswered(@Nullable Integer streamId, long sinceMs) {
-            this.streamId = streamId;
+        Unanswered(@Nullable StreamInfo stream, long sinceMs) {
+            streamId = stream == null ? null : stream.id();
             this.sinceMs = sinceMs;
+            patienceMs = Patience.of(stream);
         }
     }
 
@@ -62,7 +65,7 @@ public final class HoldUps {
         if (!mayExist(stream)) {
             return;
         }
-        Unanswered request = new Unanswered(stream == null ? null : stream.id(), clock.steadyMs());
+        Unanswered request = new Unanswered(stream, clock.steadyMs());
         unanswered.add(request);
         checkLater();
         reply.whenComplete((ack, failure) -> {
@@ -104,9 +107,10 @@ public final class HoldUps {
 
     private void check() {
         checking = false;
-        long slowSinceMs = clock.steadyMs() - Ticks.HELD_UP_MS;
+        long nowMs = clock.steadyMs();
         unanswered.stream()
-                .takeWhile(request -> request.sinceMs < slowSinceMs)
+                .takeWhile(request -> nowMs - request.sinceMs > Patience.LEAST_MS)
+                .filter(request -> nowMs - request.sinceMs > request.patienceMs)
                 .toList()
                 .forEach(request -> tell(request.streamId, 0));
         checkLater();

@@ -65,8 +65,8 @@ public sealed interface Decision
         }
     }
 
-    /** Rows of any stream may be waiting for a tick or a node, and perhaps for longer than a hold may last. */
-    record AllHeldUp(boolean pastBound) implements Decision {}
+    /** Rows of any stream may be waiting for a tick or a node that is this overdue, and perhaps for longer than a hold may last. */
+    record AllHeldUp(long overdueMs, boolean pastBound) implements Decision {}
 
     /** Stops a query where its shard did, or just after this tick if that is earlier. */
     record StopQuery(QueryStop stop) implements Decision {}

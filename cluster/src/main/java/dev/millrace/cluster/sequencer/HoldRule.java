@@ -3,6 +3,7 @@ package dev.millrace.cluster.sequencer;
 import dev.millrace.cluster.ticks.Envelope;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Patience;
 import dev.millrace.cluster.view.Spells;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
@@ -36,7 +37,9 @@ public final class HoldRule {
     void apply(Proposal proposal, long time) {
         for (Decision decision : proposal.decisions()) {
             if (decision instanceof Decision.AllHeldUp all) {
-                view.catalog().streams().forEach(stream -> cover(stream, time, 0, all.pastBound()));
+                view.catalog().streams().stream()
+                        .filter(stream -> all.pastBound() || all.overdueMs() > Patience.of(stream))
+                        .forEach(stream -> cover(stream, time, 0, all.pastBound()));
             } else if (decision instanceof Decision.OutOfStep off && off.kind() != Decision.OutOfStep.Kind.RESUMED) {
                 view.catalog().streams().forEach(stream -> markForClock(stream, time));
             }

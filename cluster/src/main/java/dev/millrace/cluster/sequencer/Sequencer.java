@@ -8,6 +8,7 @@ import dev.millrace.cluster.ticks.Envelope;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Root;
 import dev.millrace.cluster.ticks.TickLink;
+import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.Topology;
@@ -29,7 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's sequencer. As a voter it applies proposals, and as the leader it makes one for each tick. */
 public final class Sequencer implements Root {
-    private static final int MOST_UNAPPLIED_PROPOSALS = 20;
+    /** A tick says that records could be saved at its time, so a leader that cannot commit must soon stop making them. */
+    private static final long MOST_UNAPPLIED_MS = 100;
+
     private static final int MOST_WAITING_ENVELOPES = 20_000;
     private static final long RETRY_GAP_MS = 2;
 
@@ -49,6 +52,7 @@ public final class Sequencer implements Root {
     private @Nullable Consensus consensus;
     private @Nullable TickLink link;
     private @Nullable String knownLeader;
+    private boolean isFirstProposal;
     private Loop.Timer nextTurn = () -> {};
     private long nextTurnAtMs = Long.MAX_VALUE;
 
@@ -165,6 +169,7 @@ public final class Sequencer implements Root {
             return;
         }
         knownLeader = leader;
+        isFirstProposal = true;
         waiting.clear();
         admissions.clear();
         unapplied.clear();
@@ -175,17 +180,22 @@ public final class Sequencer implements Root {
     /** Proposes a tick if one is due, and says how long it is until the next. */
     private long lead(Consensus raft) {
         OptionalLong agreed = agreedClock.nowMs(raft.voters());
-        if (agreed.isEmpty() || unapplied.size() >= MOST_UNAPPLIED_PROPOSALS) {
+        if (agreed.isEmpty()
+                || (!unapplied.isEmpty() && agreed.getAsLong() - unapplied.firstKey() > MOST_UNAPPLIED_MS)) {
             return RETRY_GAP_MS;
         }
         long periodMs = state.view().tickPeriodMs();
         long agreedMs = agreed.getAsLong();
-        long lastTime = unapplied.isEmpty() ? state.view().time() : unapplied.lastKey();
+        long lastTime = lastTime();
         timekeeper.due(agreedMs, lastTime, periodMs).ifPresent(time -> {
             long shownMs = agreedClock.shownMs(raft.voters()).orElse(agreedMs);
             propose(raft, time, timekeeper.onTick(time, lastTime, agreedMs, shownMs));
         });
         return untilNextTickMs(agreedMs);
+    }
+
+    private long lastTime() {
+        return unapplied.isEmpty() ? state.view().time() : unapplied.lastKey();
     }
 
     private void propose(Consensus raft, long time, Decision.@Nullable OutOfStep outOfStep) {
@@ -198,7 +208,11 @@ public final class Sequencer implements Root {
         if (outOfStep != null) {
             decisions.add(outOfStep);
         }
-        control.decide(raft, unapplied.isEmpty() ? state.view().time() : unapplied.lastKey(), time, decisions);
+        if (isFirstProposal && raft.isLossAccepted() && lastTime() > 0) {
+            decisions.add(new Decision.Make(new Change.TailLost(lastTime())));
+        }
+        isFirstProposal = false;
+        control.decide(raft, lastTime(), time, decisions);
         Proposal proposal = new Proposal(time, List.copyOf(waiting.values()), decisions);
         unapplied.put(time, new HashSet<>(waiting.keySet()));
         waiting.clear();

@@ -7,6 +7,7 @@ import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.ShardId;
+import dev.millrace.engine.time.Gap;
 import dev.millrace.records.wire.Bytes;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -139,6 +140,13 @@ final class Inbox {
         long end = shard.lane().epochEnd(batch.acceptedAt());
         if (wants(end)) {
             epoch(end).expect(batch);
+        }
+    }
+
+    void expectNothingFor(Gap missingLog) {
+        long end = shard.lane().epochEnd(missingLog.from());
+        if (wants(end)) {
+            epoch(end).expectNothingFor(missingLog);
         }
     }
 

@@ -24,6 +24,7 @@ import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.QueryStop;
+import dev.millrace.engine.time.Gap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -350,6 +351,8 @@ final class ShardRun {
                 windows.gap(skipped.gap());
             } else if (change instanceof Change.TimeBent bent) {
                 windows.markWindows(bent.span());
+            } else if (change instanceof Change.TailLost lost) {
+                inbox.expectNothingFor(new Gap(lost.since(), tick.time()));
             } else if (change instanceof Change.WatermarkHeld held) {
                 windows.hold(held.streamId(), held.hold());
             } else if (change instanceof Change.WindowsMarked marked) {
@@ -402,6 +405,10 @@ final class ShardRun {
         }
         if (covered) {
             epoch.lost().forEach(windows::markLoss);
+            Gap missingLog = epoch.missingLog();
+            if (missingLog != null) {
+                ticks.view().catalog().streams().forEach(stream -> windows.markLoss(stream.id(), missingLog));
+            }
         }
         return covered && advanceIfLater(end);
     }

@@ -133,7 +133,11 @@ final class Windows {
     }
 
     void markLoss(BatchRef batch) {
-        step(() -> shard.markLoss(batch.batch().streamId(), batch.acceptedAt()));
+        markLoss(batch.batch().streamId(), new Gap(batch.acceptedAt(), batch.acceptedAt() + 1));
+    }
+
+    void markLoss(int streamId, Gap accepted) {
+        step(() -> shard.markLoss(streamId, accepted));
     }
 
     void moveWatermark(Change.WatermarkMoved moved) {

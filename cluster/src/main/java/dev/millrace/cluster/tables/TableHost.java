@@ -116,6 +116,7 @@ public final class TableHost implements Ticks.Listener, TableSource {
             return Tables.NONE;
         }
         Map<String, Table> byName = new HashMap<>();
+        boolean lacksRows = false;
         for (TableInfo info : view.catalog().tables()) {
             if (info.createdByTick() < batch.tickIndex()
                     && info.joinedBy().contains(batch.batch().streamId())) {
@@ -124,9 +125,10 @@ public final class TableHost implements Ticks.Listener, TableSource {
                     return null;
                 }
                 byName.put(view.catalog().stream(info.id()).name().key(), table);
+                lacksRows |= info.givenUp() && batch.acceptedAt() < info.droppedAt();
             }
         }
-        return new Tables(byName);
+        return new Tables(byName, lacksRows);
     }
 
     @Override

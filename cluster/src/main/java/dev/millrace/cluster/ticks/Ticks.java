@@ -16,9 +16,6 @@ public interface Ticks {
     /** A node that has had no tick for this long counts as cut off. */
     long CUT_OFF_MS = 2_000;
 
-    /** A tick, a report or a reply that is overdue by this much counts as holding rows up. */
-    long HELD_UP_MS = 500;
-
     /** A submission that has had no receipt for this long has an unknown outcome. */
     long SUBMIT_WITHIN_MS = 4_000;
 

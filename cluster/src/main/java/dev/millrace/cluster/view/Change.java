@@ -44,7 +44,8 @@ public sealed interface Change
                 Change.AbsencesChanged,
                 Change.ShardsLate,
                 Change.ResultsPurged,
-                Change.QueriesExpired {
+                Change.QueriesExpired,
+                Change.TailLost {
     record StreamCreated(StreamInfo stream) implements Change {}
 
     record QueryCreated(QueryInfo query) implements Change {}
@@ -116,6 +117,9 @@ public sealed interface Change
 
     /** Since the tick before, the log's time jumped or ran slow, which distorts the windows that overlap the span. */
     record TimeBent(Gap span) implements Change {}
+
+    /** The voters went on without the end of their log. Any stream may have had records from this time until the tick's. */
+    record TailLost(long since) implements Change {}
 
     /** No steady clock saw this stretch pass, so it is no part of the {@link RunningTime}. */
     record TimeUncounted(Gap skip) implements Change {}

@@ -287,6 +287,7 @@ public final class ClusterView {
             catalog.giveUpDroppedTables();
         } else if (!(change instanceof Change.TimeSkipped
                 || change instanceof Change.TimeBent
+                || change instanceof Change.TailLost
                 || change instanceof Change.RowsWritten)) {
             applyToLayout(change);
         }

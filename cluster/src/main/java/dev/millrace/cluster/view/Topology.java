@@ -15,7 +15,7 @@ public final class Topology {
     /** The periods that the leader chooses from, the shortest first. Each divides the idle one. */
     public static final List<Long> TICK_PERIODS_MS = List.of(5L, 10L, 25L, IDLE_TICK_MS);
 
-    private static final long SHORTEST_REPORT_PERIOD_MS = 250;
+    private static final long USUAL_REPORT_PERIOD_MS = 250;
     private static final long LONGEST_REPORT_PERIOD_MS = 1000;
     private static final long MOST_REPORTS_A_SECOND = 2000;
 
@@ -86,6 +86,12 @@ public final class Topology {
 
     public long reportPeriodMs() {
         long affordableMs = active().size() * 1000L / MOST_REPORTS_A_SECOND;
-        return Math.min(LONGEST_REPORT_PERIOD_MS, Math.max(SHORTEST_REPORT_PERIOD_MS, affordableMs));
+        long wantedMs = Math.min(USUAL_REPORT_PERIOD_MS, Patience.leastIn(view.catalog()));
+        return Math.min(LONGEST_REPORT_PERIOD_MS, Math.max(wantedMs, affordableMs));
+    }
+
+    /** What a member's health is judged by, however often it is asked to report. */
+    public long usualReportPeriodMs() {
+        return Math.max(USUAL_REPORT_PERIOD_MS, reportPeriodMs());
     }
 }

@@ -161,8 +161,9 @@ final class MeasuredStream {
     }
 
     /** The lost stamps are unknown, so this marks every open window that a row which was not late could have reached. */
-    void markLoss(long acceptedAt) {
-        markNow(acceptedAt, acceptedAt + rule.maxAheadMs() + 1);
+    void markLoss(Gap accepted) {
+        long acceptedAt = accepted.from();
+        markNow(acceptedAt, accepted.to() + rule.maxAheadMs());
         for (MeasuredQuery query : queries.values()) {
             if (query.cohort.startsAt <= acceptedAt) {
                 inner.tellOfLoss(query.id, watermark, acceptedAt + rule.maxAheadMs());

@@ -124,12 +124,12 @@ public final class TwoClockShard implements WindowShard {
     }
 
     @Override
-    public void markLoss(int streamId, long acceptedAt) {
-        onArrival.markLoss(streamId, acceptedAt);
-        advanceMeasured(lane.epochStart(acceptedAt));
+    public void markLoss(int streamId, Gap accepted) {
+        onArrival.markLoss(streamId, accepted);
+        advanceMeasured(lane.epochStart(accepted.from()));
         MeasuredStream stream = streams.get(streamId);
         if (stream != null) {
-            stream.markLoss(acceptedAt);
+            stream.markLoss(accepted);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.millrace.engine.window;
 
+import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.WindowGrid;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
@@ -13,8 +14,8 @@ import java.util.TreeSet;
  * nothing, so it is told as a result with no rows.
  */
 final class LossNotices {
-    /** A query's windows that end from {@code nextEnd} through {@code lastEnd}. */
-    private record Pending(StandingQuery query, long nextEnd, long lastEnd) {}
+    /** A query's windows that end from {@code nextEnd} through {@code lastEnd}. The first is told as from {@code start}. */
+    private record Pending(StandingQuery query, long start, long nextEnd, long lastEnd) {}
 
     private final Results results;
     private final Long2ObjectMap<Pending> byQuery = new Long2ObjectOpenHashMap<>(0);
@@ -33,13 +34,23 @@ final class LossNotices {
 
     /** The lost records' times are from {@code from} through {@code through}, and no window that holds one has closed. */
     void add(StandingQuery query, long from, long through) {
+        add(query, from, query.grid.firstEndAfter(from), through);
+    }
+
+    /** For a span with no records at all, which may hold any number of windows. Those that end inside it are told as one. */
+    void addAsOne(StandingQuery query, Gap span) {
+        WindowGrid grid = query.grid;
+        long nextEnd = Math.max(grid.firstEndAfter(span.from()), grid.lastEndAtOrBefore(span.to() - 1));
+        add(query, span.from(), nextEnd, span.to() - 1);
+    }
+
+    private void add(StandingQuery query, long from, long nextEnd, long through) {
         Pending earlier = byQuery.get(query.id);
-        long nextEnd = query.grid.firstEndAfter(from);
         long lastEnd = lastEndHolding(through, query.grid);
         if (earlier != null) {
-            put(query, earlier.nextEnd, Math.max(earlier.lastEnd, lastEnd));
+            put(new Pending(query, earlier.start, earlier.nextEnd, Math.max(earlier.lastEnd, lastEnd)));
         } else {
-            put(query, nextEnd, lastEnd);
+            put(new Pending(query, query.grid.startOf(query.grid.firstEndAfter(from)), nextEnd, lastEnd));
         }
     }
 
@@ -55,7 +66,7 @@ final class LossNotices {
         if (pending == null || pending.nextEnd != end) {
             return false;
         }
-        put(query, query.grid.firstEndAfter(end), pending.lastEnd);
+        put(after(end, query, pending.lastEnd));
         return true;
     }
 
@@ -78,17 +89,20 @@ final class LossNotices {
     }
 
     void write(ByteWriter out) {
-        byEnd.forEach(pending ->
-                out.putUnsigned(pending.query.id).putLong(pending.nextEnd).putLong(pending.lastEnd));
+        byEnd.forEach(pending -> out.putUnsigned(pending.query.id)
+                .putLong(pending.start)
+                .putLong(pending.nextEnd)
+                .putLong(pending.lastEnd));
     }
 
     void read(ByteReader in, Long2ObjectMap<StandingQuery> queries) {
         while (in.remaining() > 0) {
             StandingQuery query = queries.get(in.getUnsigned());
+            long start = in.getLong();
             long nextEnd = in.getLong();
             long lastEnd = in.getLong();
             if (query != null) {
-                put(query, nextEnd, lastEnd);
+                put(new Pending(query, start, nextEnd, lastEnd));
             }
         }
     }
@@ -97,20 +111,24 @@ final class LossNotices {
         StandingQuery query = pending.query;
         long lastEnd = Math.min(pending.lastEnd, results.givesThrough(query));
         long through = Math.min(time, lastEnd);
-        long next = pending.nextEnd;
-        while (next <= through) {
-            long end = joinsWindows ? query.grid.lastEndAtOrBefore(through) : next;
-            results.addLoss(query, query.grid.startOf(next), end);
-            next = query.grid.firstEndAfter(end);
+        Pending left = new Pending(query, pending.start, pending.nextEnd, lastEnd);
+        while (left.nextEnd <= through) {
+            long end = joinsWindows ? query.grid.lastEndAtOrBefore(through) : left.nextEnd;
+            results.addLoss(query, left.start, end);
+            left = after(end, query, lastEnd);
         }
-        put(query, next, lastEnd);
+        put(left);
     }
 
-    private void put(StandingQuery query, long nextEnd, long lastEnd) {
-        forget(query);
-        if (nextEnd <= lastEnd) {
-            Pending pending = new Pending(query, nextEnd, lastEnd);
-            byQuery.put(query.id, pending);
+    private static Pending after(long end, StandingQuery query, long lastEnd) {
+        long nextEnd = query.grid.firstEndAfter(end);
+        return new Pending(query, query.grid.startOf(nextEnd), nextEnd, lastEnd);
+    }
+
+    private void put(Pending pending) {
+        forget(pending.query);
+        if (pending.nextEnd <= pending.lastEnd) {
+            byQuery.put(pending.query.id, pending);
             byEnd.add(pending);
         }
     }

@@ -132,11 +132,11 @@ public final class Shard {
         results.alarms.outages.add(gap);
     }
 
-    public void markLoss(int streamId, long acceptedAt) {
-        markWindows(new Gap(acceptedAt, acceptedAt + 1));
+    public void markLoss(int streamId, Gap accepted) {
+        markWindows(accepted);
         for (StandingQuery query : queries.values()) {
-            if (query.fold.identity.example().streamId() == streamId && query.startsAt <= acceptedAt) {
-                results.losses.add(query, acceptedAt, acceptedAt);
+            if (query.fold.identity.example().streamId() == streamId && query.startsAt <= accepted.from()) {
+                results.losses.addAsOne(query, accepted);
             }
         }
     }

@@ -68,6 +68,20 @@ final class HeldUpRowsTest {
     }
 
     @ParameterizedTest
+    @EnumSource
+    void aShortDelayIsHeldSooner(Trouble trouble) {
+        String stream = ReportedTimeFaultsTest.ON_CLOCK.replace("'2' SECOND", "'0.4' SECOND");
+        begin(stream + RULES, Integer.MAX_VALUE);
+        suffer(trouble, 450);
+        desk.world.runFor(7_000);
+        suffer(trouble, 2_000);
+        desk.world.runFor(7_000);
+
+        assertThat(lateRows).isZero();
+        assertThat(windows("q")).hasSizeGreaterThan(8).allMatch(window -> isWhole(window) && !window.gap());
+    }
+
+    @ParameterizedTest
     @EnumSource(names = {"ENTRY_PAUSED", "ENTRY_CUT_OFF", "REFUSALS"})
     void silenceByArrivalThatTheClusterCausedIsMarked(Trouble trouble) {
         begin(

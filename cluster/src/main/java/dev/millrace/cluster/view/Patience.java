@@ -1,0 +1,36 @@
+package dev.millrace.cluster.view;
+
+import dev.millrace.records.Watermark;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How overdue a tick, a report or a reply may be before it counts as holding a stream's rows up. That must be known before the
+ * watermark passes those rows, so a short delay gets little patience.
+ */
+public final class Patience {
+    /** A healthy cluster can be this late, and would then be in a hold for good. */
+    public static final long LEAST_MS = 150;
+
+    public static final long MOST_MS = 500;
+
+    /** One part for a report to be due, one for it to be overdue, and one for the rows' age. */
+    private static final int PARTS_OF_DELAY = 3;
+
+    private Patience() {}
+
+    /** The stream is null if it is not known. */
+    public static long of(@Nullable StreamInfo stream) {
+        Watermark rule = stream == null ? null : stream.schema().watermark();
+        return rule == null ? MOST_MS : Math.max(LEAST_MS, Math.min(MOST_MS, rule.delayMs() / PARTS_OF_DELAY));
+    }
+
+    static long leastIn(Catalog catalog) {
+        long least = MOST_MS;
+        for (StreamInfo stream : catalog.streams()) {
+            if (of(stream) < least && catalog.isLive(stream)) {
+                least = of(stream);
+            }
+        }
+        return least;
+    }
+}
