@@ -35,6 +35,32 @@ final class GapTest {
         assertThat(scene.results()).allMatch(count -> count > 0);
     }
 
+    /** No record can be saved meanwhile, though the leader runs on and its ticks may yet be committed. */
+    @Test
+    void marksFromTheStartOfAnOutageThatSparesTheLeader() {
+        scene.sql(
+                0,
+                "CREATE QUERY fine AS SELECT COUNT(*) FROM HOP(s, accepted_at, INTERVAL '100 ms', INTERVAL '3 s')"
+                        + " GROUP BY window_end");
+        sendFor(5_000);
+        String leader = scene.await(scene.node(0).status()).leader();
+        List<Machine> followers = scene.world.machines().stream()
+                .filter(machine -> !machine.address().equals(leader))
+                .toList();
+        long stoppedAt = scene.world.wallMs();
+        followers.forEach(Machine::pause);
+        scene.world.runFor(4_000);
+        followers.forEach(Machine::resume);
+        scene.world.runFor(3_000);
+        scene.subscribe(1, "fine");
+        scene.world.runFor(1_000);
+
+        assertThat(windows())
+                .filteredOn(window -> window.end() > stoppedAt + 300)
+                .hasSizeGreaterThan(20)
+                .allMatch(ResultLine.Window::gap);
+    }
+
     private void sendFor(long durationMs) {
         for (long until = scene.world.wallMs() + durationMs; scene.world.wallMs() < until; ) {
             scene.await(scene.ingest(0, 1, 1));
