@@ -62,3 +62,9 @@ A segment of results stores only its latest expiry, so it is kept for all the sk
 
 - Nodes that all start with a clock far ahead stamp ahead for twice the error after it is corrected. Offsets promise that `accepted_at` never falls.
 - If they start less than 20 s ahead, it passes for a short outage. Windows on measured time are then marked only from the correction on.
+
+## A step during a short power cut
+
+Seeds 195 and 208 cut every node's power for under a second while their clocks were wrong. They came back with other clocks, and the log's time lost up to 1.4 s in an unmarked window:
+no monotonic clock had run across the cut, and the ticks were too close for a gap. A leader that has seen no live tick since it started now always marks its first.
+Real processes take over a second to start, so this marks nothing new unless the clocks went back.

@@ -61,7 +61,13 @@ public sealed interface Decision
             /** The time jumps or runs slow. */
             BENT,
             /** It keeps pace, but is ahead of what the clocks show. */
-            AHEAD
+            AHEAD,
+            /** The leader started after the tick before, so it cannot tell whether the clocks stepped meanwhile. */
+            UNTIMED
+        }
+
+        boolean distortsStamps() {
+            return kind == Kind.BENT || kind == Kind.AHEAD;
         }
     }
 

@@ -40,7 +40,7 @@ public final class HoldRule {
                 view.catalog().streams().stream()
                         .filter(stream -> all.pastBound() || all.overdueMs() > Patience.of(stream))
                         .forEach(stream -> cover(stream, time, 0, all.pastBound()));
-            } else if (decision instanceof Decision.OutOfStep off && off.kind() != Decision.OutOfStep.Kind.RESUMED) {
+            } else if (decision instanceof Decision.OutOfStep off && off.distortsStamps()) {
                 view.catalog().streams().forEach(stream -> markForClock(stream, time));
             }
         }

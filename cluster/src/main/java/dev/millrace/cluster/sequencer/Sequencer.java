@@ -240,7 +240,7 @@ public final class Sequencer implements Root {
                 if (environment.address().equals(consensus.leader())) {
                     timekeeper.onInheritedTick(tick.time() - previousTime);
                 } else {
-                    timekeeper.onOthersTick();
+                    timekeeper.onOthersTick(consensus.leader() != null);
                 }
             }
             tickLink.offer(tick, state.view());

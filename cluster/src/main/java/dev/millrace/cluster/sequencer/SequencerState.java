@@ -162,7 +162,9 @@ public final class SequencerState {
 
     private void noteOutOfStep(Decision.OutOfStep outOfStep, Gap span) {
         long unexplainedMs = span.to() - span.from() - outOfStep.ranMs();
-        if (outOfStep.kind() == Decision.OutOfStep.Kind.BENT || unexplainedMs > SteadiedClock.STEP_MS) {
+        if (outOfStep.kind() == Decision.OutOfStep.Kind.BENT
+                || outOfStep.kind() == Decision.OutOfStep.Kind.UNTIMED
+                || unexplainedMs > SteadiedClock.STEP_MS) {
             make(new Change.TimeBent(span));
         }
         Gap skip = Gap.between(span.from() + outOfStep.ranMs(), span.to());

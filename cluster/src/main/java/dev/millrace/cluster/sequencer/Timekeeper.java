@@ -17,6 +17,7 @@ final class Timekeeper {
     private final Clock clock;
     private long lastTickAtMs;
     private boolean lastTickWasOwn;
+    private boolean hasSeenALiveTick;
     private boolean slowed;
 
     /** How far the last tick was ahead of what the voters' clocks showed. */
@@ -27,7 +28,9 @@ final class Timekeeper {
         lastTickAtMs = clock.steadyMs();
     }
 
-    void onOthersTick() {
+    /** A tick that is not live is replayed from the log, at a start. */
+    void onOthersTick(boolean isLive) {
+        hasSeenALiveTick |= isLive;
         lastTickAtMs = clock.steadyMs();
         lastTickWasOwn = false;
     }
@@ -62,11 +65,14 @@ final class Timekeeper {
             kind = Kind.BENT;
         } else if (leadMs > TOLERANCE_MS) {
             kind = Kind.AHEAD;
+        } else if (!hasSeenALiveTick) {
+            kind = Kind.UNTIMED;
         } else if (jumps) {
             kind = Kind.RESUMED;
         }
         lastTickAtMs = nowMs;
         lastTickWasOwn = true;
+        hasSeenALiveTick = true;
         return kind == null ? null : new Decision.OutOfStep(ranMs, kind);
     }
 
