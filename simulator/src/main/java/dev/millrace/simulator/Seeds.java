@@ -1,5 +1,6 @@
 package dev.millrace.simulator;
 
+import dev.millrace.simulator.history.ShardEvents;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -58,15 +59,15 @@ public final class Seeds implements Callable<Integer> {
         }
         pool.shutdownNow();
         System.out.printf(
-                "%d of %d seeds passed in %d s: %d virtual seconds, %d requests acknowledged, %d windows checked, %d forks, %d stops%n",
+                "%d of %d seeds passed in %d s: %d virtual seconds, %d requests acknowledged, %d windows checked, %s%n",
                 passed.size(),
                 ran,
                 TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startedNanos),
                 passed.stream().mapToLong(Simulation.Summary::virtualMs).sum() / 1000,
                 passed.stream().mapToLong(Simulation.Summary::acknowledged).sum(),
                 passed.stream().mapToLong(Simulation.Summary::windows).sum(),
-                passed.stream().mapToLong(Simulation.Summary::forks).sum(),
-                passed.stream().mapToLong(Simulation.Summary::stops).sum());
+                ShardEvents.describe(
+                        passed.stream().map(Simulation.Summary::shardEvents).toList()));
         return passed.size() == ran ? 0 : 1;
     }
 

@@ -12,9 +12,11 @@ import dev.millrace.simulator.fleet.Operator;
 import dev.millrace.simulator.fleet.Shape;
 import dev.millrace.simulator.history.History;
 import dev.millrace.simulator.history.Request;
+import dev.millrace.simulator.history.ShardEvents;
 import dev.millrace.simulator.workload.Workload;
 import dev.millrace.simulator.world.World;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -38,7 +40,12 @@ public final class Simulation {
     private static final long LEVEL_LAG_MS = 100;
 
     /** What a run that passed amounted to. Two runs of one seed give equal summaries. */
-    public record Summary(long virtualMs, long acknowledged, long windows, long forks, long stops, long fingerprint) {}
+    public record Summary(
+            long virtualMs,
+            long acknowledged,
+            long windows,
+            Map<ShardEvents.Kind, Long> shardEvents,
+            long fingerprint) {}
 
     private final World world;
     private final History history = new History();
@@ -151,7 +158,6 @@ public final class Simulation {
                 .flatMap(session -> session.lines.stream())
                 .filter(heard -> heard.line() instanceof ResultLine.Window)
                 .count();
-        return new Summary(
-                world.nowMs(), acknowledged, windows, history.forks.size(), history.stops.size(), world.fingerprint());
+        return new Summary(world.nowMs(), acknowledged, windows, history.shardEvents.counts(), world.fingerprint());
     }
 }

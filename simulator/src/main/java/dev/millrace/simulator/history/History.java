@@ -64,6 +64,7 @@ public final class History {
     public final List<Fork> forks = new ArrayList<>();
 
     public final List<Change.QueryStopped> stops = new ArrayList<>();
+    public final ShardEvents shardEvents = new ShardEvents();
     /** The spells in which, by the ticks, a stream's rows were held up. */
     public final List<Change.WindowsMarked> holdUps = new ArrayList<>();
 

@@ -2,11 +2,14 @@ package dev.millrace.simulator.measured;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.cluster.Node;
 import dev.millrace.cluster.view.StatementResult;
+import dev.millrace.engine.KeyRange;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.simulator.fault.Nemesis;
 import dev.millrace.simulator.fleet.Dice;
 import dev.millrace.simulator.fleet.Fleet;
+import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.fleet.Operator;
 import dev.millrace.simulator.fleet.Shape;
 import dev.millrace.simulator.history.History;
@@ -14,13 +17,17 @@ import dev.millrace.simulator.measured.SerialRun.Query;
 import dev.millrace.simulator.measured.SerialRun.Result;
 import dev.millrace.simulator.world.World;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -46,9 +53,30 @@ final class MeasuredSimulationTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void equalsASerialRun(long seed) {
+        run(seed, Shape::draw);
+    }
+
+    @Test
+    void equalsASerialRunWhileItsWindowsAreSplitByKey() {
+        Set<KeyRange> slices = new HashSet<>();
+        run(1, unused -> {
+            world.every(
+                    100,
+                    () -> fleet.hosts().stream()
+                            .map(Host::node)
+                            .filter(Node.class::isInstance)
+                            .map(Node.class::cast)
+                            .flatMap(node -> node.view().shardMap().forks().stream())
+                            .forEach(fork -> slices.add(fork.keys())));
+            return Shape.ofNodes(5).withShardBudget(1);
+        });
+        assertThat(slices).anyMatch(keys -> !keys.isAll());
+    }
+
+    private void run(long seed, Function<Dice, Shape> shape) {
         world = new World(seed);
         dice = new Dice(world.random());
-        fleet = new Fleet(world, Shape.draw(dice), line -> {});
+        fleet = new Fleet(world, shape.apply(dice), line -> {});
         Operator operator = new Operator(fleet);
         HoldLog holds = new HoldLog(fleet);
         List<Feed> feeds = List.of(new Feed(fleet, "live", false), new Feed(fleet, "replay", true));

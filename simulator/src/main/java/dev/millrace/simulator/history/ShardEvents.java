@@ -1,0 +1,84 @@
+package dev.millrace.simulator.history;
+
+import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Fork;
+import dev.millrace.cluster.view.QueryInfo;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+
+/** Counts what the ticks did to the shards, to show that seeds reach each kind of split, move and rejoin. */
+public final class ShardEvents {
+    public enum Kind {
+        FORKS,
+        SLICES,
+        FORKS_WITH_ALARMS,
+
+        FORKS_MOVED,
+        REJOINS,
+        STOPS
+    }
+
+    private final Map<Kind, Long> counts = new EnumMap<>(Kind.class);
+    private final Map<Long, QueryInfo> queries = new HashMap<>();
+
+    /** Takes every change of the log, in order. */
+    public void take(Change change) {
+        if (change instanceof Change.QueryCreated created) {
+            queries.put(created.query().id(), created.query());
+        } else if (change instanceof Change.ShardSplit split) {
+            take(split.child());
+        } else if (change instanceof Change.ReplicasChanged changed) {
+            countIf(
+                    changed.partition() >= ClusterView.PARTITIONS
+                            && changed.memberIds().size() > ClusterView.COPIES,
+                    Kind.FORKS_MOVED);
+        } else if (change instanceof Change.QueryHandedOver handed) {
+            QueryInfo before = queries.get(handed.queryId());
+            QueryInfo after = queries.get(handed.understudyId());
+            countIf(
+                    before != null
+                            && after != null
+                            && before.registration()
+                                    .wholePlan()
+                                    .equals(after.registration().wholePlan()),
+                    Kind.REJOINS);
+        } else {
+            countIf(change instanceof Change.QueryStopped, Kind.STOPS);
+        }
+    }
+
+    public Map<Kind, Long> counts() {
+        return new EnumMap<>(counts);
+    }
+
+    /** The sums of several runs' counts, in words. */
+    public static String describe(List<Map<Kind, Long>> runs) {
+        return Arrays.stream(Kind.values())
+                .map(kind -> runs.stream()
+                                .mapToLong(run -> run.getOrDefault(kind, 0L))
+                                .sum() + " "
+                        + kind.name().toLowerCase(Locale.ROOT).replace('_', ' '))
+                .collect(Collectors.joining(", "));
+    }
+
+    private void take(Fork fork) {
+        List<QueryInfo> taken = Arrays.stream(fork.queryIds())
+                .mapToObj(queries::get)
+                .filter(Objects::nonNull)
+                .toList();
+        countIf(true, Kind.FORKS);
+        countIf(!fork.keys().isAll(), Kind.SLICES);
+        countIf(taken.stream().anyMatch(query -> query.registration().isAlarm()), Kind.FORKS_WITH_ALARMS);
+    }
+
+    private void countIf(boolean happened, Kind kind) {
+        counts.merge(kind, happened ? 1L : 0L, Long::sum);
+    }
+}
