@@ -10,6 +10,7 @@ import dev.millrace.simulator.history.Life;
 import dev.millrace.simulator.history.Session;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -94,9 +95,10 @@ final class Final implements Promise {
                 .filter(each -> each.startsAt() == stopped.query().startsAt())
                 .findAny()
                 .orElseThrow();
+        // Each slice of a query may be stopped, and the earliest stop holds.
         Change.QueryStopped stop = history.stops.stream()
                 .filter(each -> each.queryId() == stopped.query().id())
-                .findFirst()
+                .min(Comparator.comparingLong(each -> each.stop().at()))
                 .orElseThrow(() -> new Violation("Final", where + ": no tick orders " + stopped));
         require(
                 stopped.message().contains("dropped")
