@@ -177,3 +177,31 @@ At f1d9017, 4,989 of seeds 1 to 5,000 passed. None of the other 11 shows a wrong
 
 At cda5560, 9,999 of 10,000 passed. Only the first kind above was mended in between, and a commit changes a seed's course, so the others may remain.
 After the change to `Budget`, 8,750 of those seeds were run again, and again only 6106 failed.
+
+## Seeds until each planted bug was caught
+
+The counts are from several commits, and change with the code.
+
+| Patch | Seeds until caught | Caught by |
+|---|---|---|
+| `close-on-timeout` | 1 | `Final` |
+| `cut-log-early` | 1 | `Converges` |
+| `stale-subscribe` | 1 | `Seen` |
+| `skip-raft-sync` | 2 | `Converges` |
+| `skip-results-sync` | 2 | `Saved` |
+| `leak-merged-partial` | 1 | `Converges` |
+| `publish-given-up` | 6 | `Final` |
+| `shed-before-edge` | 6 | `Final` |
+| `outrun-newborn` | 46 | `Converges` |
+| `ignore-full-room` | 162 | `Accounted` |
+| `forget-producers` | 4 | A node's invariant: offsets have no gaps |
+| `skip-batch-sync` | 6 | `Converges` |
+| `trust-own-clock` | 6 | `NeverSilentlyStale` |
+| `accept-overlap` | 12 | `Final` |
+| `delete-records-early` | 14 | `Converges` |
+| `jump-without-results` | 22 | `Saved` |
+| `silent-cut-off` | 82 | `NeverSilentlyStale` |
+| `drop-vote-gate` | 102 | A node's invariant: the leader's log takes an entry |
+| `one-copy` | 170 | `Converges` |
+| `abandon-dropped` | 6 | `Final` |
+| `overfill-cache` | 34 | `Accounted` |

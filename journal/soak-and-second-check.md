@@ -80,6 +80,8 @@ lack memory. The cause was not found.
 
 ## Checks that are looser than they look
 
+As they stood then. [A review](stricter-checks.md#an-independent-review) has since tightened several.
+
 | Check | Lets through |
 |---|---|
 | Holds, in both checkers, and spells in `Marked` | The cluster's own list is believed. Only `HeldUpRowsTest` shows that a hold comes when it should |

@@ -40,3 +40,40 @@ The first attempt made four copies of each query, in the hope that some would la
 shard, and the alarms' shard had saved in the middle of the story. But shards save in turn, and none does for 3 s in every 10. The story now fits in that lull, and the
 script fails if it overruns. Two planted changes showed that the replay is real: judging an alarm's windows over a gap added a raise, and ignoring older
 readings lost two clears. The test caught both.
+
+## An independent review
+
+A model that had written none of the code or checks judged each allowance against the nine promises. A planted bug counts as
+evidence only if the older check lets it through.
+
+| Check | Verdict | Evidence |
+|---|---|---|
+| The pace of `progress`, `tail`, slow readers, `BehindTest` | Sound | Each asserts what the original did. `tail` is excused only where the checker's own pulses agree |
+| Handovers | Sound | The marker's time must be the first that the known ticks allow |
+| The storm's verdict | Sound | Growing lag fails, for results and acks. A ramp must have every row accepted |
+| `Final`: a dropped query gives up windows | Too loose. It must now be in a fork, short of its `DROP`, and past 2 s of grace | `abandon-dropped` passed 150 seeds before. Seed 6 catches it |
+| `Prompt`, `BarelyFlinches`: greedy queries | Too loose, since the promise exempts only what `status` names. They are now excused only once split off | Handing lines over 290 ms late on subscriptions to greedy queries alone passed 120 seeds before. Seed 34 catches it. That bug knows the workload's names, so it is not kept |
+| `Prompt`: when the calm begins | Too loose. Delay now counts from when the cluster says it is ready, except for forks and slow readers | No planted bug: that moment is usually a fraction of a second before the calm |
+| `Prompt`: 1.5 s for forks | Sound | The promise exempts forks altogether |
+| `Accounted`: five shares of fifteen | Too loose. Nine more may pass their limits by one piece. The log's reads are left out, as each reserves a page that is larger than these heaps | The worst of the nine in 1,300 seeds was 0.32 of a piece. `overfill-cache` passed 150 seeds before. Seed 34 catches it |
+| `Accounted`: slack for windows | Kept, and no wider | No promise names a share, and a rare seed fails even so. Only the soak sees memory that the account is not told of |
+| Holds are taken from the cluster's list | Too loose. Two checks now use only what clients saw: an outage needs a hold, and a row sent on time counts or its windows are marked | With `HoldRule.cover` doing nothing, every older check passed on real processes. The new ones gave 2 and 101 violations |
+| Spells in `Marked` | Kept | The simulator's main workload has no watermark. The two checks above and `HeldUpRowsTest` cover the rule |
+| The three allowances for marks | Sound | Each allows a needless mark, and none a missing one |
+| `began_in_gap` | Sound | It needs a marked window and a stretch with no known tick. The simulator judges the same rule from the exact ticks |
+| `splits_change_no_result`, the soak's greedy queries | Narrow, not loose | The simulator compares every row of greedy queries, and of alarms in forks that move |
+
+Still loose: a greedy query may stop for any stated reason, and the first and last 0.5 s of an outage may go unmarked.
+
+### The unmarked start of an outage
+
+`every_gap_marks_its_windows` failed five times in one run, and the guess was that the checker placed the outage 0.7 s early. It
+did not. Both followers were paused for 6 s, and no request sent after that was accepted until they woke. The leader went on proposing
+ticks, up to its limit of 20 that are not yet applied. Those committed when the followers woke, so the log's gap began 0.73 s into the outage. Windows
+in that stretch lacked their records with no mark, and the silence alarm raised nearly all its keys with no mark. That breaks "not our delay", so the check stands.
+The simulator could not see it, because `Marked` takes its gaps from the same ticks.
+
+### Kafka
+
+Reading the topic back needs an end that no timeout decides. `kafka out` exits once its queries are dropped and written, so the
+checker gives it queries of its own, drops them, and judges the topic as one more subscription. `kcat` is the other party, since it shares no code with the connectors.
