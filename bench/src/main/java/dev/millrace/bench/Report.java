@@ -40,6 +40,7 @@ public record Report(
         Run run,
         Map<String, Percentiles> delayMs,
         List<Long> stormP99BySecond,
+        List<Long> stormAckP99BySecond,
         long resultRows,
         Registration registration,
         ProcessMeter.Usage nodes,

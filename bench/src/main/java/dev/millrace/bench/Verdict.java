@@ -79,6 +79,7 @@ record Verdict(Settings settings, Workload workload, Ledger ledger, Drive drive)
                 Report.Run.of(settings, drive.nodes()),
                 classes,
                 delays.p99BySecond(),
+                delays.ackP99BySecond(),
                 ledger.resultRows(),
                 drive.registration(),
                 drive.nodeUsage(),

@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.LongStream;
 import org.HdrHistogram.Histogram;
 
 /** Delays by class, never pooled. Every class but the calm ones holds only what was due in the storm. For one thread. */
@@ -145,9 +144,11 @@ public final class Delays {
 
     /** The p99 of all results, for each second of the storm. */
     public List<Long> p99BySecond() {
-        return LongStream.range(0, stormSeconds())
-                .mapToObj(second -> ofSeconds(second, 1).p99())
-                .toList();
+        return resultSeconds.p99OfEach(stormSeconds());
+    }
+
+    public List<Long> ackP99BySecond() {
+        return ackSeconds.p99OfEach(stormSeconds());
     }
 
     public Timeline resultTimeline() {

@@ -1,6 +1,7 @@
 package dev.millrace.bench.measure;
 
 import java.util.Comparator;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
@@ -22,6 +23,12 @@ public final class Seconds {
         Histogram span = histogram();
         bySecond.subMap(first, first + count).values().forEach(span::add);
         return Percentiles.of(span);
+    }
+
+    List<Long> p99OfEach(long count) {
+        return LongStream.range(0, count)
+                .mapToObj(second -> of(second, 1).p99())
+                .toList();
     }
 
     /** The stretch of this width, sliding by a second through a span, that has the highest p99. */
