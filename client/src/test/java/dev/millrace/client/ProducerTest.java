@@ -15,6 +15,7 @@ import dev.millrace.records.wire.Bytes;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -133,6 +134,30 @@ class ProducerTest {
             producer.close();
             assertThat(acks).allMatch(CompletableFuture::isDone).noneMatch(CompletableFuture::isCompletedExceptionally);
             assertThat(connections).hasSizeLessThanOrEqualTo(8);
+        }
+    }
+
+    @Test
+    void idleConnectionsGiveWayToANodeThatNeedsMore() throws Exception {
+        ClientOptions options = ClientOptions.DEFAULTS.withThreads(1).withConnections(32);
+        try (FakeCluster cluster = new FakeCluster(4);
+                MillraceClient client =
+                        MillraceClient.connect(List.of(cluster.nodes.get(0).url()), options)) {
+            for (FakeNode node : cluster.nodes) {
+                try (Producer producer =
+                        client.producer("s", ProducerOptions.DEFAULTS.withEntryNodes(List.of(node.url())))) {
+                    List<CompletableFuture<Ack>> acks =
+                            Stream.generate(() -> send(producer)).limit(12).toList();
+                    List<Received> heldAtOnce = new ArrayList<>();
+                    while (heldAtOnce.size() < acks.size()) {
+                        heldAtOnce.add(cluster.next());
+                    }
+                    assertThat(heldAtOnce).extracting(Received::sequence).doesNotHaveDuplicates();
+                    for (Received request : heldAtOnce) {
+                        request.ack();
+                    }
+                }
+            }
         }
     }
 

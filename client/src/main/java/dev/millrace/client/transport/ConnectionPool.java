@@ -45,6 +45,7 @@ final class ConnectionPool {
         if (!idle.isEmpty()) {
             return idle.removeLast();
         }
+        dispatcher.makeRoomForConnection();
         size++;
         connecting++;
         dispatcher.countConnections(1);
@@ -71,6 +72,16 @@ final class ConnectionPool {
 
     void closeIdle(long idleForMs) {
         while (!idle.isEmpty() && idle.getFirst().idleForMs() >= idleForMs) {
+            idle.getFirst().close();
+        }
+    }
+
+    int idleCount() {
+        return idle.size();
+    }
+
+    void closeLongestIdle() {
+        if (!idle.isEmpty()) {
             idle.getFirst().close();
         }
     }

@@ -12,6 +12,8 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -36,7 +38,7 @@ public final class Dispatcher {
     private final Map<Node, ConnectionPool> pools = new HashMap<>();
     private final Hedging hedging = new Hedging();
     private final Set<CompletableFuture<?>> unfinished = ConcurrentHashMap.newKeySet();
-    private int spareConnections;
+    private int unopenedConnections;
     private volatile boolean closed;
 
     Dispatcher(String threadName, int connectionBudget) {
@@ -47,7 +49,7 @@ public final class Dispatcher {
                 Integer.MAX_VALUE,
                 RejectedExecutionHandlers.reject(),
                 TASKS_BETWEEN_READS_MS);
-        spareConnections = connectionBudget;
+        unopenedConnections = connectionBudget;
         later(IDLE_CONNECTION_MS, this::closeIdleConnections);
     }
 
@@ -125,12 +127,21 @@ public final class Dispatcher {
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS);
     }
 
+    /** Idle ones count, or those left over from a burst would starve the node that the producers have since moved to. */
     int spareConnections() {
-        return spareConnections;
+        return unopenedConnections
+                + pools.values().stream().mapToInt(ConnectionPool::idleCount).sum();
+    }
+
+    void makeRoomForConnection() {
+        if (unopenedConnections <= 0) {
+            Collections.max(pools.values(), Comparator.comparingInt(ConnectionPool::idleCount))
+                    .closeLongestIdle();
+        }
     }
 
     void countConnections(int change) {
-        spareConnections -= change;
+        unopenedConnections -= change;
     }
 
     private void closeIdleConnections() {
