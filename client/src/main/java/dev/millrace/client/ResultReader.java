@@ -18,8 +18,8 @@ import java.util.List;
 
 /** Reads a subscription's lines, keeps its positions, and calls its listener. */
 final class ResultReader implements LineFeed.Reader {
-    /** Two missed progress lines. The subscribers of a node that freezes then have their results from another within 300 ms. */
-    private static final long SILENCE_MS = 200;
+    /** Progress comes every 100 ms. The subscribers of a node that freezes then have their results from another within 300 ms. */
+    private static final long SILENCE_MS = 150;
 
     private record Named(int index, List<String> columns) {}
 
@@ -33,6 +33,7 @@ final class ResultReader implements LineFeed.Reader {
 
     private volatile boolean stale;
     private boolean refused;
+    private boolean hadProgress;
     private long logProgress = ResultLine.ABSENT;
 
     ResultReader(Route route, Positions positions, SubscriptionListener listener) {
@@ -78,6 +79,7 @@ final class ResultReader implements LineFeed.Reader {
     public boolean onLines(Bytes lines) throws IOException {
         boolean news = false;
         refused = false;
+        hadProgress = false;
         for (ByteReader in = new ByteReader(lines);
                 in.remaining() > 0 && !refused && !feed.done().isDone(); ) {
             int start = lines.offset() + lines.length() - in.remaining();
@@ -92,6 +94,11 @@ final class ResultReader implements LineFeed.Reader {
             }
         }
         return news;
+    }
+
+    @Override
+    public boolean hadHeartbeat() {
+        return hadProgress;
     }
 
     private boolean onFrame(int kind, ByteReader body) {
@@ -179,6 +186,7 @@ final class ResultReader implements LineFeed.Reader {
 
     /** A watermark may stand still while all is well, so the log's own progress is news too. */
     private boolean onProgress(ResultLine line) {
+        hadProgress = true;
         for (String query : line.after.keySet()) {
             positions.skipThrough(positions.indexOf(query), Json.field(line.after, query, Long.class));
         }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Follows a reply that is a stream of lines, and asks another node for the rest when its own fails, falls silent or
  * stops getting anywhere.
  *
- * <p>Silence is counted in checks, not read from a clock. The thread reads its sockets between two checks, so a pause of
+ * <p>A node is silent once its heartbeat is overdue and nothing else has come for a moment. That is counted in checks, not read from a clock. The thread reads its sockets between two checks, so a pause of
  * the client's own, or a slow listener, is not mistaken for the node's.
  */
 public final class LineFeed {
@@ -27,6 +27,11 @@ public final class LineFeed {
         /** Takes one or more whole lines, valid during the call. Returns whether they held anything new. */
         boolean onLines(Bytes lines) throws IOException;
 
+        /** Whether the lines that were last read held a heartbeat. Where a reply has none of its own, any line is one. */
+        default boolean hadHeartbeat() {
+            return true;
+        }
+
         /** The node ended its reply in good order. Returns whether that completes the feed. */
         boolean onEnd();
 
@@ -34,10 +39,14 @@ public final class LineFeed {
         void onInterrupted(String reason);
     }
 
-    private static final long CHECK_MS = 50;
-    private static final int CHECKS_FOR_FIRST_LINE = 20;
-    private static final int CHECKS_FOR_NEWS = 40;
-    private static final int CHECKS_TO_FORGIVE = 100;
+    private static final long CHECK_MS = 25;
+    private static final int CHECKS_FOR_FIRST_LINE = 40;
+
+    /** A heartbeat may be queued behind other lines. */
+    private static final int CHECKS_BETWEEN_LINES = 2;
+
+    private static final int CHECKS_FOR_NEWS = 80;
+    private static final int CHECKS_TO_FORGIVE = 200;
     private static final int MOST_DOUBLINGS = 5;
 
     private final Route route;
@@ -51,7 +60,7 @@ public final class LineFeed {
     /** Patience doubles with each node that runs it out, so a cluster that is slow all over is not besieged. */
     private int doublings;
 
-    /** @param silenceMs how long a node may send nothing, once it has begun */
+    /** @param silenceMs how long a node may go without a heartbeat, once it has begun */
     public LineFeed(Route route, Reader reader, long silenceMs) {
         this.route = route;
         this.reader = reader;
@@ -144,6 +153,7 @@ public final class LineFeed {
         private boolean ended;
         private int checks;
         private int silentChecks;
+        private int checksSinceHeartbeat;
         private int checksWithoutNews;
 
         Attempt(Node node) {
@@ -161,8 +171,11 @@ public final class LineFeed {
             if (++checks == CHECKS_TO_FORGIVE << doublings) {
                 doublings = 0;
             }
-            int allowed = begun ? checksOfSilence : Math.max(checksOfSilence, CHECKS_FOR_FIRST_LINE);
-            if (silentChecks++ >= allowed << doublings) {
+            // A rack's subscribers all move at once, and some to a node that the rest have only just found silent.
+            boolean isOpening = !begun && node.health() != Node.Health.SILENT;
+            int allowed = isOpening ? Math.max(checksOfSilence, CHECKS_FOR_FIRST_LINE) : checksOfSilence;
+            boolean isOverdue = checksSinceHeartbeat++ >= allowed << doublings;
+            if (silentChecks++ >= CHECKS_BETWEEN_LINES << doublings && isOverdue) {
                 node.onSilent();
                 losePatience("has sent nothing for " + (silentChecks - 1) * CHECK_MS + " ms");
             } else if (checksWithoutNews++ >= Math.max(allowed, CHECKS_FOR_NEWS) << doublings) {
@@ -182,6 +195,7 @@ public final class LineFeed {
 
         @Override
         public void onContent(ByteBuf content) {
+            checksSinceHeartbeat = begun ? checksSinceHeartbeat : 0;
             begun = true;
             silentChecks = 0;
             guarded(() -> {
@@ -200,6 +214,10 @@ public final class LineFeed {
                     checksWithoutNews = 0;
                     failures = 0;
                     tried.retainAll(Set.of(node));
+                }
+                // In mid-line the heartbeat is behind a backlog, which over a long link comes in bursts.
+                if (lines.length() < buffer.contents().length() || (lines.length() > 0 && reader.hadHeartbeat())) {
+                    checksSinceHeartbeat = 0;
                 }
             } catch (IOException e) {
                 throw Json.malformed(String.valueOf(e.getMessage()));
