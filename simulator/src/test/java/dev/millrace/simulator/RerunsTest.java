@@ -30,6 +30,20 @@ class RerunsTest {
     }
 
     @Test
+    void aFolderThatWasFoundSilentDoesNotHoldUpItsSecond() {
+        Scene scene = new Scene(5, COUNT);
+        scene.sql(0, "CREATE QUERY short AS " + COUNT.replace("'1'", "'0.2'"));
+        scene.subscribe(0);
+        scene.world.runFor(3000 - scene.world.wallMs() % 1000 + 300);
+        long acceptedAt = scene.await(scene.ingest(FOLDER, 1, ROWS)).acceptedAt();
+        scene.machine(FOLDER).pause();
+        scene.world.runUntil(() -> !scene.results().isEmpty(), 2000);
+        assertThat(scene.results()).containsExactly((long) ROWS);
+        assertThat(scene.world.wallMs() - (acceptedAt - acceptedAt % 1000 + 1000))
+                .isLessThan(30);
+    }
+
+    @Test
     void aFolderThatIsOnlySlowIsWaitedFor() {
         Scene scene = new Scene(5, COUNT);
         long end = ingestInMidSecond(scene);

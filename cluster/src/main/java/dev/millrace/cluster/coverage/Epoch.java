@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One shard's account of one epoch: the batches that the ticks name, and the partials that cover them. */
@@ -97,6 +98,22 @@ public final class Epoch {
             Invariants.check(covered.size() == expected.size(), "partials cover only their own epoch's batches");
         }
         return missing;
+    }
+
+    /** The chosen batches, of those named so far, that no partial or spare covers. It settles nothing. */
+    public List<BatchRef> lacking(Predicate<BatchRef> chosen) {
+        List<BatchRef> lacking = new ArrayList<>();
+        for (BatchRef batch : expected) {
+            if (chosen.test(batch) && !covered.contains(batch.key())) {
+                lacking.add(batch);
+            }
+        }
+        if (!lacking.isEmpty()) {
+            LongSet spared = new LongOpenHashSet();
+            spares.forEach(spare -> Arrays.stream(spare.covered()).forEach(spared::add));
+            lacking.removeIf(batch -> spared.contains(batch.key()));
+        }
+        return lacking;
     }
 
     /** Hands over, once each, the accepted partials whose ticks the shard has read. */

@@ -5,10 +5,8 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -30,20 +28,17 @@ final class AskInTurn {
     private final Messenger messenger;
     private final ClusterView view;
 
-    /** Those that let their last question time out. */
-    private final Set<String> silent = new HashSet<>();
-
     AskInTurn(Messenger messenger, ClusterView view) {
         this.messenger = messenger;
         this.view = view;
     }
 
-    /** Keeps the given order, except that this node goes first and any that seem to be down go last. */
+    /** Keeps the given order, except that this node goes first and any that seem to be down or slow go last. */
     <R> void ask(List<String> nodes, Question<R> question, Consumer<R> onFound, Failure otherwise) {
         List<String> inOrder = new ArrayList<>(nodes);
         inOrder.sort(Comparator.comparing((String node) -> !node.equals(messenger.address()))
                 .thenComparing(this::seemsDown)
-                .thenComparing(silent::contains));
+                .thenComparing(node -> !messenger.health().isPrompt(node)));
         askNext(inOrder.iterator(), question, true, onFound, otherwise);
     }
 
@@ -60,7 +55,6 @@ final class AskInTurn {
                 question.replyType(),
                 question.timeoutMs(),
                 reply -> {
-                    silent.remove(node);
                     if (question.hasIt().test(reply)) {
                         onFound.accept(reply);
                     } else {
@@ -68,7 +62,7 @@ final class AskInTurn {
                     }
                 },
                 () -> {
-                    silent.add(node);
+                    messenger.health().suspect(node);
                     askNext(nodes, question, false, onFound, otherwise);
                 });
     }

@@ -7,6 +7,7 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.records.wire.Bytes;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -67,7 +68,12 @@ final class Batches implements BatchSource {
                 batch.id(), view.catalog().stream(batch.streamId()).retentionMs());
         long timeoutMs = FETCH_TIMEOUT_MS + batch.rowCount() / ROWS_PER_EXTRA_MS;
         inTurn.ask(
-                Placement.sourcesOf(batch, view).stream().map(Member::address).toList(),
+                Placement.sourcesOf(batch, view).stream()
+                        // A batch is mostly wanted because its entry node is in trouble, which this node may not know
+                        // yet.
+                        .sorted(Comparator.comparing(source -> source.id() == batch.holders()[0]))
+                        .map(Member::address)
+                        .toList(),
                 new AskInTurn.Question<>(
                         request,
                         Fetched.class,

@@ -4,12 +4,13 @@ import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.coverage.Epoch;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ShardId;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.function.LongPredicate;
 
-/** Asks for reruns of the batches that a shard's ended epochs still lack. */
+/** Asks for reruns of the batches that a shard's ended epochs still lack, and of those whose folder has fallen silent. */
 public final class Chaser {
     private static final int MOST_EPOCHS_CHASED = 64;
 
@@ -42,15 +43,29 @@ public final class Chaser {
         for (Map.Entry<Long, Epoch> epoch : epochs.headMap(overdueThrough, true).entrySet()) {
             List<BatchRef> missing = epoch.getValue().settle();
             if (!missing.isEmpty() && !hasRoomFor.test(epoch.getKey())) {
-                break;
+                return lost;
             }
             lost |= reruns.want(shard, missing);
             rows += BatchRef.rowsIn(missing);
             batches += missing.size();
             if (rows > MOST_ROWS_CHASED / slower || batches > MOST_BATCHES_CHASED || ++count == MOST_EPOCHS_CHASED) {
-                break;
+                return lost;
             }
         }
+        chaseAhead(overdueThrough, reruns);
         return lost;
+    }
+
+    /** A silent folder's partial will not come, so its batches are folded again while their epoch is still open. */
+    private void chaseAhead(long overdueThrough, RerunRequests reruns) {
+        IntSet silent = reruns.silentFolders();
+        if (!silent.isEmpty() && !shard.isForked()) {
+            epochs.tailMap(overdueThrough, false).forEach((end, epoch) -> {
+                List<BatchRef> missing = epoch.lacking(batch -> silent.contains(batch.entryNode()));
+                if (!missing.isEmpty() && hasRoomFor.test(end)) {
+                    reruns.want(shard, missing);
+                }
+            });
+        }
     }
 }

@@ -8,6 +8,9 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.ShardId;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.IntSets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -15,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -60,6 +64,11 @@ public final class RerunRequests {
     private final DoubleSupplier ownFoldsMs;
     private final Map<Wanted, Chase> chases = new LinkedHashMap<>();
 
+    /** The entry nodes that have been passed over for their silence, and have said nothing since. */
+    private final IntSet suspects = new IntArraySet();
+
+    private IntSet silentFolders = IntSets.EMPTY_SET;
+
     /** @param ownFoldsMs how long this node now takes to fold a batch of its own */
     public RerunRequests(
             Messenger messenger, Clock clock, ClusterView view, BatchSource source, DoubleSupplier ownFoldsMs) {
@@ -73,6 +82,11 @@ public final class RerunRequests {
     /** How long a healthy node may take over a partial, or over an answer. */
     long deadlineMs() {
         return patienceMs() + view.topology().tickPeriodMs();
+    }
+
+    /** Those that have been silent for longer than most pauses last. */
+    IntSet silentFolders() {
+        return silentFolders;
     }
 
     private long patienceMs() {
@@ -129,6 +143,14 @@ public final class RerunRequests {
             chase.partitions.clear();
         });
         byHolder.forEach(this::ask);
+        reviewSuspects();
+    }
+
+    private void reviewSuspects() {
+        suspects.removeIf(
+                id -> !view.member(id).up() || !isSilent(view.member(id).address()));
+        silentFolders = suspects.isEmpty() ? IntSets.EMPTY_SET : new IntArraySet(suspects);
+        silentFolders.removeIf(id -> messenger.silenceMs(view.member(id).address()) < 2 * patienceMs());
     }
 
     /** Null if it is not yet time to ask. Every replica comes to the same holder, which then folds once for all of them. */
@@ -142,13 +164,18 @@ public final class RerunRequests {
         if (chase.awaitedSinceMs != NOT_AWAITED || nowMs < chase.askAtMs) {
             return null;
         }
-        List<String> holders = holdersOf(chase.batches.get(0), chase.isBacklog);
+        List<String> holders = holdersOf(chase);
         while (isSilent(holders.get(chase.passedOver % holders.size()))) {
             passOver(chase);
         }
         String holder = holders.get(chase.passedOver % holders.size());
-        chase.insists |=
-                !holder.equals(view.member(chase.batches.get(0).entryNode()).address());
+        Member entry = view.member(chase.batches.get(0).entryNode());
+        if (!holder.equals(entry.address())) {
+            chase.insists = true;
+            if (entry.up() && isSilent(entry.address()) && suspects.add(entry.id())) {
+                messenger.health().suspect(entry.address());
+            }
+        }
         return holder;
     }
 
@@ -187,29 +214,38 @@ public final class RerunRequests {
     }
 
     /**
-     * The entry node, the other holders, and this node, which can fetch the batches. A hot stream has only a few holders, so a fork's
-     * backlog goes first to any node near them: the same for every fork and replica, so that it fetches the batches once.
+     * The entry node, the other holders, and this node, which can fetch the batches. A hot stream has only a few holders, who would take
+     * long over all that its folder owed. So each full run goes to a helper before them, and a fork's backlog even before the entry node.
      */
-    private List<String> holdersOf(BatchRef batch, boolean isBacklog) {
+    private List<String> holdersOf(Chase chase) {
+        BatchRef batch = chase.batches.get(0);
         List<String> others = new ArrayList<>();
         Set<String> holders = new LinkedHashSet<>();
-        if (isBacklog) {
-            List<Member> active = view.topology().active();
-            Member helper = active.get(
-                    (batch.entryNode() + Math.floorMod(HashCommon.mix(batch.key()), MOST_HELPERS)) % active.size());
-            if (helper.up() && !view.isDegraded(helper) && active.size() > ClusterView.COPIES) {
-                holders.add(helper.address());
-            }
+        if (chase.isBacklog) {
+            helperFor(batch).ifPresent(holders::add);
         }
         for (Member holder : source.holdersOf(batch.batch())) {
             if (holder.up()) {
                 (holder.id() == batch.entryNode() ? holders : others).add(holder.address());
             }
         }
+        if (BatchRef.rowsIn(chase.batches) >= MOST_ROWS_IN_RERUN) {
+            helperFor(batch).ifPresent(holders::add);
+        }
         Collections.rotate(others, (int) (batch.tickIndex() / 10 % ClusterView.COPIES));
         holders.addAll(others);
         holders.add(messenger.address());
         return List.copyOf(holders);
+    }
+
+    /** Any node near the holders: the same for every shard and replica, so that it fetches the batches once. */
+    private Optional<String> helperFor(BatchRef batch) {
+        List<Member> active = view.topology().active();
+        Member helper = active.get(
+                (batch.entryNode() + Math.floorMod(HashCommon.mix(batch.key()), MOST_HELPERS)) % active.size());
+        return helper.up() && !view.isDegraded(helper) && active.size() > ClusterView.COPIES
+                ? Optional.of(helper.address())
+                : Optional.empty();
     }
 
     /** One that is only slow to sync may still fold well. */
