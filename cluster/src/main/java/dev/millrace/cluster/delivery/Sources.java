@@ -71,7 +71,7 @@ final class Sources {
         choose();
     }
 
-    /** All of a shard's replicas. One on this node costs nothing, so it is first, and the primary is next. */
+    /** All of a shard's replicas. One on this node costs nothing, so it is first, and the others go in their turns. */
     static List<String> ranked(ShardId shard, ClusterView view, Messenger messenger) {
         String self = messenger.address();
         String primary = view.topology().primaryOf(shard);
@@ -84,7 +84,8 @@ final class Sources {
                 .thenComparing(
                         address -> !Objects.requireNonNull(view.member(address)).up())
                 .thenComparing(address -> !prompt.contains(address))
-                .thenComparing(address -> !address.equals(primary)));
+                .thenComparing(address -> !address.equals(primary))
+                .thenComparing(address -> view.topology().turnOf(address, shard)));
         return replicas;
     }
 
