@@ -52,8 +52,8 @@ evidence only if the older check lets it through.
 | Handovers | Sound | The marker's time must be the first that the known ticks allow |
 | The storm's verdict | Sound | Growing lag fails, for results and acks. A ramp must have every row accepted |
 | `Final`: a dropped query gives up windows | Too loose. It must now be in a fork, short of its `DROP`, and past 2 s of grace | `abandon-dropped` passed 150 seeds before. Seed 6 catches it |
-| `Prompt`, `BarelyFlinches`: greedy queries | Too loose, since the promise exempts only what `status` names. They are now excused only once split off | Handing lines over 290 ms late on subscriptions to greedy queries alone passed 120 seeds before. Seed 34 catches it. That bug knows the workload's names, so it is not kept |
-| `Prompt`: when the calm begins | Too loose. Delay now counts from when the cluster says it is ready, except for forks and slow readers | No planted bug: that moment is usually a fraction of a second before the calm |
+| `Prompt`, `BarelyFlinches`: greedy queries | Too loose, since the promise exempts only what `status` names. A stricter check excuses them only once split off. The product fails it, as below | Handing lines over 290 ms late on subscriptions to greedy queries alone passed 120 seeds before. Seed 34 catches it. That bug knows the workload's names, so it is not kept |
+| `Prompt`: when the calm begins | Too loose. A stricter check counts from when the cluster says it is ready, except for forks and slow readers. The product fails it, as below | No planted bug: that moment is usually a fraction of a second before the calm |
 | `Prompt`: 1.5 s for forks | Sound | The promise exempts forks altogether |
 | `Accounted`: five shares of fifteen | Too loose. Nine more may pass their limits by one piece. The log's reads are left out, as each reserves a page that is larger than these heaps | The worst of the nine in 1,300 seeds was 0.32 of a piece. `overfill-cache` passed 150 seeds before. Seed 34 catches it |
 | `Accounted`: slack for windows | Kept, and no wider | No promise names a share, and a rare seed fails even so. Only the soak sees memory that the account is not told of |
@@ -62,6 +62,10 @@ evidence only if the older check lets it through.
 | The three allowances for marks | Sound | Each allows a needless mark, and none a missing one |
 | `began_in_gap` | Sound | It needs a marked window and a stretch with no known tick. The simulator judges the same rule from the exact ticks |
 | `splits_change_no_result`, the soak's greedy queries | Narrow, not loose | The simulator compares every row of greedy queries, and of alarms in forks that move |
+
+The two stricter rules for `Prompt` wait on the branch `checker-strict-prompt`, because the product fails them in about one seed of 1,500. A
+greedy alert in a founding shard was 355 ms late on 70 nodes, beside 160 new forks. Windows were 453 and 940 ms late just after the cluster
+said it was ready, on shards that were about to split. So "prompt" is not fully kept there.
 
 Still loose: a greedy query may stop for any stated reason, and the first and last 0.5 s of an outage may go unmarked.
 

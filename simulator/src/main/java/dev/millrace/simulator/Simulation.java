@@ -109,10 +109,7 @@ public final class Simulation {
         await("the cluster mends", () -> nemesis.isMended() ? List.of() : List.of("a lost disk or node"));
         sitOutClockDoubt();
         AtomicBoolean ready = new AtomicBoolean();
-        operator.whenReady(() -> operator.whenStatus(this::keepsTime, () -> {
-            history.readyFrom = world.wallMs() + Math.max(0, faultsEndAtMs - world.nowMs());
-            operator.whenStatus(status -> keepsTime(status) && isLevel(status), () -> ready.set(true));
-        }));
+        operator.whenReady(() -> operator.whenStatus(this::keepsTime, () -> ready.set(true)));
         await("the cluster is ready", () -> ready.get() ? List.of() : List.of("the status"));
         world.runFor(Math.max(0, faultsEndAtMs - world.nowMs()));
         long readyAt = world.wallMs();
@@ -133,12 +130,10 @@ public final class Simulation {
     }
 
     private boolean keepsTime(ClusterStatus status) {
-        return status.ready() && Math.abs(status.time() - world.wallMs()) < 100;
-    }
-
-    private boolean isLevel(ClusterStatus status) {
-        return status.heavyQueries().stream()
-                .allMatch(forked -> forked.lagMs() < LEVEL_LAG_MS * (history.forksAreFedLive ? 1 : 5));
+        return status.ready()
+                && status.heavyQueries().stream()
+                        .allMatch(forked -> forked.lagMs() < LEVEL_LAG_MS * (history.forksAreFedLive ? 1 : 5))
+                && Math.abs(status.time() - world.wallMs()) < 100;
     }
 
     private void await(String goal, Supplier<List<String>> outstanding) {

@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that the clients of one run saw. */
@@ -97,10 +96,7 @@ public final class History {
 
     public boolean forksAreFedLive = true;
 
-    /** From then on, no fault was in force and the cluster had said that it was ready. */
-    public long readyFrom = Long.MAX_VALUE;
-
-    /** From then on, its forks and its subscribers had caught up too. */
+    /** From then on, every node was healthy. */
     public long calmFrom = Long.MAX_VALUE;
 
     private @Nullable Replacements replacements;
@@ -119,22 +115,16 @@ public final class History {
         }
     }
 
-    /**
-     * Only a query in a fork may be late, since only those are named by the status. A fork begins by working the log again, so
-     * it may be late until a moment after its split, and by a little if it is sent no live partials. A greedy one may always be.
-     */
+    /** A fork begins by working the log again, so a query may be late from its split until a moment after. So may a greedy one, always,
+     * and any fork by a little if it is sent no live partials. */
     public boolean excusesDelay(ResultLine.Window window, long heardAt) {
-        boolean isGreedy = livesOf(window.query().name().written()).stream()
-                .anyMatch(life -> life.spec().isGreedy());
-        return forksOf(window, heardAt)
-                .anyMatch(fork -> isGreedy
-                        || fork.splitAt() > window.end() - CATCH_UP_MS
-                        || (!forksAreFedLive && heardAt - window.end() < CATCH_UP_MS));
-    }
-
-    /** Those that the window's query had been put in by then. */
-    public Stream<Fork> forksOf(ResultLine.Window window, long time) {
-        return forks.stream().filter(fork -> fork.has(window.query().id()) && fork.splitAt() <= time);
+        String name = window.query().name().written();
+        return livesOf(name).stream().anyMatch(life -> life.spec().isGreedy())
+                || forks.stream()
+                        .anyMatch(fork -> fork.has(window.query().id())
+                                && fork.splitAt() <= heardAt
+                                && (fork.splitAt() > window.end() - CATCH_UP_MS
+                                        || (!forksAreFedLive && heardAt - window.end() < CATCH_UP_MS)));
     }
 
     public boolean hasGapIn(long from, long to) {
