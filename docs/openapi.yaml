@@ -232,7 +232,12 @@ paths:
   /v1/overview:
     get:
       operationId: overview
-      summary: Give the cluster's rates, result delays, and hottest and slowest queries. See console.md
+      summary: Give the cluster's rates, result delays, and hottest and slowest queries
+      description: |
+        Under `cluster`: `leader`, `time`, `ready`, `streams`, `queries` and `problems` as in the status; `tick_age_ms`; `behind_ms` of the
+        slowest founding shard; `query_version`, which changes with any definition; `alarms` and the `newest_alarm`'s start; `delays`, as
+        `counts` by `bounds_ms` since the last overview; `nodes`, with their state, backlog and rates; and the ten `hottest` and `slowest` queries.
+        Rates come with the second answer, and rankings after about 4 s. The leader makes at most one a second, and counting stops 10 s after the last.
       x-roles: [read]
       responses:
         "200": {description: '{"node", "user", "roles", "cluster"}', content: {application/json: {}}}

@@ -56,3 +56,18 @@ Alarms are followed, not polled, because each reading makes a shard write out ev
 
 None runs in the page. It needs one kind of chart, and a policy that forbids inline styles and all parsing of markup. `dom.js` patches elements in
 place, which keeps the keyboard's focus through each redraw. ESLint, Prettier and Playwright are used only to check it.
+
+## At real size
+
+With 1,000 meters raised, the page listed the newest 500, so one alarm's burst hid every other and meter 731 could not be found.
+
+| Option | Verdict |
+|---|---|
+| Keep every raised row in the page | An outage raises millions |
+| Search and page on the node | A new endpoint, and each keystroke would hold up a shard |
+| **Keep 10,000, dealt by turns among the alarms and first to what is sought; read again for a search only if some were let go** | Built |
+
+Four tabs in sight need eight subscriptions, and a browser allows six connections, so the polls starved and every tab reported an outage. A shared worker would mix tabs' tokens, and
+Web Locks need a secure origin. The tabs now count their subscriptions over a broadcast channel. Past four, each reads until it is up to date, rests for half a second, and resumes from its cursors.
+
+The p99 on the overview is estimated inside a bucket, but which side of 300 ms it is on is exact. After the fold, the graph's lines are drawn from the two ends' shares, and are not measured.

@@ -1,7 +1,7 @@
 // Lists what is raised.
 
 import { empty, html, render, table } from "./dom.js";
-import { clock, counted, day, whole } from "./format.js";
+import { clock, day } from "./format.js";
 import { partsOf } from "./raised.js";
 import { queryLink } from "./routes.js";
 import { text } from "./values.js";
@@ -9,13 +9,13 @@ import { text } from "./values.js";
 const MOST_STOPPED = 5;
 const COLUMNS = [{ title: "Alarm" }, { title: "Key" }, { title: "Raised", number: true }];
 
-/** A brief list leaves out what the alarms report. */
-export function drawAlarms(parent, alarms, { most, brief }) {
-  const entries = alarms.raised.newest(most);
+/** Lists these entries of `alarms.raised`, and then the note. A brief list leaves out what the alarms report. */
+export function drawAlarms(parent, alarms, entries, { brief, note }) {
   const stopped = [...alarms.raised.stopped].slice(0, MOST_STOPPED);
   const lost = [...alarms.raised.lost].slice(0, MOST_STOPPED);
   const columns = brief ? COLUMNS : [...COLUMNS, { title: "Since", number: true }, { title: "Report" }];
-  const rows = entries.map((entry) => cellsOf(entry).slice(0, columns.length));
+  const rows = entries.map((entry) => cellsOf(entry, alarms.typesOf(entry.alarm)).slice(0, columns.length));
+  const noneBecause = !alarms.isKnown || alarms.doubt ? "Not known yet." : "Nothing is raised.";
   render(
     parent,
     html(
@@ -29,15 +29,14 @@ export function drawAlarms(parent, alarms, { most, brief }) {
       "div",
       { class: alarms.doubt && "outdated" },
       rows.length > 0 && table(columns, rows),
-      alarms.count === 0 && empty(alarms.isKnown && !alarms.doubt ? "Nothing is raised." : "Not known yet."),
-      alarms.count > rows.length &&
-        empty(`The newest ${whole(rows.length)} of ${counted(alarms.count, "raised key")}.`),
+      note ? empty(note) : rows.length === 0 && empty(noneBecause),
     ),
   );
 }
 
-function cellsOf({ alarm, row, gap }) {
+function cellsOf({ alarm, row, gap }, types) {
   const { keys, report } = partsOf(row);
+  const pairs = (columns) => columns.map(([name, value]) => `${name} ${text(value, types.get(name))}`).join(", ");
   return [
     [html("span", { class: "bad", "aria-hidden": "true" }, "▲ "), queryLink(alarm)],
     [pairs(keys) || "all", gap && [" ", html("span", { class: "tag" }, "gap")]],
@@ -46,7 +45,5 @@ function cellsOf({ alarm, row, gap }) {
     pairs(report),
   ];
 }
-
-const pairs = (columns) => columns.map(([name, value]) => `${name} ${text(value)}`).join(", ");
 
 const when = (ms) => (day(ms) === day(Date.now()) ? clock(ms) : `${day(ms)} ${clock(ms)}`);

@@ -1,12 +1,14 @@
 // Follows every alarm. It reads what is raised once and then only the changes, since a reading can hold up a shard.
 
 import { ask } from "./api.js";
+import { describe } from "./definition.js";
 import { Feed } from "./feed.js";
 import { MOST_KEPT, Raised } from "./raised.js";
 import { stopwatch } from "./time.js";
 
-/** The least time between readings that only refill the list. */
+/** The least time between readings that only refill the list, and between those for a search. */
 const REFILL_MS = 30_000;
+const SEARCH_MS = 2000;
 
 export class Alarms {
   raised = new Raised();
@@ -15,6 +17,11 @@ export class Alarms {
   #version = null;
   #opening = null;
   #sinceRead = stopwatch();
+  #words = [];
+  /** Each alarm's cursor, and the progress of them all. Null when the next connection must read afresh. */
+  #cursors = null;
+  #progress = 0;
+  #types = new Map();
 
   constructor(cluster) {
     this.#cluster = cluster;
@@ -32,16 +39,46 @@ export class Alarms {
     return this.#feed?.doubt ?? null;
   }
 
+  /** Whether rows that match may have been let go before the words were given. */
+  get isSeeking() {
+    return !this.raised.isWhole && this.#words.length > 0 && this.raised.words.join() !== this.#words.join();
+  }
+
+  /** Keeps the rows that have these words, however many others are raised. */
+  seek(words) {
+    this.#words = words;
+    if (this.raised.isWhole) {
+      this.raised.words = words;
+    }
+  }
+
+  /** Its columns' types by name. They are looked up at the first call, and unknown until then. */
+  typesOf(alarm) {
+    if (!this.#types.has(alarm)) {
+      const types = new Map();
+      this.#types.set(alarm, types);
+      describe(alarm).then(
+        ({ columns }) => columns.forEach(({ name, type }) => types.set(name, type)),
+        () => setTimeout(() => this.#types.delete(alarm), REFILL_MS),
+      );
+    }
+    return this.#types.get(alarm);
+  }
+
   /** Follows the set of alarms that the newest overview tells of. */
   update() {
     const { alarms, newest_alarm: newest } = this.#cluster.overview;
     const version = `${alarms} ${newest}`;
+    if (version !== this.#version) {
+      this.#types.clear();
+    }
     if (alarms === 0) {
       this.close();
       this.raised = new Raised();
     } else if (!this.#feed) {
       this.#feed = new Feed(this.#cluster, this);
-    } else if (version !== this.#version || this.#needsRefill()) {
+    } else if (version !== this.#version || this.#lacksRows()) {
+      this.#cursors = null;
       this.#feed.reconnect();
     }
     this.#version = version;
@@ -50,10 +87,17 @@ export class Alarms {
   close() {
     this.#feed?.close();
     this.#feed = null;
+    this.#cursors = null;
   }
 
   async cursors(signal) {
+    if (this.#cursors?.size > 0 && this.raised === this.#opening) {
+      return [...this.#cursors].map(([name, after]) => ({ name, after: Math.max(after, this.#progress) }));
+    }
     this.#opening = new Raised();
+    this.#opening.words = this.#words;
+    this.#cursors = new Map();
+    this.#progress = 0;
     this.#sinceRead = stopwatch();
     return (await ask("SHOW ALARMS", signal)).map(({ name }) => ({ name, raised: true }));
   }
@@ -63,11 +107,27 @@ export class Alarms {
     this.#opening.take(line);
     if (line.progress !== undefined) {
       this.raised = this.#opening;
+      this.#progress = Math.max(this.#progress, line.progress);
+    } else if (line.error || line.ends_at !== undefined) {
+      this.#cursors?.delete(line.query);
+    } else {
+      this.#cursors?.set(line.query, line.as_of ?? line.window_end ?? line.lost.to);
     }
   }
 
-  /** Most of the rows that were kept have cleared, and older ones are still raised. */
-  #needsRefill() {
-    return this.#sinceRead() > REFILL_MS && this.raised.newest(MOST_KEPT).length < Math.min(this.count, MOST_KEPT / 2);
+  /** Whatever went wrong, such as that a cursor is past retention, a new reading mends. */
+  recover() {
+    this.#cursors = null;
+    return false;
+  }
+
+  /** Rows that were let go are sought, or are needed because most of those that were kept have cleared. */
+  #lacksRows() {
+    if (this.raised !== this.#opening || this.raised.isWhole) {
+      return false;
+    }
+    return this.isSeeking
+      ? this.#sinceRead() > SEARCH_MS
+      : this.#sinceRead() > REFILL_MS && this.raised.matching([]).length < MOST_KEPT / 2;
   }
 }

@@ -3,14 +3,22 @@
 import { ask } from "./api.js";
 import { likeLiteral, quoteName } from "./sql-text.js";
 
-/** Gives `{columns, text, explanation, kind, slideMs, resultsAfter, stopReason}`. */
+/** Gives `{quoted, listedName, columns, text, explanation, kind, slideMs, resultsAfter, stopReason}`. */
 export async function define(name, signal) {
-  const definition = await lookUp(name, signal);
-  const listed = await ask(`SHOW QUERIES LIKE ${likeLiteral(name)}`, signal);
+  const { quoted, columns } = await describe(name, signal);
+  const [script, explanation, listed] = await Promise.all(
+    [`SHOW CREATE QUERY ${quoted}`, `EXPLAIN ${quoted}`, `SHOW QUERIES LIKE ${likeLiteral(name)}`].map((statement) =>
+      ask(statement, signal),
+    ),
+  );
   signal.throwIfAborted();
   const query = listed.find((each) => each.name === name) ?? listed[0];
   return {
-    ...definition,
+    quoted,
+    listedName: query?.name,
+    columns,
+    text: script.map(({ sql }) => sql).join("\n"),
+    explanation,
     kind: query?.kind,
     slideMs: query?.slide_ms,
     resultsAfter: query?.results_after ?? null,
@@ -18,22 +26,18 @@ export async function define(name, signal) {
   };
 }
 
-/** Listings do not say whether a name was quoted. So it is sought as it is and then ignoring case, as in a URL. */
-async function lookUp(name, signal) {
+/**
+ * Gives the columns, and the name as SQL must spell it. Listings do not say whether a name was quoted. So it is sought as it
+ * is and then ignoring case, as in a URL.
+ */
+export async function describe(name, signal) {
+  const quoted = quoteName(name);
   try {
-    return await defineExactly(quoteName(name), signal);
+    return { quoted, columns: await ask(`DESCRIBE QUERY ${quoted}`, signal) };
   } catch (error) {
     if (error.code === "unknown_query" && name !== name.toLowerCase()) {
-      return defineExactly(quoteName(name.toLowerCase()), signal);
+      return describe(name.toLowerCase(), signal);
     }
     throw error;
   }
-}
-
-async function defineExactly(quoted, signal) {
-  const columns = await ask(`DESCRIBE QUERY ${quoted}`, signal);
-  const [script, explanation] = await Promise.all(
-    ["SHOW CREATE QUERY", "EXPLAIN"].map((verb) => ask(`${verb} ${quoted}`, signal)),
-  );
-  return { columns, text: script.map(({ sql }) => sql).join("\n"), explanation };
 }

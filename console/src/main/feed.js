@@ -3,10 +3,14 @@
 import * as api from "./api.js";
 import { STALE_AFTER_MS } from "./cluster.js";
 import { duration } from "./format.js";
+import { countFeeds, isCrowded } from "./tabs.js";
 import { sleep, stopwatch } from "./time.js";
 
 const RETRY_MS = 1000;
 const RECONNECT_AFTER_MS = 15_000;
+
+/** Where subscriptions take turns, each reads until it is this near the present or has had this long, and then rests as long. */
+const TURN_MS = 500;
 
 export class Feed {
   #cluster;
@@ -22,6 +26,7 @@ export class Feed {
   constructor(cluster, reader) {
     this.#cluster = cluster;
     this.#reader = reader;
+    countFeeds(1);
     this.#follow();
   }
 
@@ -55,6 +60,8 @@ export class Feed {
       this.#sinceHeard = stopwatch();
       try {
         await this.#read(this.#connection.signal);
+        this.#connection.abort();
+        await sleep(TURN_MS);
       } catch (error) {
         if (!this.#connection.signal.aborted && !this.#reader.recover?.(error)) {
           this.#failure = api.explain(error);
@@ -64,10 +71,14 @@ export class Feed {
       }
     }
     clearInterval(watchdog);
+    countFeeds(-1);
   }
 
+  /** It returns only at the end of a turn. */
   async #read(signal) {
-    for await (const lines of await api.subscribe(await this.#reader.cursors(signal), signal)) {
+    const stream = await api.subscribe(await this.#reader.cursors(signal), signal);
+    const sinceConnected = stopwatch();
+    for await (const lines of stream) {
       this.#sinceHeard = stopwatch();
       for (const line of lines) {
         signal.throwIfAborted();
@@ -79,6 +90,10 @@ export class Feed {
           this.#failure = null;
         }
         this.#reader.take(line);
+      }
+      const hasHadTurn = this.#cluster.now - this.#logProgress < TURN_MS || sinceConnected() > TURN_MS;
+      if (hasHadTurn && lines.at(-1)?.progress !== undefined && !signal.aborted && isCrowded()) {
+        return;
       }
     }
     throw new Error("the stream has ended");

@@ -2,13 +2,14 @@
 
 import { STALE_AFTER_MS } from "./cluster.js";
 import { Feed } from "./feed.js";
+import { isCrowded } from "./tabs.js";
 import { stopwatch } from "./time.js";
 
 const LEAST_SPAN_MS = 60_000;
 const SLIDES_IN_SPAN = 60;
 const MOST_WINDOWS = 6000;
 const MOST_ROWS = 60_000;
-export const MOST_ROWS_IN_WINDOW = 200;
+const MOST_ROWS_IN_WINDOW = 200;
 
 /** After this many rows of the past, the rest of it is skipped. */
 const MOST_PAST_ROWS = 300_000;
@@ -16,12 +17,17 @@ const MOST_PAST_ROWS = 300_000;
 export class LiveResults {
   /** Lines of the subscription, oldest first, each with its first rows and its whole `rowCount`. */
   windows = [];
+  /** The last of them, with all its rows. */
+  newest = null;
+  /** How long after its end the newest window came, once they come live. */
+  delayMs = null;
   /** How far the query has got, on its own clock. */
   through = null;
   /** Why no more will come, if so. */
   ending = null;
   /** The stretch over which results may be missing because records were lost, if any. */
   lost = null;
+  #cluster;
   #name;
   #feed;
   #after = null;
@@ -33,6 +39,7 @@ export class LiveResults {
 
   /** A query with no window has no slide. The results through `resultsAfter` are an earlier definition's. */
   constructor(cluster, name, slideMs, resultsAfter) {
+    this.#cluster = cluster;
     this.#name = name;
     this.resultsAfter = resultsAfter;
     this.slideMs = slideMs ?? 0;
@@ -66,7 +73,7 @@ export class LiveResults {
       this.#after = line.lost.to;
     } else if (line.progress !== undefined) {
       this.#advance(line.progress);
-    } else if (line.ends_at > this.#began) {
+    } else if (line.ends_at > Math.max(this.#began, this.resultsAfter)) {
       this.#end("The query has been dropped.");
     }
   }
@@ -98,6 +105,8 @@ export class LiveResults {
     const rows = line.rows.slice(0, MOST_ROWS_IN_WINDOW);
     this.windows.push({ ...line, rows, rowCount: line.rows.length });
     this.#rowsKept += rows.length;
+    this.newest = { ...line, rowCount: line.rows.length };
+    this.delayMs = this.isCatchingUp || isCrowded() ? null : Math.max(0, this.#cluster.now - line.window_end);
     while (this.windows.length > MOST_WINDOWS || this.#rowsKept > MOST_ROWS) {
       this.#rowsKept -= this.windows.shift().rows.length;
     }

@@ -1,6 +1,6 @@
 // Connects the console's parts, and draws the page that is showing.
 
-import { drawAlarms } from "./alarm-table.js";
+import { AlarmsPage } from "./alarms-page.js";
 import { Alarms } from "./alarms.js";
 import { drawBanner } from "./banner.js";
 import { Cluster } from "./cluster.js";
@@ -13,18 +13,18 @@ import { Search } from "./search.js";
 import { askForToken, drawSession, setUpSignIn } from "./sign-in.js";
 
 const DRAW_MS = 500;
-const MOST_ALARMS_LISTED = 500;
 
 const cluster = new Cluster();
 const alarms = new Alarms(cluster);
 const overview = new OverviewPage(cluster, alarms);
 const search = new Search();
-const panel = new QueryPanel(cluster);
+const panel = new QueryPanel(cluster, alarms);
+const alarmsPage = new AlarmsPage(alarms);
 const signedIn = new AbortController();
 
 const PAGES = {
   overview: () => overview.draw(),
-  alarms: () => drawAlarms(byId("all-alarms"), alarms, { most: MOST_ALARMS_LISTED }),
+  alarms: () => alarmsPage.draw(),
   queries: () => panel.draw(),
 };
 
@@ -37,7 +37,7 @@ function draw() {
   drawBanner(cluster, alarms);
 }
 
-/** A browser allows six connections to a node, so a tab that is out of sight gives up its subscriptions. */
+/** Connections are few, so a tab that is out of sight gives up its subscriptions. */
 function follow() {
   const { page, query } = currentRoute();
   panel.open(page === "queries" && !document.hidden ? query : null);

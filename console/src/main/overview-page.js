@@ -43,7 +43,9 @@ export class OverviewPage {
       this.#heatMap.draw(overview.nodes);
     }
     drawDelays(byId("delay"), history, this.#cluster.isStale ? this.#cluster.now : overview.time);
-    drawAlarms(byId("newest-alarms"), this.#alarms, { most: LISTED, brief: true });
+    const { raised, count } = this.#alarms;
+    const note = count > LISTED && `${LISTED} of ${counted(count, "raised key")}.`;
+    drawAlarms(byId("newest-alarms"), this.#alarms, raised.byTurns().slice(0, LISTED), { brief: true, note });
     drawRanking(byId("hottest"), overview.hottest, ["Work/s", "Rows/s"], ({ cost, rows }) => [
       compact(cost),
       compact(rows),

@@ -1,19 +1,26 @@
 // One query: its live results, and its definition.
 
-import { explain } from "./api.js";
+import { explain, sql } from "./api.js";
 import { define } from "./definition.js";
 import { byId, empty, html, render, table } from "./dom.js";
-import { instant } from "./format.js";
+import { duration, instant } from "./format.js";
 import { LiveResults } from "./live-results.js";
+import { Pager } from "./pager.js";
+import { RaisedCard } from "./raised-card.js";
 import { resultChart, resultTable } from "./result-views.js";
 import { sleep } from "./time.js";
 import { isNumeric } from "./values.js";
 
 const RETRY_MS = 2000;
+const ROWS_IN_PAGE = 200;
 const WAITING = "This definition is waiting to replace another, and has no results yet.";
 
 export class QueryPanel {
   #cluster;
+  #raised;
+  #rows = new Pager(byId("result-pages"), ROWS_IN_PAGE, () => this.draw());
+  /** The name as SQL must spell it, once that is known. */
+  #quoted = null;
   #request = new AbortController();
   #name = null;
   #columns = [];
@@ -26,8 +33,11 @@ export class QueryPanel {
   /** The overview's `query_version` when the definition was last asked for. */
   #version = null;
 
-  constructor(cluster) {
+  constructor(cluster, alarms) {
     this.#cluster = cluster;
+    this.#raised = new RaisedCard(alarms);
+    byId("query-drop").addEventListener("click", () => byId("drop-dialog").showModal());
+    byId("drop-confirm").addEventListener("click", () => this.#drop());
     byId("result-controls").addEventListener("change", () => this.draw());
     byId("result-hold").addEventListener("click", () => {
       this.#held = this.#held || !this.#live ? null : { ...this.#live, windows: [...this.#live.windows] };
@@ -45,7 +55,11 @@ export class QueryPanel {
     [this.#name, this.#live, this.#held, this.#failure, this.#idleness] = [name, null, null, null, null];
     byId("query").hidden = name === null;
     byId("no-query").hidden = name !== null;
-    render(byId("query-name"), name);
+    byId("query-drop").hidden = true;
+    this.#raised.show(null);
+    this.#rows.rewind();
+    ["query-name", "drop-name"].forEach((id) => render(byId(id), name));
+    render(byId("drop-error"));
     render(byId("definition"));
     render(byId("explanation"));
     if (name !== null) {
@@ -63,7 +77,18 @@ export class QueryPanel {
     render(byId("result-state"), state);
     byId("result-hold").ariaPressed = String(this.#held !== null);
     byId("results").classList.toggle("outdated", look === "notice");
+    byId("result-pages").hidden = byId("result-view").value !== "table" || !(results?.windows.length > 0);
     render(byId("results"), results && this.#view(results));
+    this.#raised.draw();
+  }
+
+  async #drop() {
+    try {
+      await sql(`DROP QUERY ${this.#quoted}`);
+      render(byId("drop-error"));
+    } catch (error) {
+      render(byId("drop-error"), explain(error));
+    }
   }
 
   #newestVersion() {
@@ -86,11 +111,14 @@ export class QueryPanel {
     }
   }
 
-  #show({ columns, text, explanation, kind, slideMs, resultsAfter, stopReason }) {
+  #show({ quoted, listedName, columns, text, explanation, kind, slideMs, resultsAfter, stopReason }) {
     if (!this.#live || JSON.stringify(columns) !== JSON.stringify(this.#columns)) {
       offerColumns(columns, kind === "window");
     }
     this.#columns = columns;
+    this.#quoted = quoted;
+    byId("query-drop").hidden = false;
+    this.#raised.show(kind === "alarm" ? listedName : null);
     this.#failure = null;
     this.#idleness = stopReason ? `The query has stopped: ${stopReason}` : resultsAfter === null ? WAITING : null;
     if (this.#live?.resultsAfter !== resultsAfter) {
@@ -119,15 +147,20 @@ export class QueryPanel {
       const { from, to } = this.#live.lost;
       return ["warn", `Live. Records were LOST, so results from ${instant(from)} to ${instant(to)} may be missing.`];
     }
-    return !this.#live || this.#live.isCatchingUp ? ["muted", "Loading recent results"] : ["good", "Live"];
+    if (!this.#live || this.#live.isCatchingUp) {
+      return ["muted", "Loading recent results"];
+    }
+    const { delayMs } = this.#live;
+    return ["good", delayMs === null ? "Live" : `Live. The newest window came ${duration(delayMs)} after its end.`];
   }
 
   #view(results) {
     if (results.windows.length === 0) {
-      return results.through !== null && empty(`No rows lately, up to ${instant(results.through)}.`);
+      const lacking = this.#raised.isShown ? "changes" : "rows";
+      return results.through !== null && empty(`No ${lacking} lately, up to ${instant(results.through)}.`);
     }
     if (byId("result-view").value === "table") {
-      return resultTable(results, this.#columns);
+      return resultTable(results, this.#columns, this.#rows);
     }
     return resultChart(results, {
       value: byId("result-value").value,

@@ -1,8 +1,8 @@
-// What is raised now. The count is exact, but only the newest rows are kept, since an outage can raise millions.
+// What is raised now. The counts are exact, but only some rows are kept, since an outage can raise millions.
 
-import { identity } from "./values.js";
+import { identity, text } from "./values.js";
 
-export const MOST_KEPT = 2000;
+export const MOST_KEPT = 10_000;
 
 /** An alarm's row has its keys, then `alarm`, `at` and `since`, and then what it reports. */
 export function partsOf(row) {
@@ -13,19 +13,25 @@ export function partsOf(row) {
 
 export class Raised {
   count = 0;
+  /** How many keys each alarm has raised, by name. Quiet ones are left out. */
+  counts = new Map();
   /** The message of each alarm that has stopped, by name. */
   stopped = new Map();
   /** The alarms that may have missed a change since this was read, because records were lost. */
   lost = new Set();
-  #counts = new Map();
+  /** The rows that have all these words in their alarm's name or their key are the last to be let go. */
+  words = [];
   #entries = new Map();
+
+  /** Whether every raised key has its row here. */
+  get isWhole() {
+    return this.#entries.size === this.count;
+  }
 
   /** Takes any line of a subscription that began with what was raised. */
   take(line) {
-    if (line.raised) {
-      line.raised.forEach((row) => this.#change(line.query, row, line.gap));
-    } else if (line.rows) {
-      line.rows.forEach((row) => this.#change(line.query, row, line.gap));
+    if (line.raised ?? line.rows) {
+      (line.raised ?? line.rows).forEach((row) => this.#change(line.query, row, line.gap));
     } else if (line.lost) {
       this.lost.add(line.query);
     } else if (line.error) {
@@ -36,34 +42,58 @@ export class Raised {
     }
   }
 
-  /** Each is `{alarm, row, gap}`. */
-  newest(count) {
+  /** Newest first, after those whose key is one of the words. Each is `{alarm, row, gap}`. */
+  matching(words) {
+    const isExact = ({ values }) => words.some((word) => values.includes(word));
     return this.#newestFirst()
-      .slice(0, count)
-      .map(([, entry]) => entry);
+      .filter((entry) => matches(entry, words))
+      .sort((one, other) => isExact(other) - isExact(one));
+  }
+
+  /** Each alarm's newest, then each one's second newest, and so on, so that one alarm's burst hides no other. */
+  byTurns() {
+    const turns = new Map();
+    return this.#newestFirst()
+      .map((entry) => ({ entry, turn: turns.set(entry.alarm, (turns.get(entry.alarm) ?? 0) + 1).get(entry.alarm) }))
+      .sort((one, other) => one.turn - other.turn)
+      .map(({ entry }) => entry);
   }
 
   #change(alarm, row, gap) {
-    const id = [alarm, ...partsOf(row).keys.map(([, value]) => value)].map(identity).join();
+    const keys = partsOf(row).keys;
+    const id = [alarm, ...keys.map(([, value]) => value)].map(identity).join();
     const step = row.alarm === "raised" ? 1 : -1;
     this.count += step;
-    this.#counts.set(alarm, (this.#counts.get(alarm) ?? 0) + step);
+    if (this.counts.set(alarm, (this.counts.get(alarm) ?? 0) + step).get(alarm) === 0) {
+      this.counts.delete(alarm);
+    }
     if (step < 0) {
       this.#entries.delete(id);
-    } else if (this.#entries.set(id, { alarm, row, gap }).size > 2 * MOST_KEPT) {
-      this.#entries = new Map(this.#newestFirst().slice(0, MOST_KEPT));
+      return;
+    }
+    const values = keys.map(([, value]) => text(value).toLowerCase());
+    const sought = [alarm, ...keys.map(([name]) => name), ...values].join(" ").toLowerCase();
+    if (this.#entries.set(id, { id, alarm, row, gap, values, sought }).size > 2 * MOST_KEPT) {
+      const kept = this.byTurns().sort((one, other) => matches(other, this.words) - matches(one, this.words));
+      this.#keep(kept.slice(0, MOST_KEPT));
     }
   }
 
   #forget(alarm) {
-    this.count -= this.#counts.get(alarm) ?? 0;
-    this.#counts.delete(alarm);
+    this.count -= this.counts.get(alarm) ?? 0;
+    this.counts.delete(alarm);
     this.stopped.delete(alarm);
     this.lost.delete(alarm);
-    this.#entries = new Map([...this.#entries].filter(([, entry]) => entry.alarm !== alarm));
+    this.#keep([...this.#entries.values()].filter((entry) => entry.alarm !== alarm));
+  }
+
+  #keep(entries) {
+    this.#entries = new Map(entries.map((entry) => [entry.id, entry]));
   }
 
   #newestFirst() {
-    return [...this.#entries].sort(([, one], [, other]) => other.row.at - one.row.at);
+    return [...this.#entries.values()].sort((one, other) => other.row.at - one.row.at);
   }
 }
+
+const matches = ({ sought }, words) => words.every((word) => sought.includes(word));

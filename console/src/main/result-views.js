@@ -3,7 +3,6 @@
 import { chart } from "./chart.js";
 import { empty, html, table } from "./dom.js";
 import { instant, tick, whole } from "./format.js";
-import { MOST_ROWS_IN_WINDOW } from "./live-results.js";
 import { cell, identity, isNumeric, text } from "./values.js";
 
 const MOST_SERIES = 6;
@@ -14,22 +13,21 @@ const marksOf = (window) => Object.keys(MEANINGS).filter((mark) => window[mark])
 
 const tag = (mark) => html("span", { class: "tag", title: MEANINGS[mark] }, mark);
 
-/** The newest window comes first. */
-export function resultTable({ windows }, described) {
-  const newest = windows.at(-1);
+/** The newest window comes first, and whole. */
+export function resultTable({ windows, newest }, described, pager) {
   const columns = Object.keys(newest.rows[0]).map(
     (name) => described.find((column) => column.name === name) ?? { name },
   );
-  const rows = [];
-  for (const window of windows.toReversed()) {
-    if (rows.length >= MOST_ROWS_IN_WINDOW) {
-      break;
-    }
+  const all = windows
+    .with(-1, newest)
+    .toReversed()
+    .flatMap((window) => window.rows.map((row) => ({ window, row })));
+  const rows = pager.take(all).map(({ window, row }) => {
     const cut =
       window.rowCount > window.rows.length && ` first ${window.rows.length} of ${whole(window.rowCount)} rows`;
-    const lead = () => [instant(window.window_end), [marksOf(window).map(tag), cut]];
-    rows.push(...window.rows.map((row) => [...lead(), ...columns.map(({ name, type }) => cell(row[name], type))]));
-  }
+    const cells = columns.map(({ name, type }) => cell(row[name], type));
+    return [instant(window.window_end), [marksOf(window).map(tag), cut], ...cells];
+  });
   const heads = columns.map(({ name, type }) => ({ title: name, number: isNumeric(type) }));
   return table([{ title: "Window end" }, { title: "Note" }, ...heads], rows);
 }

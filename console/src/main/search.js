@@ -14,10 +14,11 @@ export class Search {
   #request = new AbortController();
   #matches = [];
   #chosen = null;
+  #refreshing = null;
 
   constructor() {
     byId("search").addEventListener("input", () => this.refresh());
-    document.querySelector("search").addEventListener("keydown", moveFocus);
+    document.querySelector("search").addEventListener("keydown", (event) => this.#onKey(event));
   }
 
   mark(chosen) {
@@ -28,13 +29,40 @@ export class Search {
     );
   }
 
-  async refresh() {
+  refresh() {
+    this.#refreshing = this.#find();
+  }
+
+  /** The arrows run through the box and its matches, and Enter in the box opens the first match of what it holds. */
+  async #onKey(event) {
+    const links = () => byId("matches").querySelectorAll("a");
+    const step = { ArrowDown: 1, ArrowUp: -1 }[event.key];
+    if (step) {
+      event.preventDefault();
+      const stops = [byId("search"), ...links()];
+      stops[stops.indexOf(event.target) + step]?.focus();
+    } else if (event.key === "Enter" && event.target === byId("search")) {
+      const awaited = this.#refreshing;
+      await awaited;
+      if (awaited === this.#refreshing) {
+        links()[0]?.click();
+      }
+    }
+  }
+
+  async #find() {
     this.#request.abort();
     const { signal } = (this.#request = new AbortController());
     await sleep(TYPING_MS);
     try {
-      const pattern = likeLiteral(byId("search").value.trim(), "%");
-      const found = await ask(`SHOW QUERIES LIKE ${pattern} LIMIT ${MOST_SHOWN + 1}`, signal);
+      const sought = byId("search").value.trim();
+      const [exact, containing] = await Promise.all(
+        [likeLiteral(sought), likeLiteral(sought, "%")].map((pattern) =>
+          ask(`SHOW QUERIES LIKE ${pattern} LIMIT ${MOST_SHOWN + 1}`, signal),
+        ),
+      );
+      signal.throwIfAborted();
+      const found = [...exact, ...containing.filter(({ name }) => !exact.some((each) => each.name === name))];
       const isAll = found.length <= MOST_SHOWN;
       this.#show(
         found.slice(0, MOST_SHOWN),
@@ -62,16 +90,4 @@ function entry(query, isChosen) {
   const link = queryLink(name, html("small", {}, facts.join(" · ")));
   link.ariaCurrent = isChosen ? "true" : null;
   return link;
-}
-
-/** The arrows run through the box and its matches, and Enter in the box opens the first. */
-function moveFocus(event) {
-  const stops = [byId("search"), ...byId("matches").querySelectorAll("a")];
-  const step = { ArrowDown: 1, ArrowUp: -1 }[event.key];
-  if (step) {
-    event.preventDefault();
-    stops[stops.indexOf(event.target) + step]?.focus();
-  } else if (event.key === "Enter" && event.target === stops[0]) {
-    stops[1]?.click();
-  }
 }

@@ -37,17 +37,26 @@ test("each fault spoils the verdict, and a retired node does not", () => {
   assert.match(judge({ ready: false }), /settling/);
 });
 
-test("a flood of raised keys is counted exactly, and only the newest are kept", () => {
+test("a flood of raised keys is counted exactly, and crowds out neither another alarm nor what is sought", () => {
   const raised = new Raised();
   const row = (id, alarm) => ({ id, alarm, at: id, since: id });
+  raised.words = ["731"];
+  raised.take({ query: "sag", raised: [row(1, "raised")] });
   raised.take({ query: "dead", raised: Array.from({ length: 50_000 }, (_, id) => row(id, "raised")) });
   raised.take({ query: "dead", rows: [row(0, "cleared"), row(49_999, "cleared")] });
 
-  assert.equal(raised.count, 49_998);
-  assert.equal(raised.newest(1)[0].row.id, 49_998);
-  assert.ok(raised.newest(Infinity).length <= 2 * MOST_KEPT);
+  assert.deepEqual([raised.count, raised.counts.get("dead"), raised.isWhole], [49_999, 49_998, false]);
+  assert.deepEqual(
+    raised
+      .byTurns()
+      .slice(0, 2)
+      .map((entry) => entry.row.id),
+    [49_998, 1],
+  );
+  assert.equal(raised.matching(["731"])[0].row.id, 731);
+  assert.ok(raised.matching([]).length <= 2 * MOST_KEPT);
   raised.take({ query: "dead", ends_at: 1 });
-  assert.deepEqual([raised.count, raised.newest(1)], [0, []]);
+  assert.deepEqual([raised.count, raised.matching([]).length], [1, 1]);
 });
 
 test("lines are read whole, however the bytes are cut", async () => {

@@ -102,6 +102,14 @@ describe("the pages", { concurrency: true }, () => {
     assert.equal(await page.locator("#results td", { hasText: /^1(\.0)?$/ }).count(), 0);
     await cluster.sql("DROP QUERY Exact");
     await sees(page, "#result-state", "has been dropped");
+    await cluster.sql("CREATE QUERY Exact AS SELECT kw AS again FROM s WHERE kw = 1");
+    await sees(page, "#result-state", /^Live. The newest window came/);
+    await cluster.sql("DROP QUERY Exact; CREATE QUERY Exact AS SELECT kw AS anew FROM s WHERE kw = 1");
+    await sees(page, "#results th", "anew");
+    await sees(page, "#result-state", /^Live/);
+    await page.click("#query-drop");
+    await page.click("#drop-confirm");
+    await sees(page, "#result-state", "has been dropped");
   });
 
   test("a partial window is marked in the chart and in the table", async (context) => {
@@ -144,6 +152,10 @@ describe("the pages", { concurrency: true }, () => {
     await page.keyboard.press("ArrowDown");
     await page.keyboard.press("Enter");
     await sees(page, "#definition", "WHERE id = 39998");
+    await cluster.sql("CREATE QUERY a_f_7 AS SELECT id FROM quiet");
+    await page.fill("#search", "f_7");
+    await page.press("#search", "Enter");
+    await sees(page, "#query-name", /^f_7$/);
   });
 
   test("1,000 nodes make a heat map, and the arrows choose one", async (context) => {

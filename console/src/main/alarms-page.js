@@ -1,0 +1,49 @@
+// The page of alarms: a count for each, and their keys to search and page through.
+
+import { drawAlarms } from "./alarm-table.js";
+import { byId, html, render } from "./dom.js";
+import { counted, whole } from "./format.js";
+import { Pager } from "./pager.js";
+import { queryLink } from "./routes.js";
+
+const KEYS_IN_PAGE = 100;
+const ALARMS_IN_PAGE = 24;
+
+export class AlarmsPage {
+  #alarms;
+  #keys = new Pager(byId("alarm-pages"), KEYS_IN_PAGE, () => this.draw());
+  #counts = new Pager(byId("alarm-count-pages"), ALARMS_IN_PAGE, () => this.draw());
+
+  constructor(alarms) {
+    this.#alarms = alarms;
+    byId("alarm-search").addEventListener("input", () => {
+      this.#keys.rewind();
+      this.draw();
+    });
+  }
+
+  draw() {
+    const words = byId("alarm-search").value.toLowerCase().split(/\s+/).filter(Boolean);
+    this.#alarms.seek(words);
+    const { raised } = this.#alarms;
+    const counts = [...raised.counts].sort(([, one], [, other]) => other - one);
+    render(
+      byId("alarm-counts"),
+      this.#counts
+        .take(counts)
+        .map(([name, count]) => html("li", {}, queryLink(name, " ", html("span", { class: "badge" }, whole(count))))),
+    );
+    const found = raised.matching(words);
+    drawAlarms(byId("all-alarms"), this.#alarms, this.#keys.take(found), { note: this.#note(found, words) });
+  }
+
+  #note(found, words) {
+    const { count, raised, isSeeking } = this.#alarms;
+    if (words.length === 0) {
+      return (
+        !raised.isWhole && `These are ${whole(found.length)} of ${counted(count, "raised key")}. Search for others.`
+      );
+    }
+    return isSeeking ? "Searching" : found.length === 0 && count > 0 && "No raised key matches.";
+  }
+}
