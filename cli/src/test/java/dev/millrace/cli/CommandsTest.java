@@ -149,7 +149,8 @@ class CommandsTest {
                         .toString());
         assertThat(succeed("alarms", url))
                 .hasLineCount(1)
-                .contains("low  [raised now]  k=2  alarm=\"raised\"", "v=201");
+                .contains("low  [raised now]  k=2  alarm=\"raised\"", "v=201")
+                .containsPattern("since=\\d{4}-\\d\\d-\\d\\dT");
         assertFails(run("alarms", url, "few"), 1, "not an alarm");
         succeed("sql", url, "DROP ALARM low");
         assertThat(succeed("tail", url, "low", "--raised", "--json"))

@@ -24,8 +24,13 @@ public final class AlarmsCommand extends ClientCommand {
     @Override
     int run(MillraceClient client) {
         List<Raised> all = client.raised(alarms);
+        List<String> withRows = all.stream()
+                .filter(raised -> !json && !raised.rows().isEmpty())
+                .map(Raised::query)
+                .toList();
+        TimeColumns times = TimeColumns.ask(client, withRows);
         for (Raised raised : all) {
-            out().print(json ? WindowText.asJson(raised) : WindowText.forPeople(raised));
+            out().print(json ? WindowText.asJson(raised) : WindowText.forPeople(raised, times));
         }
         if (!json) {
             out().flush();

@@ -67,7 +67,8 @@ public final class TailCommand extends ClientCommand {
                 .map(query ->
                         saved == null ? cursorOf(query) : saved.cursorOf(query).orElse(cursorOf(query)))
                 .toList();
-        TailPrinter printer = new TailPrinter(out(), err(), json, count, saved);
+        TimeColumns times = json ? TimeColumns.NONE : TimeColumns.ask(client, queries);
+        TailPrinter printer = new TailPrinter(out(), err(), json, times, count, saved);
         try (Subscription subscription = client.subscribe(cursors, printer)) {
             return printer.follow(subscription) ? CommandLine.ExitCode.OK : CommandLine.ExitCode.SOFTWARE;
         }

@@ -20,6 +20,7 @@ final class TailPrinter implements SubscriptionListener {
     private final PrintWriter out;
     private final PrintWriter err;
     private final boolean json;
+    private final TimeColumns times;
     private final @Nullable CursorFile cursors;
     private final CompletableFuture<Void> enough = new CompletableFuture<>();
 
@@ -30,10 +31,17 @@ final class TailPrinter implements SubscriptionListener {
     private volatile boolean anyStopped;
     private long windowsLeft;
 
-    TailPrinter(PrintWriter out, PrintWriter err, boolean json, long mostWindows, @Nullable CursorFile cursors) {
+    TailPrinter(
+            PrintWriter out,
+            PrintWriter err,
+            boolean json,
+            TimeColumns times,
+            long mostWindows,
+            @Nullable CursorFile cursors) {
         this.out = out;
         this.err = err;
         this.json = json;
+        this.times = times;
         this.cursors = cursors;
         windowsLeft = mostWindows;
     }
@@ -56,7 +64,10 @@ final class TailPrinter implements SubscriptionListener {
     @Override
     public void onWindow(Window window) {
         unlessStopped(() -> {
-            if (print(json ? WindowText.asJson(window) : WindowText.forPeople(window), window.query(), window.end())
+            if (print(
+                            json ? WindowText.asJson(window) : WindowText.forPeople(window, times),
+                            window.query(),
+                            window.end())
                     && --windowsLeft == 0) {
                 enough.complete(null);
             }
@@ -71,8 +82,8 @@ final class TailPrinter implements SubscriptionListener {
 
     @Override
     public void onRaised(Raised raised) {
-        unlessStopped(() ->
-                print(json ? WindowText.asJson(raised) : WindowText.forPeople(raised), raised.query(), raised.asOf()));
+        unlessStopped(() -> print(
+                json ? WindowText.asJson(raised) : WindowText.forPeople(raised, times), raised.query(), raised.asOf()));
         note(raised.query() + ": keys raised as of " + Terminal.time(raised.asOf()) + ": "
                 + raised.rows().size());
     }

@@ -9,22 +9,24 @@ import dev.millrace.records.text.WindowJson;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A window as {@code tail} prints it. */
 final class WindowText {
     private WindowText() {}
 
-    /** One line for each row. Values are spelt as in JSON, so that the text "null" is not taken for NULL. */
-    static String forPeople(Window window) {
+    /** One line for each row. Values other than times are spelt as in JSON, so that the text "null" is not taken for NULL. */
+    static String forPeople(Window window, TimeColumns times) {
         String head = Terminal.time(window.end()) + "  " + window.query() + (window.partial() ? "  [partial]" : "")
                 + (window.gap() ? "  [gap]" : "");
-        return forPeople(head, window.rows());
+        return forPeople(head, window.rows(), times.of(window.query()));
     }
 
-    static String forPeople(Raised raised) {
+    static String forPeople(Raised raised, TimeColumns times) {
         String head = Terminal.time(raised.asOf()) + "  " + raised.query();
-        String rows = forPeople(head + "  [raised now]" + (raised.gap() ? "  [gap]" : ""), raised.rows());
+        String rows = forPeople(
+                head + "  [raised now]" + (raised.gap() ? "  [gap]" : ""), raised.rows(), times.of(raised.query()));
         return raised.heldBack() == 0
                 ? rows
                 : rows + Terminal.plain(head) + "  [holding back]  keys that a gap leaves in doubt: "
@@ -37,12 +39,17 @@ final class WindowText {
                 + "\n";
     }
 
-    private static String forPeople(String head, List<Map<String, @Nullable Object>> rows) {
+    private static String forPeople(String head, List<Map<String, @Nullable Object>> rows, Set<String> times) {
         StringBuilder text = new StringBuilder();
         for (Map<String, @Nullable Object> row : rows) {
             StringBuilder line = new StringBuilder(head);
-            row.forEach((column, value) ->
-                    line.append("  ").append(column).append('=').append(JsonText.of(out -> out.writeObject(value))));
+            row.forEach((column, value) -> line.append("  ")
+                    .append(column)
+                    .append('=')
+                    .append(
+                            value instanceof Long time && times.contains(column)
+                                    ? Terminal.time(time)
+                                    : JsonText.of(out -> out.writeObject(value))));
             text.append(Terminal.plain(line.toString())).append('\n');
         }
         return text.toString();
