@@ -55,3 +55,14 @@ one disk each round. It passed 200 seeds at the first try, so four bugs were pla
 | No sync | 16 |
 | The mark is trusted without its checks | 1 |
 | Retention ignores the cut | 1 |
+
+## A copy that was lost before its tick
+
+Seed 70656 lost 17 acknowledged records. Two nodes synced a batch while there was no leader, and one of them came back with an old disk before the batch got its tick.
+Its audit ran to the tick of its own start, so the cluster said that it was ready with one copy. The other disk was then replaced too.
+
+| Option | Verdict |
+|---|---|
+| Count a node as caught up only once every batch that it might have synced is past its deadline | Adds seconds to every start |
+| Refuse each batch that names a holder which has restarted | Every rolling restart would give clients a 503, though the third holder is seldom counted on |
+| **The entry node names the incarnations that synced, and the sequencer refuses the batch if one has ended** | Built. The refusal is retryable, and nothing is applied |

@@ -33,6 +33,9 @@ final class Copier {
     /** A large batch gets this much longer before its holders count as slow. */
     private static final int BYTES_PER_EXTRA_MS = 50_000;
 
+    /** The ids of the holders to name in the log, with this node first, and the incarnations of those that have synced. */
+    record Durable(int[] holders, int[] syncedBy) {}
+
     private final Loop loop;
     private final Clock clock;
     private final Messenger messenger;
@@ -78,8 +81,7 @@ final class Copier {
         return clock.steadyMs() < fullUntilMs;
     }
 
-    /** Gives the ids of the holders to name in the log, with this node first. */
-    void copy(Member self, Copy copy, Consumer<int[]> onDurable, Consumer<MillraceException> onFailure) {
+    void copy(Member self, Copy copy, Consumer<Durable> onDurable, Consumer<MillraceException> onFailure) {
         Attempt attempt = new Attempt(self, copy, onDurable, onFailure);
         attempts.put(copy.id(), attempt);
         attempt.start();
@@ -88,7 +90,7 @@ final class Copier {
     private final class Attempt {
         private final Member self;
         private final Copy copy;
-        private final Consumer<int[]> onDurable;
+        private final Consumer<Durable> onDurable;
         private final Consumer<MillraceException> onFailure;
         private final long startMs = clock.steadyMs();
         private final StageDelay.Visit visit = delay.begin();
@@ -98,7 +100,7 @@ final class Copier {
         private final List<String> inquired = new ArrayList<>(0);
         private Loop.Timer timer = () -> {};
 
-        Attempt(Member self, Copy copy, Consumer<int[]> onDurable, Consumer<MillraceException> onFailure) {
+        Attempt(Member self, Copy copy, Consumer<Durable> onDurable, Consumer<MillraceException> onFailure) {
             this.self = self;
             this.copy = copy;
             this.onDurable = onDurable;
@@ -146,7 +148,8 @@ final class Copier {
             synced.add(holder);
             if (synced.size() >= choice.syncsNeeded()) {
                 finish();
-                onDurable.accept(holders());
+                onDurable.accept(new Durable(
+                        holders(), synced.stream().mapToInt(Member::incarnation).toArray()));
             }
         }
 

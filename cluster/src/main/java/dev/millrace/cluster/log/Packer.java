@@ -148,8 +148,11 @@ final class Packer {
         copier.copy(
                 ticks.view().member(self.id()),
                 new Copy(id, batch.stream.retentionMs(), deadline, batch.joinRows()),
-                holders -> ticks.submit(
-                        new Submission.DurableBatch(id, streamId, schemaVersion, holders, requests, deadline),
+                durable -> ticks.submit(
+                        new Submission.SyncedBatch(
+                                new Submission.DurableBatch(
+                                        id, streamId, schemaVersion, durable.holders(), requests, deadline),
+                                durable.syncedBy()),
                         outcome -> answer(requests, answers, outcome)),
                 failAll);
     }

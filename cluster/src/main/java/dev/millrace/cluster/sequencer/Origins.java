@@ -34,6 +34,10 @@ final class Origins {
         return lastIncarnation;
     }
 
+    boolean areCurrent(int[] incarnations) {
+        return Arrays.stream(incarnations).allMatch(byIncarnation::containsKey);
+    }
+
     boolean isNew(Envelope envelope) {
         Origin origin = byIncarnation.get(envelope.incarnation());
         return origin != null

@@ -102,7 +102,7 @@ public final class SequencerState {
             if (!origins.claim(envelope)) {
                 continue;
             }
-            if (envelope.submission() instanceof Submission.DurableBatch batch
+            if (ifStillSynced(envelope.submission()) instanceof Submission.DurableBatch batch
                     && time <= batch.deadline()
                     && judge.outdated(batch) == null) {
                 long firstOffset = nextOffsets.computeIfAbsent(batch.streamId(), view::nextOffset);
@@ -126,7 +126,7 @@ public final class SequencerState {
             }
         }
         registry.watermarks().move(time, this::make);
-        others.forEach(envelope -> receipts.add(receipt(envelope, carryOut(envelope.submission()))));
+        others.forEach(envelope -> receipts.add(receipt(envelope, carryOut(ifStillSynced(envelope.submission())))));
         Lookalikes.splitOff(changes, view, this::split);
         proposal.decisions().forEach(this::carryOut);
         registry.finishMoves(this::make);
@@ -173,6 +173,13 @@ public final class SequencerState {
         }
     }
 
+    /** Unwraps a batch, unless a holder that synced it has started again, perhaps with another disk. */
+    private Submission ifStillSynced(Submission submission) {
+        return submission instanceof Submission.SyncedBatch synced && origins.areCurrent(synced.syncedBy())
+                ? synced.batch()
+                : submission;
+    }
+
     private Outcome carryOut(Submission submission) {
         if (submission instanceof Submission.Definitions definitions) {
             return audited(definitions.caller(), () -> define(definitions));
@@ -193,6 +200,9 @@ public final class SequencerState {
             split(outgrown);
         } else if (submission instanceof Submission.RaiseFloor raise) {
             raiseFloor(raise);
+        } else if (submission instanceof Submission.SyncedBatch) {
+            return new Outcome.Refused(
+                    ErrorCode.UNAVAILABLE, "a node that stored the records has restarted since; nothing was applied");
         } else if (submission instanceof Submission.DurableBatch batch) {
             return Objects.requireNonNullElse(
                     judge.outdated(batch),

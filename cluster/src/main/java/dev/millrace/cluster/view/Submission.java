@@ -18,12 +18,13 @@ public sealed interface Submission
                 Submission.HeldUp,
                 Submission.Drain,
                 Submission.RaiseFloor,
-                Submission.Outgrown {
+                Submission.Outgrown,
+                Submission.SyncedBatch {
     /** Changes nothing. Its receipt is a tick that was committed after it was made. */
     record Barrier() implements Submission {}
 
     /**
-     * A batch that enough of its holders have synced. Submit each one once.
+     * A batch that enough of its holders have synced. Only release 0.1.0 submitted it bare.
      *
      * @param schemaVersion of the schema that its requests were read with
      * @param deadline a tick with a later time must refuse it, since its holders count its retention from then
@@ -31,6 +32,14 @@ public sealed interface Submission
     record DurableBatch(
             BatchId id, int streamId, int schemaVersion, int[] holders, List<Request> requests, long deadline)
             implements Submission {}
+
+    /**
+     * Submit each one once. A holder that starts again audits its disk only for the ticks up to its start, so a later tick must not
+     * count on what it synced before.
+     *
+     * @param syncedBy the incarnations of the holders that synced it
+     */
+    record SyncedBatch(DurableBatch batch, int[] syncedBy) implements Submission {}
 
     record Definitions(
             Caller caller,

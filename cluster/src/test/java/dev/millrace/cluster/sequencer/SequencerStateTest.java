@@ -27,6 +27,7 @@ import dev.millrace.sql.SqlCompiler;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.QueryPlan;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -175,6 +176,20 @@ class SequencerStateTest {
     }
 
     @Test
+    void aBatchIsRefusedIfAHolderThatSyncedItHasStartedAgain() {
+        decide(new Decision.Admit("holder:1", "rack", 7, false));
+        int[] syncedBy = {
+            1, Objects.requireNonNull(state.view().member("holder:1")).incarnation()
+        };
+        assertThat(submit(new Submission.SyncedBatch(batch(Long.MAX_VALUE, 0), syncedBy)))
+                .isInstanceOf(Outcome.Logged.class);
+
+        decide(new Decision.Admit("holder:1", "rack", 8, false));
+        assertRefused(submit(new Submission.SyncedBatch(batch(Long.MAX_VALUE, 1), syncedBy)), ErrorCode.UNAVAILABLE);
+        assertThat(state.view().nextOffset(0)).isEqualTo(10);
+    }
+
+    @Test
     void aSnapshotKnowsThePointsThatWereTaken() {
         submit(points(1, 2));
         state.restore(SequencerState.Saved.decode(SequencerState.Saved.CODEC.encode(state.snapshot())));
@@ -287,7 +302,7 @@ class SequencerStateTest {
     }
 
     /** A request of ten rows for each number. */
-    private Submission batch(long deadline, long... sequences) {
+    private Submission.DurableBatch batch(long deadline, long... sequences) {
         List<Submission.Request> requests = LongStream.of(sequences)
                 .mapToObj(sequence -> new Submission.Request(10, new ProducerNumber("p", sequence), sequence))
                 .toList();

@@ -109,8 +109,8 @@ final class FakeSequencer {
         List<TickBatch> batches = new ArrayList<>();
         List<Runnable> receipts = new ArrayList<>();
         for (Pending each : pending) {
-            Outcome outcome = each.submission() instanceof Submission.DurableBatch batch
-                    ? take(batch, time, batches)
+            Outcome outcome = each.submission() instanceof Submission.SyncedBatch synced
+                    ? take(synced.batch(), time, batches)
                     : new Outcome.Done();
             receipts.add(() -> each.link().deliver(() -> each.then().accept(outcome)));
         }
