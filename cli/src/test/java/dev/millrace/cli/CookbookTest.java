@@ -4,12 +4,18 @@ import static dev.millrace.cli.CommandsTest.succeed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Named.named;
 
+import dev.millrace.cli.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -21,14 +27,15 @@ class CookbookTest {
     private static final String PROMPT = "$ ./millrace ";
     private static final String DATA_FILE = "csv ";
 
+    private static final List<String> LAYERED = List.of("A feeder's loss", "An outage at a transformer", "Theft");
+
     private record Block(String label, String text) {}
 
     @TempDir
     Path dir;
 
     static Stream<Arguments> recipes() throws IOException {
-        List<String> sections =
-                List.of(Files.readString(Path.of("../docs/cookbook.md")).split("(?m)^## "));
+        List<String> sections = sections();
         String definitions = only("sql", blocksOf(sections.get(0)));
         return sections.stream()
                 .skip(1)
@@ -39,21 +46,104 @@ class CookbookTest {
     @MethodSource("recipes")
     void givesWhatItShows(String recipe, String definitions) throws IOException {
         List<Block> blocks = blocksOf(recipe);
-        Files.writeString(dir.resolve("recipe.sql"), definitions + only("sql", blocks));
+        assertThat(succeed(commandOf(blocks, definitions + only("sql", blocks))))
+                .isNotBlank()
+                .isEqualTo(only("console", blocks).split("\n", 2)[1]);
+    }
+
+    /** The readings are replayed one by one, so the watermarks follow them. Each recipe has streams of its own. */
+    @Test
+    @Timeout(300)
+    void queriesOverQueriesGiveTheSameOnAClusterThatLosesANode() throws IOException {
+        List<String> sections = sections();
+        int port = CommandsTest.freePorts(6);
+        String urls = IntStream.range(0, 3)
+                .mapToObj(node -> "http://127.0.0.1:" + (port + 2 * node))
+                .collect(Collectors.joining(",", "--url=", ""));
+        Path folder = dir.resolve("cluster");
+        succeed("cluster", "start", "--dir=" + folder, "--port=" + port);
+        try {
+            List<String> expected = new ArrayList<>();
+            List<String[]> firstHalf = new ArrayList<>();
+            List<String[]> secondHalf = new ArrayList<>();
+            for (int recipe = 0; recipe < LAYERED.size(); recipe++) {
+                String title = LAYERED.get(recipe);
+                List<Block> blocks = blocksOf(sections.stream()
+                        .filter(section -> section.startsWith(title))
+                        .findAny()
+                        .orElseThrow());
+                String sql = only("sql", blocksOf(sections.get(0))) + only("sql", blocks);
+                succeed(commandOf(blocks, sql, "--json"))
+                        .lines()
+                        .filter(line -> !line.contains("\"partial\":true"))
+                        .forEach(expected::add);
+                succeed(
+                        "sql",
+                        urls,
+                        sql.replace("readings", "readings" + recipe)
+                                .replace("accepted_at - INTERVAL '10' MINUTE)", "ts) WITH (max_jump = '7 days')"));
+                for (Block file : blocks.stream()
+                        .filter(block -> block.label().startsWith(DATA_FILE))
+                        .toList()) {
+                    String stream = file.label()
+                            .substring(DATA_FILE.length())
+                            .replace(".csv", "")
+                            .replace("readings", "readings" + recipe);
+                    List<String> lines = file.text().lines().toList();
+                    for (int line = 1; line < lines.size(); line++) {
+                        Path one = Files.writeString(
+                                dir.resolve(stream + "-" + line + ".csv"), lines.get(0) + "\n" + lines.get(line));
+                        (line <= lines.size() / 2 ? firstHalf : secondHalf)
+                                .add(new String[] {"ingest", urls, stream, one.toString()});
+                    }
+                }
+            }
+            firstHalf.forEach(CommandsTest::succeed);
+            ProcessHandle victim = ProcessHandle.of(new LocalCluster(folder, 3, port, null, List.of())
+                            .nodes()
+                            .get(2)
+                            .pid())
+                    .orElseThrow();
+            victim.destroyForcibly();
+            victim.onExit().join();
+            secondHalf.forEach(CommandsTest::succeed);
+
+            assertThat(expected).hasSize(6);
+            assertThat(succeed(
+                                    "tail",
+                                    urls,
+                                    "loss",
+                                    "leak",
+                                    "outage",
+                                    "theft",
+                                    "--from-start",
+                                    "--json",
+                                    "-n" + expected.size())
+                            .lines())
+                    .containsExactlyInAnyOrderElementsOf(expected);
+        } finally {
+            CommandsTest.run("cluster", "stop", "--dir=" + folder);
+        }
+    }
+
+    /** Writes the recipe's files, and gives the arguments of the command that it shows. */
+    private String[] commandOf(List<Block> blocks, String sql, String... more) throws IOException {
+        Files.writeString(dir.resolve("recipe.sql"), sql);
         for (Block block : blocks) {
             assertThat(block.label()).matches("sql|console|" + DATA_FILE + ".+");
             if (block.label().startsWith(DATA_FILE)) {
                 Files.writeString(dir.resolve(block.label().substring(DATA_FILE.length())), block.text());
             }
         }
-        String[] commandAndOutput = only("console", blocks).split("\n", 2);
-        String[] arguments = Stream.of(
-                        commandAndOutput[0].substring(PROMPT.length()).split(" "))
+        String command = only("console", blocks).lines().findFirst().orElseThrow();
+        return Stream.concat(Stream.of(command.substring(PROMPT.length()).split(" ")), Stream.of(more))
                 .map(word ->
                         word.matches("\\w+\\.(sql|csv)") ? dir.resolve(word).toString() : word)
                 .toArray(String[]::new);
+    }
 
-        assertThat(succeed(arguments)).isNotBlank().isEqualTo(commandAndOutput[1]);
+    private static List<String> sections() throws IOException {
+        return List.of(Files.readString(Path.of("../docs/cookbook.md")).split("(?m)^## "));
     }
 
     private static List<Block> blocksOf(String markdown) {

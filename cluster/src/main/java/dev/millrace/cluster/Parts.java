@@ -9,6 +9,7 @@ import dev.millrace.cluster.consensus.RaftConsensus;
 import dev.millrace.cluster.control.Controllers;
 import dev.millrace.cluster.definitions.SqlRequests;
 import dev.millrace.cluster.delivery.Delivery;
+import dev.millrace.cluster.derived.Derivers;
 import dev.millrace.cluster.fold.Combiner;
 import dev.millrace.cluster.fold.FoldStage;
 import dev.millrace.cluster.fold.ShardMail;
@@ -56,6 +57,7 @@ final class Parts {
     final RerunService reruns;
     final ShardHost shards;
     final Delivery delivery;
+    final Derivers derivers;
 
     // Clients' other calls.
     final SqlRequests sql;
@@ -104,6 +106,7 @@ final class Parts {
                 delivery,
                 ownBatches::delayMs,
                 options.shardBudget());
+        derivers = new Derivers(environment, ticks, delivery, entrance);
         alarms = new RaisedAlarms(environment.loop(), messenger, ticks, delivery);
 
         timedProducers = new TimedProducers(environment.clock(), ticks.view());
@@ -114,7 +117,8 @@ final class Parts {
         delays = new DelayMeter(environment.clock());
         eventLog = new EventLog(ticks);
         // They hear each tick in this order.
-        Stream.of(tables, eventLog, admission, ownBatches, combiner, shards).forEach(ticks::addListener);
+        Stream.of(tables, eventLog, admission, ownBatches, combiner, shards, derivers)
+                .forEach(ticks::addListener);
 
         consensus = sequencer.start(
                 ticks, replicated -> new RaftConsensus(environment, messenger, options.join(), replicated));

@@ -97,7 +97,8 @@ final class SelfReport {
                                 parts.log.problems(),
                                 parts.tables.problems(),
                                 parts.shards.problems(),
-                                parts.delivery.problems())
+                                parts.delivery.problems(),
+                                parts.derivers.problems())
                         .flatMap(List::stream)
                         .toList(),
                 Accounts.of(environment, parts.delivery.diskHogs()));

@@ -1,7 +1,7 @@
 package dev.millrace.engine;
 
-import dev.millrace.engine.time.WindowGrid;
 import dev.millrace.records.Watermark;
+import dev.millrace.sql.plan.Cadence;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.Timing;
 import java.util.List;
@@ -39,17 +39,17 @@ public enum Lane {
         this.epochMs = epochMs;
     }
 
-    /** A watermark on the clock closes windows a fixed time after their ends. One on the data closes them at the tick that moves it, whatever their edges, and they can wait for an epoch's end. */
+    /** A watermark on the clock closes windows a fixed time after their ends. One on the data closes them at the tick that moves it, whatever their edges, and they can wait for an epoch's end. Those over results cannot, since each layer would. */
     public static Lane of(QueryPlan plan) {
         if (!(plan.source() instanceof QueryPlan.Windowed)) {
             return ALERTS;
         }
         Watermark rule = Timing.of(plan).watermark();
         if (rule != null && rule.followsData()) {
-            return LONG_PANES;
+            return rule.isDerived() ? SHORT_PANES : LONG_PANES;
         }
         long delayMs = rule == null ? 0 : rule.delayMs();
-        long grainMs = WindowGrid.commonGrain(WindowGrid.of(plan).grainMs(), delayMs);
+        long grainMs = Cadence.commonGrain(Cadence.of(plan).grainMs(), delayMs);
         return grainMs % WHOLE_SECONDS.epochMs == 0
                 ? WHOLE_SECONDS
                 : grainMs % LONG_PANES.epochMs == 0 ? LONG_PANES : SHORT_PANES;

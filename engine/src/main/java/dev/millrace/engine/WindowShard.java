@@ -54,7 +54,7 @@ public interface WindowShard {
 
     /**
      * The tick with this time moved a watermark that follows the data. Like any change, it comes in the log's order. Such
-     * queries are in {@link Lane#LONG_PANES}, and such alarms on records in {@link Lane#ALERTS}.
+     * queries are in any lane but {@link Lane#WHOLE_SECONDS}.
      */
     void moveWatermark(int streamId, long time, long watermark);
 
@@ -69,6 +69,9 @@ public interface WindowShard {
      * a gap. It comes before any advance past that time, and may come again after a restore.
      */
     void markOpenWindows(int streamId, long time, long startsBefore);
+
+    /** As {@link #markOpenWindows}, for a derived stream whose inputs lost records. Each of those windows gives a result, even with no rows. */
+    void markOpenWindowsLost(int streamId, long time, long startsBefore);
 
     /**
      * Through this spell the stream's rows were held up, and no clock waited for them. The changes that alarms with timers give

@@ -2,9 +2,12 @@ package dev.millrace.records;
 
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What makes a request count once, beyond its producer's number. The sequencer judges it, for the request's stream. */
-public sealed interface Condition permits Condition.Unseen, Condition.Move, Condition.Ask, Condition.Points {
+public sealed interface Condition
+        permits Condition.Unseen, Condition.Move, Condition.Ask, Condition.Points, Condition.Derived {
     /**
      * The rows are left out if the stream has lately taken a request with this 128-bit fingerprint. The sequence number
      * is ignored. The logs of release 0.1.0 hold these, and it is what remains of {@link Points} once they are old.
@@ -40,5 +43,24 @@ public sealed interface Condition permits Condition.Unseen, Condition.Move, Cond
             }
             return new Unseen(high, low);
         }
+    }
+
+    /**
+     * The only way into a derived stream. As with a {@link Move}, the rows are taken only if the stream is at {@code from}.
+     *
+     * @param marks for the windows among them that had a gap
+     * @param failure why the stream ends here, if it does
+     */
+    record Derived(
+            int streamId,
+            Place from,
+            Place to,
+            List<Mark> marks,
+            @Nullable String failure) implements Condition {
+        /** After every window that ends by {@code through}, and so many rows of the one that ends just after it. */
+        public record Place(long through, int rows) {}
+
+        /** The rows stamped in {@code [from, to)} may be wrong or missing, and if so, whether that is by an accepted loss. */
+        public record Mark(long from, long to, boolean lost) {}
     }
 }

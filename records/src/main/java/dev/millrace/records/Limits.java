@@ -38,6 +38,14 @@ public final class Limits {
     public static final int TABLES = 256;
     public static final int JOINS = 8;
 
+    /** How many queries may lie under one that reads results, each reading the next. */
+    public static final int LAYERS = 16;
+
+    public static final int UNION_BRANCHES = 64;
+
+    /** The rows that a join of results may make of one window. */
+    public static final int JOINED_ROWS = 10_000_000;
+
     /** The rows that one SQL request writes to tables, which travel in its tick. */
     public static final int SQL_TABLE_ROWS = 10_000;
 

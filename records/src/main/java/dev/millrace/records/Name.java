@@ -15,6 +15,15 @@ public record Name(String written, boolean quoted) {
         return new Name(written, false);
     }
 
+    /** For a subquery or a derived stream. No statement can spell such a name without quotes. */
+    public static Name internal(String text) {
+        return unquoted("#" + text);
+    }
+
+    public boolean isInternal() {
+        return !quoted && written.startsWith("#");
+    }
+
     /** Two names are the same exactly when their keys are. */
     public String key() {
         return quoted ? written : written.toLowerCase(Locale.ROOT);

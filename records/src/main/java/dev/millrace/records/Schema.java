@@ -38,6 +38,11 @@ public record Schema(
         return !key.isEmpty();
     }
 
+    /** Whether its records are the results of queries, which other queries read. */
+    public boolean isDerived() {
+        return watermark != null && watermark.isDerived();
+    }
+
     /** Without a table's {@link #DELETED}. */
     public List<Column> declaredColumns() {
         return isTable() ? columns.subList(0, columns.size() - 1) : columns;

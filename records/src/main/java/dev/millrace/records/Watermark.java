@@ -14,6 +14,12 @@ import org.jspecify.annotations.Nullable;
 public record Watermark(int column, boolean followsData, long delayMs, long maxAheadMs, long maxJumpMs) {
     private static final String LATE_SUFFIX = "_late";
 
+    /**
+     * That of every derived stream, whose first column is the last instant of the window that gave the row. It is told where to move, so
+     * it has no jump to judge, and no stream of a user's can have that.
+     */
+    public static final Watermark DERIVED = new Watermark(0, true, 0, 0, 0);
+
     /** The name under which a stream's late rows are read. */
     public static Name companionOf(Name stream) {
         return new Name(stream.written() + LATE_SUFFIX, stream.quoted());
@@ -25,6 +31,10 @@ public record Watermark(int column, boolean followsData, long delayMs, long maxA
         return length > 0 && companion.key().endsWith(LATE_SUFFIX)
                 ? new Name(companion.written().substring(0, length), companion.quoted())
                 : null;
+    }
+
+    public boolean isDerived() {
+        return maxJumpMs == 0 && followsData;
     }
 
     /** The watermark when what it follows has reached this instant. */

@@ -4,6 +4,7 @@ import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
+import dev.millrace.sql.plan.ResultSchema;
 import dev.millrace.sql.planner.RequestPlanner;
 import dev.millrace.sql.syntax.SqlParser.StatementContext;
 import dev.millrace.sql.syntax.StatementReader;
@@ -16,16 +17,23 @@ import org.jspecify.annotations.Nullable;
 public final class SqlCompiler {
     private SqlCompiler() {}
 
+    /** For a request that reads no query that exists already. */
+    public static List<Statement> compile(String request, Function<Name, @Nullable Schema> streams) {
+        return compile(request, streams, name -> null);
+    }
+
     /**
      * Checks and plans statements that are separated by semicolons. Whether a name is free, or a dropped query exists,
      * is left to whoever applies them.
      *
      * @param streams the schema of each stream that exists before this request, and null for any other name
+     * @param queries the same for the results of each query
      * @throws MillraceException BAD_SQL, UNKNOWN_STREAM or LIMIT_EXCEEDED, with the line and column of the first fault
      */
-    public static List<Statement> compile(String request, Function<Name, @Nullable Schema> streams) {
+    public static List<Statement> compile(
+            String request, Function<Name, @Nullable Schema> streams, Function<Name, @Nullable ResultSchema> queries) {
         StatementReader reader = new StatementReader(request);
-        RequestPlanner planner = new RequestPlanner(streams);
+        RequestPlanner planner = new RequestPlanner(streams, queries);
         List<Statement> statements = new ArrayList<>();
         for (StatementContext parsed = reader.next(); parsed != null; parsed = reader.next()) {
             statements.add(planner.plan(parsed, reader.text()));

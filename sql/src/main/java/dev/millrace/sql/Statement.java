@@ -4,8 +4,10 @@ import dev.millrace.records.Name;
 import dev.millrace.records.Priority;
 import dev.millrace.records.Schema;
 import dev.millrace.records.wire.Bytes;
+import dev.millrace.sql.plan.Derivation;
 import dev.millrace.sql.plan.QueryPlan;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One checked statement. A {@code text} is the statement as written, without the space and comments around it: a
@@ -19,7 +21,8 @@ public sealed interface Statement
                 Statement.DropStream,
                 Statement.AlterStream,
                 Statement.Ask,
-                Statement.PurgeQuery {
+                Statement.PurgeQuery,
+                Statement.DropWithReaders {
 
     int line();
 
@@ -43,8 +46,12 @@ public sealed interface Statement
             QueryPlan plan,
             List<String> columnNames,
             long retentionMs,
-            boolean replaces)
+            boolean replaces,
+            @Nullable Derived derived)
             implements Statement {}
+
+    /** How the stream of a query over results is made, and those of its inputs that the statement itself defines. */
+    record Derived(Derivation derivation, List<CreateQuery> subqueries) {}
 
     record JoinedTable(Name name, Schema schema) {}
 
@@ -57,6 +64,9 @@ public sealed interface Statement
             implements Statement {}
 
     record DropQuery(Name name, int line) implements Statement {}
+
+    /** DROP QUERY with CASCADE. */
+    record DropWithReaders(Name name, int line) implements Statement {}
 
     record PurgeQuery(Name name, int line) implements Statement {}
 

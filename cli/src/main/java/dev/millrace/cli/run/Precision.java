@@ -1,8 +1,8 @@
 package dev.millrace.cli.run;
 
-import dev.millrace.engine.time.WindowGrid;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.AlarmRule;
+import dev.millrace.sql.plan.Cadence;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.QueryPlan;
 import java.util.ArrayList;
@@ -17,7 +17,7 @@ final class Precision {
 
     /** The rows within one multiple of this can be accepted together, at the last one's time, with no result changed. */
     static long grainMs(List<ResultShape> shapes) {
-        return shapes.stream().mapToLong(shape -> grainOf(shape.query())).reduce(COARSEST_MS, WindowGrid::commonGrain);
+        return shapes.stream().mapToLong(shape -> grainOf(shape.query())).reduce(COARSEST_MS, Cadence::commonGrain);
     }
 
     /** Whether its results mean nothing unless the rows have times. */
@@ -31,10 +31,15 @@ final class Precision {
 
     private static long grainOf(Statement.CreateQuery query) {
         QueryPlan plan = query.plan();
-        if (readsArrival(query)) {
+        if (query.derived() != null) {
+            // The rows of an alert are read window by window, and each of those is an instant.
+            return query.derived().derivation().inputs().stream()
+                    .mapToLong(input -> input.cadence().grainMs())
+                    .reduce(COARSEST_MS, Cadence::commonGrain);
+        } else if (readsArrival(query)) {
             return 1;
         } else if (plan.source() instanceof QueryPlan.Windowed) {
-            return WindowGrid.of(plan).grainMs();
+            return Cadence.of(plan).grainMs();
         } else if (plan instanceof QueryPlan.Alarm alarm) {
             AlarmRule.Measured measured = alarm.rule().measured();
             return measured != null && measured.watermark().followsData() ? COARSEST_MS : 1;

@@ -17,17 +17,23 @@ import dev.millrace.records.Watermark;
 import dev.millrace.records.wire.Codec;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.AlarmRule;
+import dev.millrace.sql.plan.Derivation;
 import dev.millrace.sql.plan.KeyCondition;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.Timing;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** The engine on one thread, with the files' times for the log's clock. */
 final class Replay {
@@ -47,6 +53,13 @@ final class Replay {
     /** The alarms whose keys depend on each table. */
     private final Map<String, List<Long>> followers = new HashMap<>();
 
+    /** By the key of the stream's name, each after those under it. */
+    private final Map<String, DerivedRun> derived = new LinkedHashMap<>();
+
+    /** By query, the derived streams that it is an input of. */
+    private final Map<Long, Set<DerivedRun>> readers = new HashMap<>();
+
+    private final Map<String, RegisteredQuery> registeredByKey = new HashMap<>();
     private final long endsAt;
 
     /**
@@ -101,13 +114,17 @@ final class Replay {
                 announce(stream, endsAt);
             }
         }
+        for (DerivedRun run : derived.values()) {
+            run.setCompleteUntil(
+                    run.inputs.stream().mapToLong(this::completeUntil).min().orElseThrow());
+        }
         // A shard forgets what became of a query when it ends, so that is read first, too.
         lanes.values().forEach(lane -> lane.reach(endsAt));
         Map<Long, QueryStop> stopped = new TreeMap<>();
         Map<Long, Long> faults = new TreeMap<>();
         gatherTroubles(stopped, faults);
         for (RegisteredQuery query : registered) {
-            if (query.isAlarm()) {
+            if (query.isAlarm() && query.streamId() < streams.size()) {
                 long lag = streams.get(query.streamId()).isInStampOrder() ? lagOf(query.wholePlan()) : 0;
                 laneOf(query.lane()).shard.end(query.id(), endsAt + lag);
             }
@@ -116,12 +133,22 @@ final class Replay {
         moveWatermarks(far, far);
         lanes.values().forEach(lane -> lane.reach(far + BEYOND_WINDOWS_MS));
         gatherTroubles(stopped, faults);
+        for (DerivedRun run : derived.values()) {
+            run.inputs.stream()
+                    .filter(input -> stopped.containsKey(input.id()))
+                    .forEach(input -> run.fail("its input " + nameOf(input.id()) + " stopped"));
+            run.finish(far + Limits.LAYERS * BEYOND_WINDOWS_MS);
+            gatherTroubles(stopped, faults);
+            Optional.ofNullable(run.failure())
+                    .ifPresent(why -> run.readers.forEach(
+                            reader -> stopped.putIfAbsent(reader.id(), new QueryStop(reader.id(), 0, why))));
+        }
         faults.forEach((id, count) -> notes.accept(nameOf(id) + ": NULLs from division by zero or overflow: " + count));
         stopped.forEach((id, stop) -> stops.accept(nameOf(id) + " stopped early: " + stop.message()));
     }
 
     private void gatherTroubles(Map<Long, QueryStop> stopped, Map<Long, Long> faults) {
-        for (LaneRun lane : lanes.values()) {
+        for (LaneRun lane : allLanes()) {
             lane.shard.stops().forEach(stop -> stopped.put(stop.queryId(), stop));
             lane.outgrown.forEach(stop -> stopped.put(stop.queryId(), stop));
             faults.putAll(lane.shard.arithmeticFaults());
@@ -131,22 +158,68 @@ final class Replay {
     private void register(Statement.CreateQuery create, long startsAt) {
         QueryPlan plan = create.plan();
         Watermark rule = Timing.of(plan).watermark();
+        DerivedRun run = create.derived() == null
+                ? null
+                : derivedRunOf(create, create.derived().derivation());
         RegisteredQuery query = new RegisteredQuery(
                 registered.size(),
-                script.source(create.stream()).id(),
+                run != null ? run.streamId : script.source(create.stream()).id(),
                 create.schema().version(),
                 Lane.of(plan),
                 0,
-                startsAt,
+                run != null ? 0 : startsAt,
                 Codec.of(QueryPlan.class).encode(plan).toArray(),
                 false,
-                rule != null && rule.followsData() ? 0 : startsAt);
+                run != null ? run.completeFrom() : rule != null && rule.followsData() ? 0 : startsAt);
         registered.add(query);
-        graph.add(query);
-        laneOf(query.lane()).shard.add(query);
+        registeredByKey.put(create.name().key(), query);
+        if (run != null) {
+            run.add(query);
+        } else {
+            graph.add(query);
+            laneOf(query.lane()).shard.add(query);
+        }
         for (String name : KeyCondition.tablesFollowedBy(plan)) {
             followers.computeIfAbsent(name, table -> new ArrayList<>()).add(query.id());
         }
+    }
+
+    private DerivedRun derivedRunOf(Statement.CreateQuery reader, Derivation plan) {
+        DerivedRun run = derived.get(reader.stream().key());
+        if (run == null) {
+            List<RegisteredQuery> inputs = plan.inputs().stream()
+                    .map(input -> Objects.requireNonNull(
+                            registeredByKey.get(input.query().key())))
+                    .toList();
+            run = new DerivedRun(
+                    streams.size() + derived.size(),
+                    reader.schema(),
+                    plan,
+                    inputs,
+                    () -> new Tables(tables),
+                    this::give);
+            derived.put(reader.stream().key(), run);
+            for (RegisteredQuery input : inputs) {
+                readers.computeIfAbsent(input.id(), id -> new LinkedHashSet<>()).add(run);
+            }
+        }
+        return run;
+    }
+
+    private List<LaneRun> allLanes() {
+        return Stream.concat(lanes.values().stream(), derived.values().stream().map(run -> run.lane))
+                .toList();
+    }
+
+    /** A window of the query that ends after this was still open when the files ended. */
+    private long completeUntil(RegisteredQuery query) {
+        Statement.CreateQuery create = queries.get((int) query.id());
+        if (create.derived() != null) {
+            return Objects.requireNonNull(derived.get(create.stream().key())).completeUntil();
+        }
+        return Timing.of(create.plan()).watermark() == null
+                ? endsAt
+                : streams.get(query.streamId()).completeUntil();
     }
 
     private LaneRun laneOf(Lane lane) {
@@ -161,7 +234,7 @@ final class Replay {
         tables.put(name.key(), table);
         if (followers.containsKey(name.key())) {
             FollowedTable followed = new FollowedTable(name.key(), table, followers.get(name.key()));
-            lanes.values().forEach(lane -> lane.shard.useTable(followed));
+            allLanes().forEach(lane -> lane.shard.useTable(followed));
         }
     }
 
@@ -191,13 +264,14 @@ final class Replay {
             ResultShape shape = shapes.get(id);
             WindowNote bounds = block.describe(window, shape.sizeMs());
             RegisteredQuery query = registered.get(id);
-            long completeUntil = Timing.of(shape.query().plan()).watermark() == null
-                    ? endsAt
-                    : streams.get(query.streamId()).completeUntil();
-            boolean partial =
-                    shape.hasWindows() && (bounds.start() < query.completeFrom() || bounds.end() > completeUntil);
+
+            boolean partial = shape.hasWindows()
+                    && (bounds.start() < query.completeFrom() || bounds.end() > completeUntil(query));
             results.accept(new ResultWindow(
                     shape, bounds.start(), bounds.end(), partial, block.rowCounts()[window], block.rowsOf(window)));
+            for (DerivedRun run : readers.getOrDefault(query.id(), Set.of())) {
+                run.take(query.id(), bounds, block.rowCounts()[window], block.rowsOf(window));
+            }
         }
     }
 

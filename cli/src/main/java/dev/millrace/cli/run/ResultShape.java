@@ -2,6 +2,7 @@ package dev.millrace.cli.run;
 
 import dev.millrace.records.ColumnType;
 import dev.millrace.sql.Statement;
+import dev.millrace.sql.plan.Cadence;
 import dev.millrace.sql.plan.QueryPlan;
 import java.util.List;
 import java.util.Locale;
@@ -48,6 +49,6 @@ record ResultShape(Statement.CreateQuery query, List<Lead> lead, List<ColumnType
     }
 
     long sizeMs() {
-        return query.plan().source() instanceof QueryPlan.Windowed windowed ? windowed.sizeMs() : 1;
+        return Cadence.of(query.plan()).sizeMs();
     }
 }

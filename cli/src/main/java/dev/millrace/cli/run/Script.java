@@ -1,10 +1,13 @@
 package dev.millrace.cli.run;
 
 import dev.millrace.cli.CommandFailure;
+import dev.millrace.records.Limits;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
 import dev.millrace.sql.SqlCompiler;
 import dev.millrace.sql.Statement;
+import dev.millrace.sql.plan.Derivation;
+import dev.millrace.sql.plan.ResultSchema;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -50,6 +53,34 @@ final class Script {
         return names.isEmpty()
                 ? List.copyOf(queries.values())
                 : names.stream().map(this::query).distinct().toList();
+    }
+
+    /** These queries, each after all that it reads. */
+    List<Statement.CreateQuery> withInputs(List<Statement.CreateQuery> wanted) {
+        Map<String, Statement.CreateQuery> all = new LinkedHashMap<>();
+        wanted.forEach(query -> addWithInputs(query, 0, all));
+        return List.copyOf(all.values());
+    }
+
+    private void addWithInputs(Statement.CreateQuery query, int depth, Map<String, Statement.CreateQuery> all) {
+        if (depth > Limits.LAYERS) {
+            throw new CommandFailure(
+                    "line " + query.line() + ": past the limit of " + Limits.LAYERS + " layers of queries");
+        }
+        if (query.derived() != null && !all.containsKey(query.name().key())) {
+            query.derived().subqueries().forEach(subquery -> addWithInputs(subquery, depth + 1, all));
+            for (Derivation.Input input : query.derived().derivation().inputs()) {
+                Statement.CreateQuery read = (input.query().isInternal() ? all : queries)
+                        .get(input.query().key());
+                if (read == null
+                        || ResultSchema.of(read.plan(), read.columnNames()).checksum() != input.checksum()) {
+                    throw new CommandFailure("line " + query.line() + ": this reads "
+                            + input.query().written() + ", which is later dropped or replaced");
+                }
+                addWithInputs(read, depth + 1, all);
+            }
+        }
+        all.putIfAbsent(query.name().key(), query);
     }
 
     private Statement.CreateQuery query(String name) {

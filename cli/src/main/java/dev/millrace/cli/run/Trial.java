@@ -6,8 +6,10 @@ import dev.millrace.cli.output.Terminal;
 import dev.millrace.records.Watermark;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -17,7 +19,11 @@ final class Trial {
     private static final int TICK_BYTES = 1 << 20;
 
     private final Script script;
+    private final Map<String, ResultShape> shown = new HashMap<>();
+
+    /** Those that are shown, and those that they read. */
     private final List<ResultShape> shapes;
+
     private final Timeline timeline;
     private final List<StreamClock> streams = new ArrayList<>();
     private final long rowCount;
@@ -29,9 +35,12 @@ final class Trial {
     /** @param arrivals for each of the script's sources */
     Trial(Script script, List<ResultShape> shapes, List<Arrivals> arrivals, Timeline timeline) {
         this.script = script;
-        this.shapes = shapes;
+        shapes.forEach(shape -> shown.put(shape.query().name().key(), shape));
+        this.shapes = script.withInputs(shapes.stream().map(ResultShape::query).toList()).stream()
+                .map(query -> shown.getOrDefault(query.name().key(), ResultShape.of(query)))
+                .toList();
         this.timeline = timeline;
-        grainMs = Precision.grainMs(shapes);
+        grainMs = Precision.grainMs(this.shapes);
         List<Timeline.Span> spans = new ArrayList<>();
         for (Arrivals stream : arrivals) {
             Timeline.Span span = timeline.spans().getOrDefault(stream.source, new Timeline.Span());
@@ -72,8 +81,10 @@ final class Trial {
     List<String> run(Output output, BooleanSupplier readerHasGone, Progress progress, Consumer<String> notes)
             throws IOException {
         Replay replay = new Replay(script, shapes, streams, startsAt, endsAt, window -> {
-            resultRows += window.rowCount();
-            output.write(window);
+            if (shown.containsKey(window.shape().query().name().key())) {
+                resultRows += window.rowCount();
+                output.write(window);
+            }
         });
         boolean timeless = timeline.spans().values().stream().noneMatch(Timeline.Span::hasTimes);
         progress.begin("Running");
@@ -117,7 +128,8 @@ final class Trial {
             return;
         }
         for (ResultShape shape : shapes) {
-            if (script.source(shape.query().stream()).equals(stream.source)
+            if (shape.query().derived() == null
+                    && script.source(shape.query().stream()).equals(stream.source)
                     && Precision.needsTimes(shape.query().plan())) {
                 String remedy = stream.timeColumn == Arrivals.NO_COLUMN
                         ? "Name a TIMESTAMP column with --time, or give the file an accepted_at field"

@@ -41,7 +41,7 @@ final class Explanation {
 
     static Listing of(Inquiry.ExplainQuery explain, Inventory inventory) {
         QueryInfo query = inventory.query(new Inquiry.Subject(Inquiry.Kind.QUERY, explain.name()));
-        return new Explanation(query.registration()).explain(inventory.streamOf(query), inventory);
+        return new Explanation(query.registration()).explain(inventory);
     }
 
     static Listing of(Inquiry.ExplainPlan explain, Inventory inventory) {
@@ -57,14 +57,15 @@ final class Explanation {
                 0,
                 Codec.of(QueryPlan.class).encode(plan).toArray(),
                 false);
-        return new Explanation(query).explain(stream, inventory);
+        return new Explanation(query).explain(inventory);
     }
 
-    private Listing explain(StreamInfo stream, Inventory inventory) {
-        int later = stream.schema().version() - query.schemaVersion();
+    private Listing explain(Inventory inventory) {
+        StreamInfo stream = inventory.streams().get(query.streamId());
+        int later = stream == null ? 0 : stream.schema().version() - query.schemaVersion();
         listing.add(
                 "stream",
-                stream.name().written(),
+                inventory.sourceOf(query),
                 later <= 0 ? null : "as before its last " + later + " columns; shares nothing with newer queries");
         listing.add("shard", new ShardId(query.lane(), query.partition()).toString(), describe(query.lane()));
         Lookup lookup = Lookup.of(RowScope.unwrap(plan.filter()));

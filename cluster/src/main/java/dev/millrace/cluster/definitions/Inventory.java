@@ -2,10 +2,13 @@ package dev.millrace.cluster.definitions;
 
 import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.DerivedStream;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.engine.QueryStop;
+import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.records.ErrorCode;
+import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
 import dev.millrace.sql.Inquiry;
@@ -17,12 +20,14 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What the catalog held at one tick, in a form that another thread may read.
  *
- * @param streams the live ones, by id
+ * @param streams the live ones that are not derived, by id
+ * @param derived the others
  * @param queries the newest definition under each live name, oldest first. One that is still an understudy is waiting to
  *     replace another.
  * @param stops by the key of each name whose query has stopped, or else whose replacement has
@@ -31,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Inventory(
         NavigableMap<Integer, StreamInfo> streams,
+        Map<Integer, DerivedStream> derived,
         long[] nextOffsets,
         List<QueryInfo> queries,
         Map<String, QueryStop> stops,
@@ -39,7 +45,11 @@ record Inventory(
     static Inventory of(ClusterView view) {
         Catalog catalog = view.catalog();
         NavigableMap<Integer, StreamInfo> streams = new TreeMap<>();
-        catalog.liveStreams().forEach(stream -> streams.put(stream.id(), stream));
+        catalog.liveStreams().stream()
+                .filter(stream -> !stream.schema().isDerived())
+                .forEach(stream -> streams.put(stream.id(), stream));
+        Map<Integer, DerivedStream> derived = new TreeMap<>();
+        view.derived().all().forEach(stream -> derived.put(stream.streamId(), stream));
         long[] nextOffsets = new long[catalog.streams().size()];
         Arrays.setAll(nextOffsets, view::nextOffset);
         Map<Long, QueryInfo> beforeMoves = new TreeMap<>();
@@ -62,7 +72,8 @@ record Inventory(
                 .filter(query -> query.shard().isForked() || view.shardMap().hasForked(query.id()))
                 .map(QueryInfo::id)
                 .collect(Collectors.toSet());
-        return new Inventory(streams, nextOffsets, List.copyOf(byFirstId.values()), stops, beforeMoves, forkedIds);
+        return new Inventory(
+                streams, derived, nextOffsets, List.copyOf(byFirstId.values()), stops, beforeMoves, forkedIds);
     }
 
     /** A query gets a new id when it moves, which must not change its place in a listing. */
@@ -81,8 +92,23 @@ record Inventory(
                 : beforeMoves.getOrDefault(query.id(), query).givesEndsAfter();
     }
 
-    StreamInfo streamOf(QueryInfo query) {
-        return Objects.requireNonNull(streams.get(query.registration().streamId()));
+    /** The stream, or the queries whose results it reads. It is empty for a reader of results that has stopped. */
+    String sourceOf(RegisteredQuery query) {
+        StreamInfo stream = streams.get(query.streamId());
+        return stream != null
+                ? stream.name().written()
+                : Stream.ofNullable(derived.get(query.streamId()))
+                        .flatMap(results -> results.plan().inputs().stream())
+                        .map(input -> input.query().written())
+                        .collect(Collectors.joining(", "));
+    }
+
+    /** How many layers of queries lie under it. What a stopped reader read is forgotten, so that counts as the deepest. */
+    int depthOf(QueryInfo query) {
+        DerivedStream results = derived.get(query.registration().streamId());
+        return results != null
+                ? results.depth()
+                : streams.containsKey(query.registration().streamId()) ? 0 : Limits.LAYERS + 1;
     }
 
     /** Null if the subject can only be a query. */

@@ -119,7 +119,7 @@ final class Listings {
             QueryStop stop = inventory.stops().get(query.name().key());
             listing.add(
                     query.name().written(),
-                    inventory.streamOf(query).name().written(),
+                    inventory.sourceOf(query.registration()),
                     query.registration().isAlarm() ? "alarm" : windowed == null ? "alert" : "window",
                     windowed == null ? null : windowed.slideMs(),
                     windowed == null ? null : windowed.sizeMs(),

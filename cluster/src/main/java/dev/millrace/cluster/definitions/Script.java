@@ -15,12 +15,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The answer to SHOW CREATE: statements in an order that replays. A query comes before the columns that its stream got
- * later, since they could change what its text means.
+ * later, since they could change what its text means. Those that read results come last, layer by layer.
  */
 final class Script {
     /** The text is null for a CREATE, which is read from the leader. */
     private record Line(
             Inquiry.Subject subject,
+            int depth,
             int schemaVersion,
             @Nullable String text) {}
 
@@ -31,8 +32,8 @@ final class Script {
     static Script ofAll(Inventory inventory) {
         Script script = new Script();
         inventory.streams().values().forEach(script::add);
-        inventory.queries().forEach(script::add);
-        script.lines.sort(Comparator.comparingInt(Line::schemaVersion));
+        inventory.queries().forEach(query -> script.add(query, inventory));
+        script.lines.sort(Comparator.comparingInt(Line::depth).thenComparingInt(Line::schemaVersion));
         return script;
     }
 
@@ -42,7 +43,7 @@ final class Script {
         if (stream != null) {
             script.add(stream);
         } else {
-            script.add(inventory.query(subject));
+            script.add(inventory.query(subject), inventory);
         }
         return script;
     }
@@ -69,18 +70,19 @@ final class Script {
 
     private void add(StreamInfo stream) {
         Inquiry.Subject subject = new Inquiry.Subject(Inquiry.Kind.STREAM, stream.name());
-        lines.add(new Line(subject, 0, null));
+        lines.add(new Line(subject, 0, 0, null));
         Schema schema = stream.schema();
         for (int version = 1; version <= schema.version(); version++) {
             Column added = schema.columns().get(schema.widthAt(version) - 1);
             String text = "ALTER STREAM " + stream.name().sql() + " ADD COLUMN "
                     + added.name().sql() + " " + added.type();
-            lines.add(new Line(subject, version, text));
+            lines.add(new Line(subject, 0, version, text));
         }
     }
 
-    private void add(QueryInfo query) {
+    private void add(QueryInfo query, Inventory inventory) {
         Inquiry.Subject subject = new Inquiry.Subject(Inquiry.Kind.QUERY, query.name());
-        lines.add(new Line(subject, query.registration().schemaVersion(), null));
+        lines.add(
+                new Line(subject, inventory.depthOf(query), query.registration().schemaVersion(), null));
     }
 }

@@ -6,32 +6,23 @@ import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.sequencer.DefinitionTexts;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Caller;
-import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Definition;
 import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.Role;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.cluster.view.Submission;
-import dev.millrace.engine.Engine;
-import dev.millrace.engine.Lane;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.ProducerNumber;
-import dev.millrace.records.Schema;
 import dev.millrace.records.wire.Bytes;
-import dev.millrace.records.wire.Codec;
 import dev.millrace.sql.Inquiry;
 import dev.millrace.sql.SqlCompiler;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.Notices;
-import dev.millrace.sql.plan.QueryPlan;
-import dev.millrace.sql.plan.Timing;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -91,33 +82,27 @@ public final class SqlRequests {
     }
 
     private void compile(Request request, boolean viewIsFresh) {
-        Map<String, Schema> schemas = schemas();
+        Known known = new Known(ticks.view().catalog());
         waitingChars += request.text().length();
         WorkQueue queue = request.text().length() <= SHORT_REQUEST_CHARS ? shortRequests : longRequests;
-        queue.submit(() -> compileNow(request, schemas, viewIsFresh), rest -> {
+        queue.submit(() -> compileNow(request, known, viewIsFresh), rest -> {
             waitingChars -= request.text().length();
             rest.run();
         });
     }
 
-    private Map<String, Schema> schemas() {
-        Map<String, Schema> schemas = new HashMap<>();
-        ticks.view()
-                .catalog()
-                .liveStreams()
-                .forEach(stream -> schemas.put(stream.name().key(), stream.schema()));
-        return schemas;
-    }
-
     /** Safe on any thread. Gives what is left to do on the loop. */
-    private Runnable compileNow(Request request, Map<String, Schema> schemas, boolean viewIsFresh) {
+    private Runnable compileNow(Request request, Known known, boolean viewIsFresh) {
         List<Statement> statements;
         Set<String> consulted = new HashSet<>();
         try {
-            statements = SqlCompiler.compile(request.text(), name -> {
-                consulted.add(name.key());
-                return schemas.get(name.key());
-            });
+            statements = SqlCompiler.compile(
+                    request.text(),
+                    name -> {
+                        consulted.add(name.key());
+                        return known.stream(name);
+                    },
+                    known::results);
             if (!(statements.get(0) instanceof Statement.Ask)) {
                 request.caller().require(Role.DEFINE);
             }
@@ -132,7 +117,7 @@ public final class SqlRequests {
             }
             return viewIsFresh
                     ? () -> request.reply().completeExceptionally(error)
-                    : () -> refuseUnlessChanged(request, schemas, error);
+                    : () -> refuseUnlessChanged(request, known, error);
         }
         if (statements.get(0) instanceof Statement.Ask) {
             List<Inquiry> asked = statements.stream()
@@ -140,7 +125,7 @@ public final class SqlRequests {
                     .toList();
             return () -> inquiries.answer(asked, request.reply());
         }
-        Submission.Definitions submission = submissionOf(request, statements);
+        Submission.Definitions submission = asSubmission(request, Definitions.of(statements));
         Map<Integer, String> notices = noticesFor(statements);
         boolean addsRows = statements.stream()
                 .anyMatch(statement -> statement instanceof Statement.WriteRows write && write.addsRows());
@@ -183,11 +168,11 @@ public final class SqlRequests {
         });
     }
 
-    /** A statement may be bad only because this node has yet to hear of a new stream or column. */
-    private void refuseUnlessChanged(Request request, Map<String, Schema> schemas, MillraceException error) {
+    /** A statement may be bad only because this node has yet to hear of a new stream, column or query. */
+    private void refuseUnlessChanged(Request request, Known known, MillraceException error) {
         ticks.afterFreshTick(
                 () -> {
-                    if (schemas().equals(schemas)) {
+                    if (known.isStillSo(ticks.view().catalog())) {
                         request.reply().completeExceptionally(error);
                     } else {
                         compile(request, true);
@@ -197,57 +182,10 @@ public final class SqlRequests {
                         .completeExceptionally(error.code() == ErrorCode.UNKNOWN_STREAM ? noTick : error));
     }
 
-    private static Submission.Definitions submissionOf(Request request, List<Statement> statements) {
-        List<Definition> definitions = new ArrayList<>(statements.size());
-        IdentityHashMap<Schema, Integer> checksums = new IdentityHashMap<>();
-        for (Statement statement : statements) {
-            if (statement instanceof Statement.CreateStream stream) {
-                definitions.add(new Definition.OfStream(stream));
-            } else if (statement instanceof Statement.AlterStream alter) {
-                definitions.add(new Definition.OfAlteration(alter));
-            } else if (statement instanceof Statement.DropStream drop) {
-                definitions.add(new Definition.OfStreamDrop(drop));
-            } else if (statement instanceof Statement.WriteRows write) {
-                int checksum = checksums.computeIfAbsent(write.schema(), Definition::checksumOf);
-                definitions.add(
-                        new Definition.OfRows(write.name(), write.line(), checksum, write.rows(), write.kept()));
-            } else if (statement instanceof Statement.CreateQuery query) {
-                for (Statement.JoinedTable table : query.tables()) {
-                    int checksum = checksums.computeIfAbsent(table.schema(), Definition::checksumOf);
-                    definitions.add(new Definition.OfJoin(query.line(), query.stream(), table.name(), checksum));
-                }
-                definitions.add(define(query, checksums.computeIfAbsent(query.schema(), Definition::checksumOf)));
-            } else if (statement instanceof Statement.PurgeQuery purge) {
-                definitions.add(new Definition.OfPurge(purge));
-            } else {
-                definitions.add(new Definition.OfDrop((Statement.DropQuery) statement));
-            }
-        }
-        return asSubmission(request, definitions);
-    }
-
     private static Submission.Definitions asSubmission(Request request, List<Definition> definitions) {
         Bytes text = Bytes.of(request.text().getBytes(StandardCharsets.UTF_8));
         long digest = ~((long) text.checksum() << Integer.SIZE | text.length());
         return new Submission.Definitions(request.caller(), definitions, request.number(), digest);
-    }
-
-    private static Definition define(Statement.CreateQuery query, int schemaChecksum) {
-        QueryPlan plan = query.plan();
-        return new Definition.OfQuery(
-                query.name(),
-                query.line(),
-                query.text(),
-                query.stream(),
-                schemaChecksum,
-                Lane.of(plan),
-                Engine.partitionOf(plan, ClusterView.PARTITIONS),
-                Codec.of(QueryPlan.class).encode(plan).toArray(),
-                query.columnNames(),
-                plan.source() instanceof QueryPlan.Windowed windowed ? windowed.sizeMs() : 1,
-                Timing.of(plan).watermark() != null,
-                query.retentionMs(),
-                query.replaces());
     }
 
     /** By the statement's position. They follow from the text alone, so they need not go through the log. */

@@ -45,7 +45,11 @@ public final class AuditLog {
         Map<String, Set<String>> subjectsByAction = new LinkedHashMap<>();
         for (Change change : changes) {
             // These come only with the CREATE, REPLACE or DROP that causes them, which has its own entry.
-            if (change instanceof Change.TableChanged || change instanceof Change.QueryHandedOver) {
+            if (change instanceof Change.TableChanged
+                    || change instanceof Change.QueryHandedOver
+                    || change instanceof Change.StreamDerived
+                    || change instanceof Change.DerivedMoved
+                    || change instanceof Change.WatermarkMoved) {
                 continue;
             }
             Deed deed = describe(change, view);

@@ -23,8 +23,11 @@ final class BatchJudge {
     private final Registry registry;
     private final ProducerTable producers;
     private final Conditions conditions;
+    private final DerivedRule derived;
 
-    BatchJudge(ClusterView view, Registry registry, ProducerTable producers, Conditions conditions) {
+    BatchJudge(
+            ClusterView view, Registry registry, ProducerTable producers, Conditions conditions, DerivedRule derived) {
+        this.derived = derived;
         this.view = view;
         this.registry = registry;
         this.producers = producers;
@@ -54,11 +57,14 @@ final class BatchJudge {
         IntArrayList repeats = new IntArrayList();
         int row = 0;
         int counted = 0;
+        boolean isDerived = view.derived().get(batch.streamId()) != null;
         long watermark = registry.watermarks().inForce(batch.streamId(), time - 1);
         for (int i = 0; i < batch.requests().size(); i++) {
             Submission.Request request = batch.requests().get(i);
             int taken = request.rowCount();
-            if (request.number() != null && request.number().condition() instanceof Condition.Points points) {
+            if (!isDerived
+                    && request.number() != null
+                    && request.number().condition() instanceof Condition.Points points) {
                 IntList known = conditions.sift(points, batch.streamId(), view.tickIndex());
                 for (int pair = 0; pair < known.size(); pair += 2) {
                     IntList range = IntList.of(row + known.getInt(pair), row + known.getInt(pair + 1));
@@ -100,6 +106,11 @@ final class BatchJudge {
     private Outcome.@Nullable LeftOut check(
             Submission.Request request, int index, int streamId, long time, long offset, long watermark) {
         ProducerNumber number = request.number();
+        if (view.derived().get(streamId) != null
+                || (number != null && number.condition() instanceof Condition.Derived)) {
+            Outcome.Refused refusal = derived.judge(streamId, number == null ? null : number.condition());
+            return refusal == null ? null : new Outcome.LeftOut(index, null, 0, refusal);
+        }
         if (number == null) {
             return null;
         }

@@ -13,6 +13,7 @@ import dev.millrace.records.Name;
 import dev.millrace.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Checks one request's statements against the catalog and each other, without changing anything. */
 final class Draft {
@@ -34,11 +35,13 @@ final class Draft {
     private final StreamDrafts streams;
     private final QueryDrafts queries;
     private final TableDrafts tables;
+    private final DerivedDrafts derived;
 
     Draft(ClusterView view, Registry registry, long time) {
         Catalog catalog = view.catalog();
         streams = new StreamDrafts(catalog, registry, time, steps::add);
-        queries = new QueryDrafts(catalog, registry, streams, time, steps::add);
+        derived = new DerivedDrafts(view, streams, steps::add);
+        queries = new QueryDrafts(catalog, registry, streams, derived, time, steps::add);
         tables = new TableDrafts(view, streams, steps::add);
     }
 
@@ -57,15 +60,21 @@ final class Draft {
         } else if (definition instanceof Definition.OfStreamDrop drop) {
             results.add(dropStream(drop.statement()));
         } else if (definition instanceof Definition.OfQuery query) {
-            results.add(resultOf(queries.create(query)));
+            QueryInfo created = queries.create(query);
+            if (!query.name().isInternal()) {
+                results.add(resultOf(created));
+            }
+        } else if (definition instanceof Definition.OfDerived stream) {
+            derived.create(stream, input -> queries.asRead(input, stream.line()));
+        } else if (definition instanceof Definition.OfDropWithReaders drop) {
+            results.add(dropQuery(drop.statement().name(), drop.statement().line(), true));
         } else if (definition instanceof Definition.OfPurge purge) {
             results.add(new StatementResult(queries.purge(purge.statement()).written(), null, null));
         } else if (definition instanceof Definition.OfRefusal refusal) {
             throw refusal.refused().toException();
         } else {
             Statement.DropQuery drop = ((Definition.OfDrop) definition).statement();
-            QueryInfo dropped = queries.drop(drop.name(), drop.line());
-            results.add(new StatementResult(dropped.name().written(), null, dropped.endsAt()));
+            results.add(dropQuery(drop.name(), drop.line(), false));
         }
     }
 
@@ -81,21 +90,53 @@ final class Draft {
         return new MillraceException(code, "line " + line + ": " + cause);
     }
 
+    /** A refusal undoes the whole draft, so the readers may have been dropped from it already. */
+    static void checkUnread(Name name, List<Name> readers, int line, String remedy) {
+        if (!readers.isEmpty()) {
+            String others = readers.size() == 1 ? "" : " and " + (readers.size() - 1) + " more";
+            throw refusal(
+                    ErrorCode.NAME_IN_USE,
+                    line,
+                    name.written() + " is read by query " + readers.get(0).written() + others + "; " + remedy);
+        }
+    }
+
+    private StatementResult dropQuery(Name name, int line, boolean cascade) {
+        QueryInfo dropped = queries.drop(name, line);
+        List<Name> readers = queries.dropReadersOf(List.of(name), line);
+        if (!cascade) {
+            checkUnread(dropped.name(), readers, line, "drop those first, or add CASCADE");
+        }
+        return new StatementResult(
+                dropped.name().written(),
+                null,
+                dropped.endsAt(),
+                null,
+                cascade ? readers.stream().map(Name::written).toList() : null,
+                null,
+                null);
+    }
+
     private StatementResult dropStream(Statement.DropStream drop) {
         if (streams.isDropped(drop.name())) {
             return StatementResult.ofDroppedStream(drop.name().written(), List.of());
         }
         StreamInfo stream = streams.live(drop.name(), drop.line());
-        List<Name> readers = queries.namesOf(tables.readerOf(stream));
-        if (!readers.isEmpty() && !drop.cascade()) {
-            String others = readers.size() == 1 ? "" : " and " + (readers.size() - 1) + " more";
+        if (stream.schema().isDerived()) {
             throw refusal(
-                    ErrorCode.NAME_IN_USE,
+                    ErrorCode.UNKNOWN_STREAM,
                     drop.line(),
-                    stream.name().written() + " is read by query "
-                            + readers.get(0).written() + others + "; drop its queries first, or add CASCADE");
+                    "no such stream: " + drop.name().written());
         }
-        readers.forEach(reader -> queries.drop(reader, drop.line()));
+        List<Name> direct = queries.namesOf(tables.readerOf(stream));
+        direct.forEach(reader -> queries.drop(reader, drop.line()));
+        List<Name> readers = Stream.concat(
+                        direct.stream().filter(reader -> !reader.isInternal()),
+                        queries.dropReadersOf(direct, drop.line()).stream())
+                .toList();
+        if (!drop.cascade()) {
+            checkUnread(stream.name(), readers, drop.line(), "drop its queries first, or add CASCADE");
+        }
         streams.drop(stream);
         tables.drop(stream);
         return StatementResult.ofDroppedStream(

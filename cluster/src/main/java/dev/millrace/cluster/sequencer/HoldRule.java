@@ -57,7 +57,8 @@ public final class HoldRule {
 
     private void cover(StreamInfo stream, long time, long waitMs, boolean pastBound) {
         Watermark rule = stream.schema().watermark();
-        if (!view.catalog().isLive(stream)) {
+        // A derived stream's watermark waits for its rows by itself.
+        if (!view.catalog().isLive(stream) || stream.schema().isDerived()) {
             return;
         }
         Spells spells = view.spells(stream.id());
@@ -88,6 +89,7 @@ public final class HoldRule {
     private void markForClock(StreamInfo stream, long time) {
         Watermark rule = stream.schema().watermark();
         if (rule != null
+                && !rule.isDerived()
                 && view.catalog().isLive(stream)
                 && time > view.spells(stream.id()).markedBefore()
                 && !isReplay(stream.id(), rule, view.time())) {

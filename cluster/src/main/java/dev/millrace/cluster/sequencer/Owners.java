@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
-/** Which user each live query belongs to. One that was made without a token is the administrators' alone. */
+/** Which user each live query belongs to. One that was made without a token is the administrators' alone. Subqueries and derived streams are nobody's: they go only with their last reader. */
 public final class Owners {
     public record Ownership(String queryKey, String user) {}
 
@@ -29,11 +29,18 @@ public final class Owners {
      */
     public void admit(Caller caller, List<Change> changes, Catalog catalog) {
         List<String> droppedKeys = new ArrayList<>();
+        Set<Integer> derivedIds = new HashSet<>();
         Map<Long, String> createdKeys = new LinkedHashMap<>();
         for (Change change : changes) {
-            if (change instanceof Change.StreamDropped) {
-                caller.require(Role.ADMIN);
-            } else if (change instanceof Change.QueryCreated created && caller.isNamed()) {
+            if (change instanceof Change.StreamDerived derived) {
+                derivedIds.add(derived.stream().streamId());
+            } else if (change instanceof Change.StreamDropped dropped) {
+                if (!derivedIds.contains(dropped.streamId()) && !isDerived(dropped.streamId(), catalog)) {
+                    caller.require(Role.ADMIN);
+                }
+            } else if (change instanceof Change.QueryCreated created
+                    && caller.isNamed()
+                    && !created.query().name().isInternal()) {
                 if (created.query().isUnderstudy() && isLive(created.query().name(), catalog)) {
                     requireOwner(caller, created.query().name());
                 }
@@ -48,7 +55,7 @@ public final class Owners {
             } else if (change instanceof Change.QueryDropped dropped) {
                 createdKeys.remove(dropped.queryId());
                 QueryInfo query = catalog.query(dropped.queryId());
-                if (query != null) {
+                if (query != null && !query.name().isInternal()) {
                     requireOwner(caller, query.name());
                     if (!query.isUnderstudy()) {
                         droppedKeys.add(query.name().key());
@@ -71,6 +78,11 @@ public final class Owners {
     public void restore(List<Ownership> saved) {
         usersByQueryKey.clear();
         saved.forEach(ownership -> usersByQueryKey.put(ownership.queryKey(), ownership.user()));
+    }
+
+    private static boolean isDerived(int streamId, Catalog catalog) {
+        return streamId < catalog.streams().size()
+                && catalog.stream(streamId).schema().isDerived();
     }
 
     private static boolean isLive(Name query, Catalog catalog) {

@@ -16,11 +16,16 @@ import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.Name;
 import dev.millrace.sql.Statement;
+import dev.millrace.sql.plan.Derivation;
+import dev.millrace.sql.plan.ResultSchema;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +52,7 @@ final class QueryDrafts {
     private final Catalog catalog;
     private final Registry registry;
     private final StreamDrafts streams;
+    private final DerivedDrafts derived;
     private final long time;
     private final Consumer<Step> steps;
     private final Map<String, Standing> touched = new LinkedHashMap<>();
@@ -54,7 +60,14 @@ final class QueryDrafts {
     private int liveCount;
     private int suspects;
 
-    QueryDrafts(Catalog catalog, Registry registry, StreamDrafts streams, long time, Consumer<Step> steps) {
+    QueryDrafts(
+            Catalog catalog,
+            Registry registry,
+            StreamDrafts streams,
+            DerivedDrafts derived,
+            long time,
+            Consumer<Step> steps) {
+        this.derived = derived;
         this.catalog = catalog;
         this.registry = registry;
         this.streams = streams;
@@ -67,7 +80,14 @@ final class QueryDrafts {
     QueryInfo create(Definition.OfQuery create) {
         String what = "query " + create.name().written();
         Standing existing = find(create.name());
+        if (existing != null
+                && existing.isLive()
+                && existing.life().definition().name().isInternal()
+                        != create.name().isInternal()) {
+            throw Draft.refusal(ErrorCode.NAME_IN_USE, create.line(), what + " already exists with another definition");
+        }
         if (existing != null && existing.isLive() && create.replaces() && isStopped(existing.life())) {
+            checkUnread(create);
             // It has no windows to hand over, so there is nothing to wait for.
             drop(create.name(), create.line());
             existing = find(create.name());
@@ -135,6 +155,59 @@ final class QueryDrafts {
                 .toList();
     }
 
+    /** The live query, which must be as it was when its reader was planned, and must stay so. */
+    QueryInfo asRead(Derivation.Input input, int line) {
+        Standing standing = find(input.query());
+        String what = "query " + input.query().written();
+        if (standing == null || !standing.isLive()) {
+            throw Draft.refusal(
+                    ErrorCode.UNKNOWN_QUERY,
+                    line,
+                    "no such query: " + input.query().written());
+        }
+        QueryInfo query = standing.life().definition();
+        if (isStopped(standing.life())) {
+            throw Draft.refusal(
+                    ErrorCode.BAD_SQL, line, what + " has stopped; start it again first, with CREATE OR REPLACE");
+        }
+        if (standing.newestDefinition().definition().id() != query.id()) {
+            throw Draft.refusal(
+                    ErrorCode.NAME_IN_USE,
+                    line,
+                    what + " is being replaced; read it once the new definition has taken over");
+        }
+        if (ResultSchema.of(query.registration().wholePlan(), query.columnNames())
+                        .checksum()
+                != input.checksum()) {
+            throw Draft.refusal(ErrorCode.UNAVAILABLE, line, what + " changed meanwhile; nothing was applied");
+        }
+        return query;
+    }
+
+    /** Drops the derived streams that read these queries, and all that reads those. Gives the queries that went, but for subqueries. */
+    List<Name> dropReadersOf(List<Name> inputs, int line) {
+        List<Name> gone = new ArrayList<>();
+        for (List<Name> layer = inputs; !layer.isEmpty(); ) {
+            List<StreamInfo> read = layer.stream()
+                    .flatMap(input -> derived.reading(input).stream())
+                    .toList();
+            Set<Integer> ids = read.stream().map(StreamInfo::id).collect(Collectors.toSet());
+            layer = read.isEmpty() ? List.of() : namesOf(query -> ids.contains(query.streamId()));
+            layer.forEach(reader -> drop(reader, line));
+            read.forEach(derived::drop);
+            layer.stream().filter(reader -> !reader.isInternal()).forEach(gone::add);
+        }
+        return gone;
+    }
+
+    private void checkUnread(Definition.OfQuery replace) {
+        Draft.checkUnread(
+                replace.name(),
+                dropReadersOf(List.of(replace.name()), replace.line()),
+                replace.line(),
+                "drop those first, and create them again");
+    }
+
     /** The new definition starts as an understudy, in place of any other. See {@link Succession} for the rest. */
     private QueryInfo replace(Standing existing, Definition.OfQuery create) {
         StreamInfo stream = streamOf(create);
@@ -147,6 +220,7 @@ final class QueryDrafts {
                     create.line(),
                     "an alarm cannot be replaced, since its raised keys would vanish unseen; use DROP and CREATE");
         }
+        checkUnread(create);
         end(existing.understudy());
         if (isSame(existing.life(), create, stream)) {
             touched.put(create.name().key(), new Standing(existing.life(), null));
@@ -179,7 +253,10 @@ final class QueryDrafts {
 
     private QueryInfo define(Definition.OfQuery create, StreamInfo stream, @Nullable Standing existing) {
         boolean replaces = existing != null && existing.isLive();
-        long completeFrom = create.onMeasuredTime() ? registry.watermarks().completeFrom(stream, replaces) : time;
+        boolean readsResults = stream.schema().isDerived();
+        long completeFrom = readsResults
+                ? derived.completeFrom(stream)
+                : create.onMeasuredTime() ? registry.watermarks().completeFrom(stream, replaces) : time;
         RegisteredQuery registration =
                 register(create, stream, new ShardId(create.lane(), create.partition()), completeFrom);
         // A query on measured time could never move back: no understudy can see the rows that were stamped ahead.
@@ -199,9 +276,13 @@ final class QueryDrafts {
         if (!create.onMeasuredTime()) {
             return query;
         }
-        QueryInfo previous =
-                existing == null || replaces ? null : existing.life().definition();
-        Measured measured = registry.watermarks().start(stream, previous);
+        // Nobody follows a subquery from one of its lives into the next.
+        QueryInfo previous = existing == null || replaces || create.name().isInternal()
+                ? null
+                : existing.life().definition();
+        Measured measured = readsResults
+                ? derived.start(stream, previous)
+                : registry.watermarks().start(stream, previous);
         if (measured == null) {
             throw Draft.refusal(
                     ErrorCode.NAME_IN_USE,

@@ -201,7 +201,7 @@ final class Registry {
         watermarks.restore(saved.watermarks());
     }
 
-    private void enact(Change change, String text, Consumer<Change> make) {
+    void enact(Change change, String text, Consumer<Change> make) {
         make.accept(change);
         if (change instanceof Change.QueryCreated created) {
             addQuery(new QueryText(nextQueryId++, text));

@@ -62,7 +62,8 @@ public final class SequencerState {
     private final Registry registry = new Registry(view);
     private final TickKeeper keeper = new TickKeeper();
     private final AuditLog audit = new AuditLog();
-    private final BatchJudge judge = new BatchJudge(view, registry, producers, conditions);
+    private final DerivedRule derived = new DerivedRule(view, registry, this::make);
+    private final BatchJudge judge = new BatchJudge(view, registry, producers, conditions, derived);
     private final HoldRule holdRule = new HoldRule(view, this::make);
     private final Membership membership = new Membership(view, origins, this::make);
 
@@ -126,10 +127,12 @@ public final class SequencerState {
             }
         }
         registry.watermarks().move(time, this::make);
+        derived.move(changes, lastTime);
         others.forEach(envelope -> receipts.add(receipt(envelope, carryOut(ifStillSynced(envelope.submission())))));
         Lookalikes.splitOff(changes, view, this::split);
         proposal.decisions().forEach(this::carryOut);
         registry.finishMoves(this::make);
+        derived.dropUnread(changes);
         producers.forgetIdle(time, view.running());
         points.forgetOld(view.tickIndex());
         Tick tick = new Tick(view.tickIndex(), time, batches, changes, receipts);
@@ -155,6 +158,7 @@ public final class SequencerState {
         producers.restore(saved.producers());
         conditions.restore(saved.conditions());
         registry.restore(saved.registry());
+        derived.restore();
         keeper.restore(saved.ticks());
         audit.restore(saved.audit());
         points.restore(saved.points());
@@ -294,6 +298,7 @@ public final class SequencerState {
     private void make(Change change) {
         if (change instanceof Change.StreamDropped dropped) {
             conditions.forget(dropped.streamId());
+            derived.onDropping(dropped.streamId());
         }
         view.apply(change);
         changes.add(change);

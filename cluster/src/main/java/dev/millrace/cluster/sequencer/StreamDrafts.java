@@ -80,6 +80,10 @@ final class StreamDrafts {
         steps.accept(new Step(new Change.StreamDropped(stream.id()), ""));
     }
 
+    boolean has(Name name) {
+        return find(name) != null;
+    }
+
     /** Whether the name's last stream has been dropped. */
     boolean isDropped(Name name) {
         return find(name) == null && (touched.containsKey(name.key()) || catalog.hasDroppedStream(name));

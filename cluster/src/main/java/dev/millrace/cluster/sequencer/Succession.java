@@ -5,6 +5,7 @@ import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.WindowClock;
 import dev.millrace.engine.time.WindowGrid;
 import dev.millrace.records.Limits;
+import dev.millrace.sql.plan.Cadence;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,7 @@ record Succession(WindowGrid leaving, WindowGrid coming, QueryInfo query, QueryI
         if (!query.clock().unheld().equals(understudy.clock().unheld())) {
             return "the old and new windows are on different clocks";
         }
-        long common = WindowGrid.commonGrain(leaving.slideMs(), coming.slideMs());
+        long common = Cadence.commonGrain(leaving.slideMs(), coming.slideMs());
         long now = understudy.startsAt();
         // Summer time may take the ends of one grid off the other's for half of the year.
         boolean meet = LongStream.of(now, now + 182 * DAY_MS)

@@ -39,6 +39,9 @@ final class Watermarks {
         if (rule == null) {
             return 0;
         }
+        if (rule.isDerived()) {
+            return view.watermarks(streamId).at(view.time());
+        }
         return rule.followsData() ? clockOf(streamId).watermark() : rule.behind(clockAt(streamId, acceptedAt));
     }
 

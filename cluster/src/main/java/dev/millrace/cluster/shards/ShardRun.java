@@ -357,9 +357,10 @@ final class ShardRun {
                 windows.hold(held.streamId(), held.hold());
             } else if (change instanceof Change.WindowsMarked marked) {
                 windows.markOpenWindows(marked);
-            } else if (change instanceof Change.WatermarkMoved moved
-                    && (shard.lane() == Lane.LONG_PANES || !shard.lane().hasWindows())) {
+            } else if (change instanceof Change.WatermarkMoved moved && followsMoves(moved.streamId())) {
                 windows.moveWatermark(moved);
+            } else if (change instanceof Change.WindowsLost lost) {
+                windows.markOpenWindowsLost(lost);
             }
         }
         tables.supply(advancedTo, tick.index(), windows::useTable);
@@ -367,6 +368,12 @@ final class ShardRun {
         nextTickIndex++;
         sealedThrough = tick.time();
         openTickTimes.add(tick.time());
+    }
+
+    private boolean followsMoves(int streamId) {
+        return ticks.view().catalog().stream(streamId).schema().isDerived()
+                ? shard.lane() == Lane.SHORT_PANES
+                : shard.lane() == Lane.LONG_PANES || !shard.lane().hasWindows();
     }
 
     /** Takes one step: past time with no records, or past the next epoch if it is covered. */

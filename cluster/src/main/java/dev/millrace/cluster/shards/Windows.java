@@ -153,6 +153,10 @@ final class Windows {
         markTimers(marked.streamId(), marked.spell());
     }
 
+    void markOpenWindowsLost(Change.WindowsLost lost) {
+        step(() -> shard.markOpenWindowsLost(lost.streamId(), lost.time(), lost.startsBefore()));
+    }
+
     void markTimers(int streamId, Holds.Hold spell) {
         step(() -> shard.markTimers(streamId, spell));
     }

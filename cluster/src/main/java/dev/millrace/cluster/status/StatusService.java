@@ -111,7 +111,7 @@ public final class StatusService {
                 messenger.address(),
                 ready,
                 view.time(),
-                view.catalog().liveStreams().size(),
+                view.catalog().liveStreams().size() - view.derived().all().size(),
                 view.catalog().liveQueryCount(),
                 nodes,
                 shards,

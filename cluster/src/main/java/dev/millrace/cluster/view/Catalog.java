@@ -4,7 +4,6 @@ import dev.millrace.engine.time.Gap;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.Name;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -20,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.WeakHashMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +34,7 @@ public final class Catalog {
     private final Map<String, StreamInfo> streamsByKey = new LinkedHashMap<>();
     private final Set<String> droppedStreamKeys = new HashSet<>();
     private final Long2ObjectLinkedOpenHashMap<QueryInfo> queries = new Long2ObjectLinkedOpenHashMap<>();
-    private final Map<String, List<QueryInfo>> livesByKey = new Object2ObjectOpenHashMap<>();
+    private final Map<String, List<QueryInfo>> livesByKey = new ConcurrentHashMap<>();
     private final NavigableSet<Expiry> droppedByExpiry = new TreeSet<>(Comparator.comparingLong(Expiry::runningTime)
             .thenComparingLong(expiry -> expiry.query().id()));
     private final ForgottenLives forgotten = new ForgottenLives();
@@ -178,7 +178,7 @@ public final class Catalog {
         return understudy == null || !understudy.isReplacement();
     }
 
-    /** The registrations that have given windows under this name, oldest first. */
+    /** The registrations that have given windows under this name, oldest first. Unlike the rest, it is safe from any thread. */
     public List<QueryInfo> lives(Name name) {
         return livesByKey.getOrDefault(name.key(), List.of());
     }

@@ -45,7 +45,10 @@ public sealed interface Change
                 Change.ShardsLate,
                 Change.ResultsPurged,
                 Change.QueriesExpired,
-                Change.TailLost {
+                Change.TailLost,
+                Change.StreamDerived,
+                Change.DerivedMoved,
+                Change.WindowsLost {
     record StreamCreated(StreamInfo stream) implements Change {}
 
     record QueryCreated(QueryInfo query) implements Change {}
@@ -164,4 +167,12 @@ public sealed interface Change
     record ShardsLate(long ms) implements Change {}
     /** The registration's stored windows that are placed at or before this time, which is the tick's, are to be deleted. */
     record ResultsPurged(long queryId, long through) implements Change {}
+
+    /** It follows the stream's creation, and its first {@link DerivedMoved} follows it. */
+    record StreamDerived(DerivedStream stream) implements Change {}
+
+    record DerivedMoved(int streamId, DerivedStream.State state) implements Change {}
+
+    /** As {@link WindowsMarked}, for a derived stream whose inputs have lost records. */
+    record WindowsLost(int streamId, long time, long startsBefore) implements Change {}
 }

@@ -34,6 +34,7 @@ public final class ClusterView {
     private Catalog catalog = new Catalog();
     private Tokens tokens = new Tokens();
     private Purges purges = new Purges();
+    private DerivedStreams derived = new DerivedStreams();
     private long[] nextOffsets = new long[0];
     private final List<Member> members = new ArrayList<>();
     private final Map<String, Member> membersByAddress = new HashMap<>();
@@ -75,6 +76,10 @@ public final class ClusterView {
 
     public Catalog catalog() {
         return catalog;
+    }
+
+    public DerivedStreams derived() {
+        return derived;
     }
 
     public Purges purges() {
@@ -240,6 +245,11 @@ public final class ClusterView {
             catalog.alter(altered);
         } else if (change instanceof Change.StreamDropped dropped) {
             catalog.dropStream(dropped.streamId());
+            derived.remove(dropped.streamId());
+        } else if (change instanceof Change.StreamDerived created) {
+            derived.add(created.stream());
+        } else if (change instanceof Change.DerivedMoved moved) {
+            derived.put(moved);
         } else if (change instanceof Change.QueryCreated created) {
             catalog.put(created.query());
         } else if (change instanceof Change.QueryDropped dropped) {
@@ -287,6 +297,7 @@ public final class ClusterView {
             catalog.giveUpDroppedTables();
         } else if (!(change instanceof Change.TimeSkipped
                 || change instanceof Change.TimeBent
+                || change instanceof Change.WindowsLost
                 || change instanceof Change.TailLost
                 || change instanceof Change.RowsWritten)) {
             applyToLayout(change);
@@ -358,6 +369,7 @@ public final class ClusterView {
         changes.add(catalog.expiredSnapshot());
         changes.addAll(catalog.stops());
         changes.addAll(purges.toChanges());
+        changes.addAll(derived.toChanges());
         changes.add(catalog.forgotten().snapshot());
         trails.forEach((streamId, trail) -> changes.addAll(trail.toChanges(streamId)));
         spells.forEach((streamId, past) -> changes.addAll(past.toChanges(streamId)));
@@ -367,6 +379,7 @@ public final class ClusterView {
     public void restore(Snapshot snapshot) {
         catalog = new Catalog();
         tokens = new Tokens();
+        derived = new DerivedStreams();
         purges = new Purges();
         rulesChangedAt = RuleChange.NOT_YET;
         heavyLanes.clear();

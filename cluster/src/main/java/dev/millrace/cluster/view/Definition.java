@@ -6,6 +6,7 @@ import dev.millrace.records.Schema;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
 import dev.millrace.sql.Statement;
+import dev.millrace.sql.plan.Derivation;
 import java.util.List;
 
 /** A checked statement, with the work that needs its plan already done, so that the sequencer only checks names. */
@@ -18,7 +19,9 @@ public sealed interface Definition
                 Definition.OfAlteration,
                 Definition.OfStreamDrop,
                 Definition.OfRefusal,
-                Definition.OfPurge {
+                Definition.OfPurge,
+                Definition.OfDerived,
+                Definition.OfDropWithReaders {
     static int checksumOf(Schema schema) {
         return Codec.of(Schema.class).encode(schema).checksum();
     }
@@ -57,4 +60,9 @@ public sealed interface Definition
 
     /** Stands for numbered statements that did not compile against the catalog, so that every copy gets one reply. */
     record OfRefusal(Outcome.Refused refused) implements Definition {}
+
+    /** Comes before a query that reads it, and after its own subqueries. Neither it nor they have a result. */
+    record OfDerived(int line, Name stream, Schema schema, Derivation plan) implements Definition {}
+
+    record OfDropWithReaders(Statement.DropWithReaders statement) implements Definition {}
 }

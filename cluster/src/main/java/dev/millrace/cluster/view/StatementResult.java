@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param name empty for a listing
  * @param notice something that the statement's author should know, for people to read
  * @param kind "table" for a statement that creates, changes or drops one
- * @param droppedQueries for DROP STREAM, the queries that went with it
+ * @param droppedQueries for DROP STREAM or a CASCADE, the queries that went with it
  */
 public record StatementResult(
         String name,

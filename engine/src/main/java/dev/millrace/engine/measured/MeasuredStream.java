@@ -76,6 +76,9 @@ final class MeasuredStream {
     /** By when, the start before which the windows that are open then get a mark. */
     private final NavigableMap<Long, Long> marks = new TreeMap<>();
 
+    /** The same for those that are told of a loss. Each is among the marks too. */
+    private final Map<Long, Long> losses = new TreeMap<>();
+
     private final NavigableMap<Long, QueryStop> stops = new TreeMap<>();
     private final Map<Long, Long> foldFaults = new TreeMap<>();
 
@@ -164,11 +167,12 @@ final class MeasuredStream {
     void markLoss(Gap accepted) {
         long acceptedAt = accepted.from();
         markNow(acceptedAt, accepted.to() + rule.maxAheadMs());
-        for (MeasuredQuery query : queries.values()) {
-            if (query.cohort.startsAt <= acceptedAt) {
-                inner.tellOfLoss(query.id, watermark, acceptedAt + rule.maxAheadMs());
-            }
-        }
+        tellOfLoss(acceptedAt, acceptedAt + rule.maxAheadMs());
+    }
+
+    void markOpenWindowsLost(long time, long startsBefore) {
+        markOpenWindows(time, startsBefore);
+        losses.merge(time, startsBefore, Math::max);
     }
 
     void markOpenWindows(long time, long startsBefore) {
@@ -368,11 +372,21 @@ final class MeasuredStream {
         inner.markWindows(new Gap(Long.MIN_VALUE, startsBefore));
     }
 
+    private void tellOfLoss(long time, long lastStamp) {
+        for (MeasuredQuery query : queries.values()) {
+            if (query.cohort.startsAt <= time) {
+                inner.tellOfLoss(query.id, watermark, lastStamp);
+            }
+        }
+    }
+
     private void closeThrough(long time) {
         while (!marks.isEmpty() && marks.firstKey() < time) {
             Map.Entry<Long, Long> mark = marks.pollFirstEntry();
             moveTo(mark.getKey());
             markNow(mark.getKey(), mark.getValue());
+            Optional.ofNullable(losses.remove(mark.getKey()))
+                    .ifPresent(startsBefore -> tellOfLoss(mark.getKey(), startsBefore - 1));
         }
         moveTo(time);
     }

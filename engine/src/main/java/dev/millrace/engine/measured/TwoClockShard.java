@@ -163,6 +163,11 @@ public final class TwoClockShard implements WindowShard {
     }
 
     @Override
+    public void markOpenWindowsLost(int streamId, long time, long startsBefore) {
+        Optional.ofNullable(streams.get(streamId)).ifPresent(stream -> stream.markOpenWindowsLost(time, startsBefore));
+    }
+
+    @Override
     public void useTable(FollowedTable table) {
         onArrival.useTable(table);
         streams.values().forEach(stream -> stream.useTable(table));

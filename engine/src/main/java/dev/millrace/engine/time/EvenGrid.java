@@ -32,11 +32,6 @@ record EvenGrid(long slideMs, long sizeMs, long offsetMs) implements WindowGrid 
         return firstEndAfter(time) - slideMs;
     }
 
-    @Override
-    public long grainMs() {
-        return WindowGrid.commonGrain(WindowGrid.commonGrain(slideMs, sizeMs), offsetMs);
-    }
-
     /** A slide has at most two panes, however small the common divisor of the slide and the size is. */
     @Override
     public Expr paneEndOf(Expr time) {

@@ -86,7 +86,7 @@ public final class Stamps {
      * @param now no later than the rows' {@code accepted_at} will be
      */
     public @Nullable StampSummary summarize(long now) {
-        if (!rule.followsData()) {
+        if (!rule.followsData() || rule.isDerived()) {
             return null;
         }
         LongArrayList plausible = new LongArrayList(stamps.length);

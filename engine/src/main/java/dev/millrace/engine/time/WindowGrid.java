@@ -1,20 +1,21 @@
 package dev.millrace.engine.time;
 
+import dev.millrace.sql.plan.Cadence;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.Timing;
-import java.math.BigInteger;
 
 /** Where a query's windows start and end. Grids that place windows alike are equal. One thread uses a grid at a time. */
 public sealed interface WindowGrid permits EvenGrid, ZonedDays {
     /** An alert is a tumbling window of one millisecond. */
     static WindowGrid of(QueryPlan plan) {
-        if (!(plan.source() instanceof QueryPlan.Windowed windowed)) {
-            return new EvenGrid(1, 1, 0);
-        }
-        Timing timing = windowed.timing();
-        EvenGrid even = new EvenGrid(windowed.slideMs(), windowed.sizeMs(), timing.offsetMs());
-        return timing.zone() == null ? even : new ZonedDays(even, timing.zone());
+        return of(Cadence.of(plan));
+    }
+
+    static WindowGrid of(Cadence cadence) {
+        Timing timing = cadence.timing();
+        EvenGrid even = new EvenGrid(cadence.slideMs(), cadence.sizeMs(), timing.offsetMs());
+        return timing.zone() == null ? even : new ZonedDays(even, timing.zone(), cadence.grainMs());
     }
 
     /** As written. In a zone, a slide may be longer or shorter. */
@@ -34,15 +35,22 @@ public sealed interface WindowGrid permits EvenGrid, ZonedDays {
 
     long lastStartAtOrBefore(long time);
 
-    /** Every start and end is a multiple of this. */
-    long grainMs();
+    /** The end of the last window that starts by this time. In a zone, a window may be longer than its size. */
+    default long lastEndHolding(long time) {
+        long end = firstEndAfter(time + sizeMs());
+        while (startOf(end) > time) {
+            end = lastEndAtOrBefore(end - 1);
+        }
+        return end;
+    }
 
     /**
      * The end of the <em>pane</em> that holds an instant, which is not negative. No window starts or ends inside a pane.
      */
     Expr paneEndOf(Expr time);
 
-    static long commonGrain(long oneMs, long otherMs) {
-        return BigInteger.valueOf(oneMs).gcd(BigInteger.valueOf(otherMs)).longValueExact();
+    /** For a query over these windows, of which those that start before this are partial: a window of its own is if it starts before the answer. */
+    default long lastPartialEnd(long completeFrom) {
+        return lastEndHolding(completeFrom - 1);
     }
 }

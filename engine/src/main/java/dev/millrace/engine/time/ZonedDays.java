@@ -7,7 +7,6 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -17,15 +16,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class ZonedDays implements WindowGrid {
     private static final long SECOND_MS = 1000;
-    private static final long DAY_MS = TimeUnit.DAYS.toMillis(1);
 
     private final EvenGrid local;
     private final ZoneHistory zone;
+    private final long grainMs;
     private final ZoneRules rules;
     private final Edges starts;
     private final Edges ends;
 
-    ZonedDays(EvenGrid local, ZoneHistory zone) {
+    ZonedDays(EvenGrid local, ZoneHistory zone, long grainMs) {
+        this.grainMs = grainMs;
         this.local = local;
         this.zone = zone;
         rules = zone.toRules();
@@ -68,17 +68,10 @@ final class ZonedDays implements WindowGrid {
         return local.sizeMs();
     }
 
-    @Override
-    public long grainMs() {
-        return zone.secondsInUse()
-                .map(seconds -> seconds * SECOND_MS)
-                .reduce(WindowGrid.commonGrain(local.grainMs(), DAY_MS), WindowGrid::commonGrain);
-    }
-
     /** Panes of the grain, usually an hour, spare the fold any knowledge of zones. */
     @Override
     public Expr paneEndOf(Expr time) {
-        long grainMs = grainMs();
+
         return new EvenGrid(grainMs, grainMs, 0).paneEndOf(time);
     }
 

@@ -46,7 +46,7 @@ final class LossNotices {
 
     private void add(StandingQuery query, long from, long nextEnd, long through) {
         Pending earlier = byQuery.get(query.id);
-        long lastEnd = lastEndHolding(through, query.grid);
+        long lastEnd = query.grid.lastEndHolding(through);
         if (earlier != null) {
             put(new Pending(query, earlier.start, earlier.nextEnd, Math.max(earlier.lastEnd, lastEnd)));
         } else {
@@ -131,14 +131,5 @@ final class LossNotices {
             byQuery.put(pending.query.id, pending);
             byEnd.add(pending);
         }
-    }
-
-    /** The end of the last window that starts by this time. In a zone, a window may be longer than its size. */
-    private static long lastEndHolding(long time, WindowGrid grid) {
-        long end = grid.firstEndAfter(time + grid.sizeMs());
-        while (grid.startOf(end) > time) {
-            end = grid.lastEndAtOrBefore(end - 1);
-        }
-        return end;
     }
 }

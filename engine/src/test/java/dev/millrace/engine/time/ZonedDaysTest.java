@@ -3,6 +3,8 @@ package dev.millrace.engine.time;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.records.wire.Codec;
+import dev.millrace.sql.plan.Cadence;
+import dev.millrace.sql.plan.Timing;
 import dev.millrace.sql.plan.ZoneHistory;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -19,7 +21,8 @@ final class ZonedDaysTest {
 
     private static ZonedDays days(ZoneHistory zone, int size, long offsetMs) {
         Codec<ZoneHistory> codec = Codec.of(ZoneHistory.class);
-        return new ZonedDays(new EvenGrid(DAY, size * DAY, offsetMs), codec.decode(codec.encode(zone)));
+        return (ZonedDays) WindowGrid.of(
+                new Cadence(DAY, size * DAY, new Timing(null, offsetMs, codec.decode(codec.encode(zone)))));
     }
 
     @Test
@@ -27,7 +30,7 @@ final class ZonedDaysTest {
         for (String id : new TreeSet<>(ZoneId.getAvailableZoneIds())) {
             ZoneId zone = ZoneId.of(id);
             ZonedDays grid = days(ZoneHistory.of(zone), 3, 0);
-            long grainMs = grid.grainMs();
+            long grainMs = new Cadence(DAY, 3 * DAY, new Timing(null, 0, ZoneHistory.of(zone))).grainMs();
             for (ZoneOffsetTransition shift = zone.getRules().nextTransition(Instant.EPOCH);
                     shift != null && shift.getInstant().isBefore(LAST);
                     shift = zone.getRules().nextTransition(shift.getInstant())) {

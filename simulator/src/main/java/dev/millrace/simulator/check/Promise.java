@@ -21,6 +21,7 @@ public interface Promise {
                         new Marked(),
                         new RaisedIsExact(),
                         new Seamless(),
+                        new Stacked(),
                         new EvenlyStamped(),
                         new NeverSilentlyStale(),
                         new Prompt(),

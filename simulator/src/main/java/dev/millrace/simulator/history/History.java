@@ -51,6 +51,15 @@ public final class History {
 
     public record RaisedRead(ResultLine.Raised line, long askedAt) {}
 
+    /**
+     * A query over queries, and what its subscriber saw.
+     *
+     * @param treeStartsAt when the queries under it began, which may be before it did
+     */
+    public record Layered(Layer layer, long treeStartsAt, long startsAt, History heard) {}
+
+    public final List<Layered> layered = new ArrayList<>();
+    public final List<ResultLine.Raised> raisedOverResults = new ArrayList<>();
     public final List<RaisedRead> raisedReads = new ArrayList<>();
 
     /** From each tick that the next followed over a second later, to that next. */

@@ -52,6 +52,8 @@ final class AlarmWatcher {
                     && !(disksWereFull && stopped.message().contains("filling the disks"))) {
                 throw new AssertionError("an alarm was stopped: " + stopped.message());
             }
+        } else if (line instanceof ResultLine.Raised raised && raised.query().measured() != null) {
+            history.raisedOverResults.add(raised);
         } else {
             history.raisedReads.add(new History.RaisedRead((ResultLine.Raised) line, askedAt));
         }

@@ -25,6 +25,7 @@ public final class Workload {
     private final QueryMaker queries;
     private final List<StreamSpec> modestStreams;
     private final Switcher switcher;
+    private final Layerer layerer;
     private final boolean hasTable;
     private final AlarmWatcher alarms;
     private final List<Producer> producers = new ArrayList<>();
@@ -55,6 +56,7 @@ public final class Workload {
         hasTable = dice.chance(0.5);
         switcher = new Switcher(fleet, history);
         modestStreams = List.copyOf(history.streams);
+        layerer = new Layerer(fleet, history, definer, modestStreams);
         queries = new QueryMaker(dice, modestStreams, hasTable, fleet.shape().hasSmallHeap());
         if (fleet.shape().hasSmallHeap()) {
             history.streams.add(StreamSpec.GREEDY);
@@ -67,6 +69,7 @@ public final class Workload {
     }
 
     public void stopFollowing() {
+        layerer.stopFollowing();
         followers.forEach(Follower::stop);
     }
 
@@ -92,12 +95,13 @@ public final class Workload {
         followers.stream()
                 .filter(follower -> !follower.hasReached(time))
                 .forEach(follower -> behind.add(follower.toString()));
+        behind.addAll(layerer.behind(time));
         return behind;
     }
 
     /** Has every node give all results from the start, and a few the whole log. */
     public void readEverythingBack() {
-        stopFollowing();
+        followers.forEach(Follower::stop);
         for (Host host : fleet.hosts()) {
             Follower.Habits habits = new Follower.Habits(false, false, false, host);
             followers.add(new Follower(fleet, history, List.copyOf(lastingNames), habits));
@@ -154,6 +158,9 @@ public final class Workload {
         repeat(dice.anyScale(50, 5000), () -> hasTable && changingQueries, switcher::switchOne);
         repeat(dice.anyScale(500, 4000), () -> changingQueries, this::sampleLog);
         repeat(dice.anyScale(300, 3000), () -> producing, alarms::askWhatIsRaised);
+        if (dice.chance(0.3)) {
+            repeat(dice.anyScale(500, 8000), () -> changingQueries, layerer::addOne);
+        }
         if (dice.chance(0.5)) {
             repeat(
                     dice.anyScale(300, 8000),

@@ -2,11 +2,16 @@ package dev.millrace.simulator.measured;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.cluster.Node;
 import dev.millrace.cluster.access.NodeApi;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.StatementResult;
+import dev.millrace.cluster.view.Submission;
 import dev.millrace.records.Ack;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.ResultValues;
@@ -66,8 +71,31 @@ final class Desk {
     }
 
     Ack send(@Nullable ProducerNumber number, String ndjson) {
+        return send("s", number, ndjson);
+    }
+
+    Ack send(String stream, @Nullable ProducerNumber number, String ndjson) {
         Bytes body = Bytes.of(ndjson.getBytes(StandardCharsets.UTF_8));
-        return await(nextNode().ingest("s", RecordFormat.NDJSON, body, number));
+        return await(nextNode().ingest(stream, RecordFormat.NDJSON, body, number));
+    }
+
+    ClusterView view(int node) {
+        return ((Node) Objects.requireNonNull(fleet.hosts().get(node).node())).view();
+    }
+
+    /** As the sequencer does with a query that cannot be made to fit. */
+    void stop(String query) {
+        QueryInfo life = view(0).catalog().findLives(query).get(0);
+        Submission.Load load = new Submission.Load(new long[] {life.id()}, Long.MAX_VALUE / 4);
+        Node node = (Node) Objects.requireNonNull(fleet.hosts().get(0).node());
+        // The first time, it only gets a fork of its own.
+        while (view(0).catalog().stop(life.id()) == null) {
+            ShardId shard = view(0).shardMap().at(life, view(0).time()).get(0).shard();
+            Submission outgrown =
+                    new Submission.Outgrown(shard, view(0).time(), 1, List.of(load), List.of()).asAtLimit();
+            fleet.hosts().get(0).machine().execute(() -> node.ticks().submit(outgrown, outcome -> {}));
+            world.runFor(500);
+        }
     }
 
     /** The list grows as time passes. */

@@ -6,9 +6,9 @@ options { caseInsensitive = true; }
 
 statement
     : CREATE STREAM name '(' column (',' (watermark | column))* ')' settings? EOF # createStream
-    | CREATE (OR REPLACE)? QUERY name before=settings? AS select after=settings? EOF # createQuery
+    | CREATE (OR REPLACE)? QUERY name before=settings? AS selects after=settings? EOF # createQuery
     | CREATE ALARM name before=settings? alarm after=settings? EOF        # createAlarm
-    | DROP (QUERY | ALARM) name EOF                                       # dropQuery
+    | DROP (QUERY | ALARM) name CASCADE? EOF                                       # dropQuery
     | PURGE (QUERY | ALARM) name EOF                                      # purgeQuery
     | DROP (STREAM | TABLE) name CASCADE? EOF                                       # dropStream
     | ALTER STREAM name ADD COLUMN? column (',' ADD COLUMN? column)* EOF  # alterStream
@@ -33,7 +33,7 @@ inquiry
     | SHOW name (LIKE pattern=STRING)? limit?                             # show
     | (DESCRIBE | DESC) subject                                           # describe
     | EXPLAIN (QUERY | ALARM)? name                                       # explainQuery
-    | EXPLAIN (CREATE (OR REPLACE)? QUERY name settings? AS)? select settings? # explainSelect
+    | EXPLAIN (CREATE (OR REPLACE)? QUERY name settings? AS)? selects settings? # explainSelect
     ;
 
 write
@@ -60,6 +60,12 @@ settings : WITH '(' setting (',' setting)* ')' ;
 
 setting : (name | quotedKey=STRING) '=' (text=STRING | interval) ;
 
+selects : (WITH named (',' named)*)? select (union select)* ;
+
+named : name AS '(' selects ')' ;
+
+union : UNION (ALL | DISTINCT)? ;
+
 select
     : SELECT item (',' item)*
       FROM source (AS? alias=name)?? join*
@@ -72,7 +78,7 @@ select
 
 // An alias is taken only where nothing else fits, so that LEFT and ON are not read as one.
 join
-    : (INNER | (LEFT | other=(RIGHT | FULL | CROSS | NATURAL)) OUTER?)? JOIN table=name (AS? alias=name)??
+    : (INNER | (LEFT | other=(RIGHT | FULL | CROSS | NATURAL)) OUTER?)? JOIN relation (AS? alias=name)??
       (ON on=condition | USING '(' shared+=name (',' shared+=name)* ')')
     ;
 
@@ -80,10 +86,12 @@ sortKey : condition (ASC | DESC)? (NULLS nulls=IDENTIFIER)? ;
 
 item : '*' | condition (AS? name)? ;
 
-source : TABLE '(' window ')' | window | name ;
+source : TABLE '(' window ')' | window | relation ;
+
+relation : name | '(' selects ')' ;
 
 window
-    : function=IDENTIFIER '(' TABLE? stream=name ',' (DESCRIPTOR '(' time=name ')' | time=name) (',' interval)+
+    : function=IDENTIFIER '(' TABLE? relation ',' (DESCRIPTOR '(' time=name ')' | time=name) (',' interval)+
       (',' zone=STRING)? ')'
     ;
 
@@ -152,7 +160,7 @@ name
     | SET | UPDATE | UPSERT | USING | VALUES
     | WATERMARK
     | ADD | ALL | ALTER | CASCADE | COLUMN | DESC | DESCRIBE | EXPLAIN | LIMIT | REPLACE | SHOW
-    | ASC | FILTER | NULLS | ORDER | PURGE | WITHIN
+    | ASC | FILTER | NULLS | ORDER | PURGE | UNION | WITHIN
     ;
 
 // Reserved words.
@@ -210,6 +218,7 @@ TABLE : 'TABLE' ;
 TIMESTAMP : 'TIMESTAMP' ;
 WATERMARK : 'WATERMARK' ;
 UNIT : ('MILLISECOND' | 'SECOND' | 'MINUTE' | 'HOUR' | 'DAY' | 'WEEK') 'S'? ;
+UNION : 'UNION' ;
 WITHIN : 'WITHIN' ;
 
 // Words of alarms, which work as names too.

@@ -9,8 +9,11 @@ import dev.millrace.sql.syntax.SqlErrors;
 import dev.millrace.sql.syntax.SqlParser.CallContext;
 import dev.millrace.sql.syntax.SqlParser.ConditionContext;
 import dev.millrace.sql.syntax.Tokens;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Function;
+import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +46,19 @@ final class Aggregates {
             case "MEDIAN" -> Kind.PERCENTILE_CONT;
             default -> null;
         };
+    }
+
+    /** Whether this part of a statement calls any. Its tree may be too deep for recursion. */
+    static boolean areIn(ParserRuleContext part) {
+        Deque<ParserRuleContext> unseen = new ArrayDeque<>(List.of(part));
+        while (!unseen.isEmpty()) {
+            ParserRuleContext next = unseen.pop();
+            if (next instanceof CallContext && named(Tokens.keyword(next.start)) != null) {
+                return true;
+            }
+            unseen.addAll(next.getRuleContexts(ParserRuleContext.class));
+        }
+        return false;
     }
 
     /** Refuses the clauses of a call that its function does not take. */

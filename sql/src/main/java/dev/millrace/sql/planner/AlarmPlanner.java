@@ -47,6 +47,10 @@ final class AlarmPlanner {
     private final FromClause from;
     private final Function<NameContext, Schema> tables;
     private final boolean windowed;
+
+    /** Null unless the conditions are on each row of some results. */
+    private final @Nullable RowConditions rows;
+
     private final DistinctNames names = new DistinctNames();
     private final List<Expr> keys = new ArrayList<>();
     private final List<Expr> report = new ArrayList<>();
@@ -54,18 +58,15 @@ final class AlarmPlanner {
     /** The source's outputs. */
     private final List<Expr> reading = new ArrayList<>();
 
-    AlarmPlanner(
-            AlarmContext alarm,
-            Name stream,
-            StreamColumns columns,
-            Function<NameContext, Schema> tables,
-            PlanBudget budget) {
+    AlarmPlanner(AlarmContext alarm, Origin origin, Function<NameContext, Schema> tables, PlanBudget budget) {
         this.alarm = alarm;
         this.budget = budget;
         this.tables = tables;
-        from = new FromClause(alarm.alias != null ? Tokens.name(alarm.alias) : stream, columns, budget);
-        windowed = alarm.source().window() != null;
-        from.join(alarm.join(), tables);
+        from = new FromClause(origin, tables, budget);
+        windowed = alarm.source().window() != null || origin.derived() != null;
+        rows = from.columns.inheritedCadence() != null && alarm.raise != null && !hasAggregate(alarm)
+                ? new RowConditions(alarm, from)
+                : null;
     }
 
     QueryPlan.Alarm plan() {
@@ -85,8 +86,7 @@ final class AlarmPlanner {
     private QueryPlan.Alarm planOf(Expr filter, AlarmRule rule) {
         return new QueryPlan.Alarm(
                 windowed
-                        ? from.windowed(
-                                Window.of(alarm.source().window(), from.columns), filter, Literals.TRUE, reading, null)
+                        ? from.windowed(from.window(alarm.source().window()), filter, Literals.TRUE, reading, null)
                         : new QueryPlan.Alert(
                                 rule.measured() != null
                                         ? RowScope.ON_TIME.wrap(filter)
@@ -140,15 +140,17 @@ final class AlarmPlanner {
 
     private AlarmRule planConditions() {
         alarm.item().forEach(this::addReported);
-        AlarmRule.Trigger raise = trigger(alarm.raise);
-        AlarmRule.Trigger clear = alarm.clear != null
-                ? trigger(alarm.clear)
-                : new AlarmRule.Trigger(Calls.not(raise.condition(), alarm.raise.start), 0);
+        AlarmRule.Trigger raise = trigger(rows != null ? rows.raises() : conditionOf(alarm.raise), alarm.raise);
+        AlarmRule.Trigger clear = rows != null
+                ? trigger(rows.clears(), alarm.clear)
+                : alarm.clear != null
+                        ? trigger(conditionOf(alarm.clear), alarm.clear)
+                        : new AlarmRule.Trigger(Calls.not(raise.condition(), alarm.raise.start), 0);
         if (alarm.item().isEmpty()) {
             Stream.of(alarm.raise, alarm.clear).filter(Objects::nonNull).forEach(this::reportWhatIsRead);
         }
         List<Expr> reported =
-                report.stream().map(expr -> toReading(expr, alarm.start)).toList();
+                report.stream().map(expr -> toReported(expr, alarm.start)).toList();
         return new AlarmRule.OnCondition(keys.size(), measured(), raise, clear, reported);
     }
 
@@ -162,14 +164,14 @@ final class AlarmPlanner {
         return new AlarmRule.Measured(stamp.index(), watermark);
     }
 
-    private AlarmRule.Trigger trigger(TriggerContext trigger) {
-        Expr condition = Types.require(
-                from.bind(trigger.condition(), windowed ? Clause.HAVING : Clause.ALERT_SELECT),
-                ColumnType.BOOLEAN,
-                "WHEN",
-                trigger.condition().start);
+    private Expr conditionOf(TriggerContext trigger) {
+        return from.bindTrigger(trigger, windowed ? Clause.HAVING : Clause.ALERT_SELECT);
+    }
+
+    private AlarmRule.Trigger trigger(Expr condition, @Nullable TriggerContext written) {
         return new AlarmRule.Trigger(
-                toReading(condition, trigger.start), trigger.hold() == null ? 0 : holdMs(trigger.hold()));
+                toReading(condition, written == null ? alarm.start : written.start),
+                written == null || written.hold() == null ? 0 : holdMs(written.hold()));
     }
 
     private static long holdMs(HoldContext hold) {
@@ -222,12 +224,20 @@ final class AlarmPlanner {
 
     private void report(Name name, Expr expr, Token place) {
         addName(name, place);
-        toReading(expr, place);
+        toReported(expr, place);
         report.add(expr);
     }
 
+    private Expr toReported(Expr expr, Token place) {
+        return toReading(rows == null ? expr : rows.reported(expr, place), place);
+    }
+
+    private static boolean hasAggregate(AlarmContext alarm) {
+        return Stream.concat(alarm.trigger().stream(), alarm.item().stream()).anyMatch(Aggregates::areIn);
+    }
+
     private Clause reportClause() {
-        return windowed ? Clause.WINDOWED_SELECT : Clause.ALERT_SELECT;
+        return windowed && rows == null ? Clause.WINDOWED_SELECT : Clause.ALERT_SELECT;
     }
 
     private void addName(Name name, Token place) {

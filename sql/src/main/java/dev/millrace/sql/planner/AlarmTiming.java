@@ -14,7 +14,7 @@ final class AlarmTiming {
     /** Null for {@code accepted_at}, and for an alarm on windows, which follows their ends. */
     static @Nullable Watermark watermarkOf(AlarmContext alarm, StreamColumns columns) {
         Watermark watermark = columns.watermark();
-        boolean windowed = alarm.source().window() != null;
+        boolean windowed = alarm.source().window() != null || columns.results() != null;
         if (alarm.timedBy == null) {
             // A watermark that follows the data stops when the data does, which is just when silence must be noticed.
             return windowed || alarm.silence != null ? null : watermark;

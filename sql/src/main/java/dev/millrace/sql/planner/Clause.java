@@ -3,6 +3,7 @@ package dev.millrace.sql.planner;
 /** Where an expression stands, which decides what it may name. */
 enum Clause {
     ALERT_SELECT("a query with no window"),
+    UNGROUPED_SELECT("a query with no GROUP BY"),
     WINDOWED_SELECT("SELECT"),
     ON("ON"),
     TABLE_CHANGE("a change to a table"),

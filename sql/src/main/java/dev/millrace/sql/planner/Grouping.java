@@ -75,6 +75,9 @@ final class Grouping {
         if (Literals.isLiteral(expr)) {
             return expr;
         }
+        if (columns.isInheritedEnd(expr)) {
+            return new Expr.Input(FIRST_KEY - 1, expr.type());
+        }
         int key = keys.indexOf(expr);
         if (key >= 0) {
             return new Expr.Input(FIRST_KEY + key, expr.type());

@@ -4,7 +4,7 @@ import dev.millrace.sql.Inquiry;
 import dev.millrace.sql.syntax.SqlErrors;
 import dev.millrace.sql.syntax.SqlParser;
 import dev.millrace.sql.syntax.SqlParser.InquiryContext;
-import dev.millrace.sql.syntax.SqlParser.SelectContext;
+import dev.millrace.sql.syntax.SqlParser.SelectsContext;
 import dev.millrace.sql.syntax.SqlParser.SubjectContext;
 import dev.millrace.sql.syntax.Tokens;
 import java.util.function.Function;
@@ -14,7 +14,7 @@ import org.antlr.v4.runtime.Token;
 final class Inquiries {
     private Inquiries() {}
 
-    static Inquiry read(InquiryContext inquiry, Function<SelectContext, Inquiry> explain) {
+    static Inquiry read(InquiryContext inquiry, Function<SelectsContext, Inquiry> explain) {
         if (inquiry instanceof SqlParser.ShowContext show) {
             String pattern = show.pattern == null ? "%" : Tokens.unquote(show.pattern);
             return new Inquiry.Show(listed(show.name().start), pattern, Types.limit(show.limit()));
@@ -25,7 +25,7 @@ final class Inquiries {
         } else if (inquiry instanceof SqlParser.ExplainQueryContext named) {
             return new Inquiry.ExplainQuery(Tokens.name(named.name()));
         } else if (inquiry instanceof SqlParser.ExplainSelectContext written) {
-            return explain.apply(written.select());
+            return explain.apply(written.selects());
         }
         return new Inquiry.ShowCreateAll();
     }

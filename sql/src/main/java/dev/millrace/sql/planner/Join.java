@@ -34,16 +34,20 @@ final class Join {
     Join(JoinContext syntax, Schema schema) {
         this.syntax = syntax;
         this.schema = schema;
-        table = Tokens.name(syntax.table);
+        table = Tokens.name(syntax.relation().name());
         qualifier = syntax.alias == null ? table : Tokens.name(syntax.alias);
+        checkKind(syntax);
+        if (!schema.isTable()) {
+            throw SqlErrors.bad(
+                    syntax.relation().start,
+                    SqlErrors.quote(table.written()) + " is a stream, and only a table can be joined");
+        }
+    }
+
+    static void checkKind(JoinContext syntax) {
         if (syntax.other != null) {
             throw SqlErrors.bad(
                     syntax.start, Tokens.keyword(syntax.other) + " JOIN is not supported; use JOIN or LEFT JOIN");
-        }
-        if (!schema.isTable()) {
-            throw SqlErrors.bad(
-                    syntax.table.start,
-                    SqlErrors.quote(table.written()) + " is a stream, and only a table can be joined");
         }
     }
 

@@ -4,6 +4,7 @@ import dev.millrace.records.Limits;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
 import dev.millrace.sql.Statement;
+import dev.millrace.sql.plan.Cadence;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.Ranking;
@@ -19,6 +20,7 @@ import dev.millrace.sql.syntax.Tokens;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.antlr.v4.runtime.Token;
 
 /** Plans one SELECT, clause by clause. */
@@ -31,21 +33,18 @@ final class QueryPlanner {
     private final List<Output> outputs = new ArrayList<>();
     private final DistinctNames outputNames = new DistinctNames();
 
-    QueryPlanner(
-            SelectContext select,
-            Name stream,
-            StreamColumns columns,
-            Function<NameContext, Schema> tables,
-            PlanBudget budget) {
+    QueryPlanner(SelectContext select, Origin origin, Function<NameContext, Schema> tables, PlanBudget budget) {
         this.select = select;
         this.budget = budget;
-        from = new FromClause(select.alias != null ? Tokens.name(select.alias) : stream, columns, budget);
-        from.join(select.join(), tables);
+        from = new FromClause(origin, tables, budget);
     }
 
     QueryPlan plan() {
         WindowContext window = select.source().window();
-        return window == null ? planAlert() : planWindowed(Window.of(window, from.columns));
+        if (window == null && from.columns.results() == null) {
+            return planAlert();
+        }
+        return planWindowed(from.window(window), window == null && select.keys.isEmpty() && select.having == null);
     }
 
     /** Known once the query is planned. */
@@ -75,10 +74,20 @@ final class QueryPlanner {
                 from.columns.scoped(from.bindFilter(select.where, select.start), Timing.PLAIN), List.copyOf(exprs));
     }
 
-    private QueryPlan planWindowed(Window window) {
-        bindOutputs(Clause.WINDOWED_SELECT);
+    /** @param keepsRows it reads results, and gives a row for each of theirs that passes */
+    private QueryPlan planWindowed(Cadence window, boolean keepsRows) {
+        bindOutputs(keepsRows ? Clause.UNGROUPED_SELECT : Clause.WINDOWED_SELECT);
         Expr filter = from.bindFilter(select.where, select.start);
-        bindKeys();
+        if (keepsRows) {
+            from.keepRows(
+                    Stream.concat(
+                                    outputs.stream().map(Output::expr),
+                                    select.sortKey().stream().map(key -> bindKey(key.condition(), Clause.ORDER_BY)))
+                            .toList(),
+                    select.start);
+        } else {
+            bindKeys();
+        }
         Expr having = from.bindCondition(select.having, Clause.HAVING);
         Ranking ranking =
                 Rankings.plan(select, key -> from.grouping.toGroupRow(bindKey(key, Clause.ORDER_BY), key.start));
@@ -122,9 +131,13 @@ final class QueryPlanner {
         boolean byWindow = false;
         for (ConditionContext key : select.keys) {
             Expr expr = bindKey(key, Clause.GROUP_BY);
+            StreamColumns.OfResults results = from.columns.results();
+            byWindow |= results != null
+                    && results.cadence() != null
+                    && results.columns().isWindowBound(expr);
             if (from.columns.isWindowBound(expr)) {
                 byWindow = true;
-            } else {
+            } else if (!from.columns.isInheritedEnd(expr)) {
                 from.grouping.addKey(expr, key.start);
             }
         }

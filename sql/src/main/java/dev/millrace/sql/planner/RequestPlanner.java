@@ -1,14 +1,12 @@
 package dev.millrace.sql.planner;
 
 import dev.millrace.records.Column;
-import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
-import dev.millrace.records.Watermark;
 import dev.millrace.sql.Inquiry;
 import dev.millrace.sql.Statement;
-import dev.millrace.sql.plan.QueryPlan;
+import dev.millrace.sql.plan.ResultSchema;
 import dev.millrace.sql.syntax.SqlErrors;
 import dev.millrace.sql.syntax.SqlParser.AlterStreamContext;
 import dev.millrace.sql.syntax.SqlParser.AskContext;
@@ -20,26 +18,25 @@ import dev.millrace.sql.syntax.SqlParser.DropQueryContext;
 import dev.millrace.sql.syntax.SqlParser.DropStreamContext;
 import dev.millrace.sql.syntax.SqlParser.NameContext;
 import dev.millrace.sql.syntax.SqlParser.PurgeQueryContext;
-import dev.millrace.sql.syntax.SqlParser.SelectContext;
-import dev.millrace.sql.syntax.SqlParser.SourceContext;
+import dev.millrace.sql.syntax.SqlParser.SelectsContext;
+import dev.millrace.sql.syntax.SqlParser.SettingsContext;
 import dev.millrace.sql.syntax.SqlParser.StatementContext;
 import dev.millrace.sql.syntax.SqlParser.WriteRowsContext;
 import dev.millrace.sql.syntax.Tokens;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 
 /** Plans one request's statements in order, each seeing the streams as earlier ones leave them. */
 public final class RequestPlanner {
-    private final Function<Name, @Nullable Schema> existingStreams;
-    private final Map<String, StreamColumns> streamsByKey = new HashMap<>();
-    private final Set<String> droppedStreams = new HashSet<>();
+    private final Streams streams;
+    private final Function<Name, @Nullable ResultSchema> existingQueries;
+    private final Map<String, Supplier<@Nullable ResultSchema>> resultsByKey = new HashMap<>();
     private final PlanBudget budget = new PlanBudget();
     private int streamsCreated;
     private int queriesCreated;
@@ -48,8 +45,10 @@ public final class RequestPlanner {
     private int inquiries;
     private int statements;
 
-    public RequestPlanner(Function<Name, @Nullable Schema> existingStreams) {
-        this.existingStreams = existingStreams;
+    public RequestPlanner(
+            Function<Name, @Nullable Schema> existingStreams, Function<Name, @Nullable ResultSchema> existingQueries) {
+        streams = new Streams(existingStreams);
+        this.existingQueries = existingQueries;
     }
 
     public Statement plan(StatementContext statement, String text) {
@@ -74,24 +73,41 @@ public final class RequestPlanner {
         } else if (statement instanceof CreateTableContext create) {
             checkCount(++streamsCreated, Limits.STREAMS, "streams", create.start);
             Statement.CreateStream table = TablePlanner.plan(create, text);
-            streamsByKey.put(table.name().key(), new StreamColumns(table.schema()));
+            streams.put(table.name(), table.schema());
             return table;
         } else if (statement instanceof WriteRowsContext rows) {
             NameContext table = RowsPlanner.tableOf(rows.write());
             budget.startStatement();
-            return new RowsPlanner(table, tableOf(table), budget).plan(rows.write());
+            return new RowsPlanner(table, streams.tableOf(table), budget).plan(rows.write());
         } else if (statement instanceof CreateQueryContext create) {
             checkCount(++queriesCreated, Limits.QUERIES, "queries", create.start);
-            return createQuery(create, text);
+            return create(
+                    Tokens.name(create.name()),
+                    create,
+                    withoutOrReplace(create, text),
+                    create.settings(),
+                    create.REPLACE() != null,
+                    layers -> layers.plan(create.selects()));
         } else if (statement instanceof CreateAlarmContext create) {
             checkCount(++queriesCreated, Limits.QUERIES, "queries", create.start);
-            return createAlarm(create, text);
+            return create(
+                    Tokens.name(create.name()),
+                    create,
+                    text,
+                    create.settings(),
+                    false,
+                    layers -> layers.plan(create.alarm()));
         }
         checkCount(++queriesDropped, Limits.QUERIES, "queries", statement.start);
         if (statement instanceof PurgeQueryContext purge) {
             return new Statement.PurgeQuery(Tokens.name(purge.name()), purge.start.getLine());
         }
-        return new Statement.DropQuery(Tokens.name(((DropQueryContext) statement).name()), statement.start.getLine());
+        DropQueryContext drop = (DropQueryContext) statement;
+        Name name = Tokens.name(drop.name());
+        resultsByKey.put(name.key(), () -> null);
+        return drop.CASCADE() == null
+                ? new Statement.DropQuery(name, drop.start.getLine())
+                : new Statement.DropWithReaders(name, drop.start.getLine());
     }
 
     static void checkCount(int count, int limit, String counted, Token place) {
@@ -110,10 +126,10 @@ public final class RequestPlanner {
                 0,
                 List.of(),
                 WatermarkPlanner.plan(create.watermark(), columns, settings));
-        StreamColumns existing = find(name);
+        StreamColumns existing = streams.find(name);
         // A repeated CREATE leaves the stream the columns that it has been given since.
         if (existing == null || !existing.schema().asOf(0).equals(schema)) {
-            streamsByKey.put(name.key(), new StreamColumns(schema));
+            streams.put(name, schema);
         }
         return new Statement.CreateStream(
                 name, create.start.getLine(), text, schema, settings.retentionMs(), settings.priority());
@@ -121,56 +137,30 @@ public final class RequestPlanner {
 
     private Statement alterStream(AlterStreamContext context) {
         Statement.AlterStream alter =
-                StreamChanges.alter(context, columnsOf(context.name()).schema());
-        streamsByKey.put(alter.name().key(), new StreamColumns(alter.after()));
+                StreamChanges.alter(context, streams.columnsOf(context.name()).schema());
+        streams.put(alter.name(), alter.after());
         return alter;
     }
 
     private Statement dropStream(DropStreamContext drop) {
         Name name = Tokens.name(drop.name());
-        streamsByKey.remove(name.key());
-        droppedStreams.add(name.key());
+        streams.drop(name);
         return new Statement.DropStream(name, drop.start.getLine(), drop.CASCADE() != null);
     }
 
-    private Statement createQuery(CreateQueryContext create, String text) {
-        Name name = Tokens.name(create.name());
-        long retentionMs = new Settings(create.settings(), List.of(Settings.RETENTION)).retentionMs();
-        NameContext stream = streamOf(create.select());
-        QueryPlanner planner = plannerOf(create.select());
-        QueryPlan plan = planner.plan();
-        return new Statement.CreateQuery(
-                name,
-                create.start.getLine(),
-                withoutOrReplace(create, text),
-                loggedIn(stream),
-                columnsOf(stream).schema(),
-                planner.tables(),
-                plan,
-                planner.columnNames(),
-                retentionMs,
-                create.REPLACE() != null);
-    }
-
-    private Statement createAlarm(CreateAlarmContext create, String text) {
-        Name name = Tokens.name(create.name());
-        long retentionMs = new Settings(create.settings(), List.of(Settings.RETENTION)).retentionMs();
-        NameContext stream = streamOf(create.alarm().source());
+    private Statement create(
+            Name name,
+            ParserRuleContext statement,
+            String text,
+            List<SettingsContext> settings,
+            boolean replaces,
+            Function<Layers, Layers.Planned> body) {
+        long retentionMs = new Settings(settings, List.of(Settings.RETENTION)).retentionMs();
         budget.startStatement();
-        AlarmPlanner planner =
-                new AlarmPlanner(create.alarm(), Tokens.name(stream), columnsOf(stream), this::tableOf, budget);
-        QueryPlan plan = planner.plan();
-        return new Statement.CreateQuery(
-                name,
-                create.start.getLine(),
-                text,
-                loggedIn(stream),
-                columnsOf(stream).schema(),
-                planner.tables(),
-                plan,
-                planner.columnNames(),
-                retentionMs,
-                false);
+        Statement.CreateQuery query = body.apply(new Layers(streams, name, this::resultsOf, retentionMs, budget))
+                .as(name, statement.start.getLine(), text, retentionMs, replaces);
+        resultsByKey.put(name.key(), () -> ResultSchema.of(query.plan(), query.columnNames()));
+        return query;
     }
 
     private static String withoutOrReplace(CreateQueryContext create, String text) {
@@ -180,74 +170,23 @@ public final class RequestPlanner {
                         + text.substring(create.QUERY().getSymbol().getStartIndex() - create.start.getStartIndex());
     }
 
-    private Inquiry explain(SelectContext select) {
-        NameContext stream = streamOf(select);
-        return new Inquiry.ExplainPlan(
-                loggedIn(stream),
-                columnsOf(stream).schema().version(),
-                plannerOf(select).plan());
-    }
-
-    private QueryPlanner plannerOf(SelectContext select) {
-        NameContext stream = streamOf(select);
+    private Inquiry explain(SelectsContext selects) {
         budget.startStatement();
-        return new QueryPlanner(select, Tokens.name(stream), columnsOf(stream), this::tableOf, budget);
-    }
-
-    private static NameContext streamOf(SelectContext select) {
-        return streamOf(select.source());
-    }
-
-    private static NameContext streamOf(SourceContext source) {
-        return source.window() != null ? source.window().stream : source.name();
-    }
-
-    private Schema tableOf(NameContext tableName) {
-        StreamColumns columns = find(Tokens.name(tableName));
-        if (columns == null) {
-            throw SqlErrors.at(
-                    tableName.start,
-                    ErrorCode.UNKNOWN_STREAM,
-                    "unknown table " + SqlErrors.quote(Tokens.name(tableName).written()));
-        }
-        return columns.schema();
-    }
-
-    private StreamColumns columnsOf(NameContext streamName) {
-        Name stream = Tokens.name(streamName);
-        StreamColumns columns = find(stream);
-        if (columns == null) {
-            columns = findLateRows(stream);
-        }
-        if (columns == null) {
-            throw SqlErrors.at(
-                    streamName.start, ErrorCode.UNKNOWN_STREAM, "unknown stream " + SqlErrors.quote(stream.written()));
-        }
-        if (columns.schema().isTable()) {
+        Layers.Planned planned = new Layers(streams, null, this::resultsOf, 0, budget).plan(selects);
+        if (planned.origin().derived() != null) {
             throw SqlErrors.bad(
-                    streamName.start,
-                    SqlErrors.quote(stream.written())
-                            + " is a table: it can be joined to a stream, but not queried alone or altered");
+                    selects.start, "a query over results can be explained only once it exists, by its name");
         }
-        return columns;
+        return new Inquiry.ExplainPlan(
+                planned.origin().stream(), planned.origin().columns().schema().version(), planned.plan());
     }
 
-    /** A query on a stream's late rows is registered on the stream itself. */
-    private Name loggedIn(NameContext source) {
-        Name name = Tokens.name(source);
-        return columnsOf(source).areOfLateRows() ? Objects.requireNonNull(Watermark.ownerOf(name)) : name;
-    }
-
-    private @Nullable StreamColumns findLateRows(Name companion) {
-        Name owner = Watermark.ownerOf(companion);
-        StreamColumns columns = owner == null ? null : find(owner);
-        return columns == null || columns.watermark() == null ? null : columns.ofLateRows();
-    }
-
-    private @Nullable StreamColumns find(Name stream) {
-        return streamsByKey.computeIfAbsent(stream.key(), key -> {
-            Schema schema = droppedStreams.contains(key) ? null : existingStreams.apply(stream);
-            return schema == null ? null : new StreamColumns(schema);
-        });
+    private @Nullable ResultSchema resultsOf(Name query) {
+        return resultsByKey
+                .computeIfAbsent(query.key(), key -> {
+                    ResultSchema results = existingQueries.apply(query);
+                    return () -> results;
+                })
+                .get();
     }
 }

@@ -2,6 +2,7 @@ package dev.millrace.sql.planner;
 
 import dev.millrace.records.Column;
 import dev.millrace.records.Limits;
+import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
 import dev.millrace.sql.Statement;
@@ -29,12 +30,14 @@ final class Sources {
 
     private final Name qualifier;
     private final StreamColumns stream;
+    private final StreamColumns.@Nullable OfResults results;
     private final PlanBudget budget;
     private final List<Join> joins = new ArrayList<>();
 
     Sources(Name qualifier, StreamColumns stream, PlanBudget budget) {
         this.qualifier = qualifier;
         this.stream = stream;
+        results = stream.results();
         this.budget = budget;
     }
 
@@ -43,9 +46,7 @@ final class Sources {
         RequestPlanner.checkCount(joins.size() + 1, Limits.JOINS, "joins in a query", syntax.start);
         Join join = new Join(syntax, table);
         if (qualifiers().anyMatch(name -> name.key().equals(join.qualifier().key()))) {
-            throw SqlErrors.bad(
-                    syntax.table.start,
-                    "two sources are named " + SqlErrors.quote(join.qualifier().written()) + "; give one an alias");
+            throw namedTwice(join.qualifier(), syntax.relation().start);
         }
         List<Expr> equalities = new ArrayList<>();
         for (NameContext name : syntax.shared) {
@@ -59,16 +60,23 @@ final class Sources {
         join.bindOn(equalities.isEmpty() ? bindOn.get() : Calls.connect(Operator.AND, equalities, syntax.start));
     }
 
+    static MillraceException namedTwice(Name qualifier, Token place) {
+        return SqlErrors.bad(
+                place, "two sources are named " + SqlErrors.quote(qualifier.written()) + "; give one an alias");
+    }
+
     List<Statement.JoinedTable> tables() {
         return joins.stream().map(Join::table).toList();
     }
 
     /** The filter, with the conditions of the inner joins. */
     Expr narrow(Expr filter, Token place) {
-        if (joins.isEmpty()) {
+        List<Expr> ofResults = results == null ? List.of() : results.conditions();
+        if (joins.isEmpty() && ofResults.isEmpty()) {
             return filter;
         }
         List<Expr> conjuncts = new ArrayList<>(Join.conjunctsOf(filter));
+        conjuncts.addAll(ofResults);
         joins.forEach(join -> join.narrow(conjuncts));
         return conjuncts.isEmpty() ? filter : budget.charge(Calls.connect(Operator.AND, conjuncts, place), place);
     }
@@ -80,8 +88,13 @@ final class Sources {
             return find(name, reference.start);
         }
         String source = Tokens.name(reference.qualifier).key();
-        if (source.equals(qualifier.key())) {
+        if (results == null && source.equals(qualifier.key())) {
             return stream.find(name);
+        }
+        if (results != null && results.columns().isQualifier(Tokens.name(reference.qualifier))) {
+            return isOwnBound(name)
+                    ? stream.find(name)
+                    : results.columns().find(Tokens.name(reference.qualifier), name);
         }
         for (Join join : joins) {
             if (source.equals(join.qualifier().key())) {
@@ -99,8 +112,12 @@ final class Sources {
     /** The stream's columns and then each table's, without a key that repeats the column that it was joined on. */
     List<Starred> star(Token place) {
         List<Starred> all = new ArrayList<>();
-        for (Column column : stream.declared()) {
-            all.add(new Starred(column.name(), Objects.requireNonNull(stream.find(column.name()))));
+        if (results != null) {
+            all.addAll(results.columns().star());
+        } else {
+            for (Column column : stream.declared()) {
+                all.add(new Starred(column.name(), Objects.requireNonNull(stream.find(column.name()))));
+            }
         }
         for (Join join : joins) {
             for (Column column : join.columns()) {
@@ -125,7 +142,9 @@ final class Sources {
     }
 
     private @Nullable Expr find(Name name, Token place) {
-        Expr found = stream.find(name);
+        Expr found = results == null || isOwnBound(name)
+                ? stream.find(name)
+                : results.columns().find(name, place);
         for (Join join : joins) {
             Expr joined = found != null && join.equates(name, found) ? null : find(join, name, place);
             if (found == null) {
@@ -147,6 +166,13 @@ final class Sources {
     }
 
     private Stream<Name> qualifiers() {
-        return Stream.concat(Stream.of(qualifier), joins.stream().map(Join::qualifier));
+        return Stream.concat(
+                results == null ? Stream.of(qualifier) : results.columns().qualifiers(),
+                joins.stream().map(Join::qualifier));
+    }
+
+    /** The bounds of a query's own window hide those of the windows that it reads. */
+    private boolean isOwnBound(Name name) {
+        return stream.inheritedCadence() == null && ResultColumns.isBound(name);
     }
 }

@@ -6,6 +6,7 @@ import dev.millrace.records.Limits;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
 import dev.millrace.records.Watermark;
+import dev.millrace.sql.plan.Cadence;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.RowScope;
 import dev.millrace.sql.plan.Timing;
@@ -28,17 +29,34 @@ final class StreamColumns {
     private static final List<String> IMPLICIT = List.of(ACCEPTED_AT, "window_start", "window_end");
     private static final Set<String> BUILT_IN_NAMES = Set.of(ACCEPTED_AT, "window_start", "window_end", "_offset");
 
+    /**
+     * What more there is to know of a derived stream.
+     *
+     * @param conditions what its joins require beyond their keys
+     * @param cadence null if the query has a window of its own. Otherwise it goes by the windows that it reads
+     */
+    record OfResults(
+            ResultColumns columns,
+            List<Expr> conditions,
+            @Nullable Cadence cadence) {}
+
     private final Schema schema;
+    private final @Nullable OfResults results;
     private final boolean late;
     private final List<Column> declared;
     private final List<Name> names = new ArrayList<>();
     private final Map<String, Expr.Input> byKey = new HashMap<>();
 
     StreamColumns(Schema schema) {
-        this(schema, false);
+        this(schema, null, false);
     }
 
-    private StreamColumns(Schema schema, boolean late) {
+    StreamColumns(Schema schema, OfResults results) {
+        this(schema, results, false);
+    }
+
+    private StreamColumns(Schema schema, @Nullable OfResults results, boolean late) {
+        this.results = results;
         this.late = late;
         this.schema = schema;
         declared = schema.columns();
@@ -72,7 +90,7 @@ final class StreamColumns {
 
     /** The same columns, for a query that reads only the stream's late rows. */
     StreamColumns ofLateRows() {
-        return new StreamColumns(schema, true);
+        return new StreamColumns(schema, null, true);
     }
 
     boolean areOfLateRows() {
@@ -101,6 +119,22 @@ final class StreamColumns {
 
     Expr.@Nullable Input find(Name name) {
         return byKey.get(name.key());
+    }
+
+    @Nullable
+    OfResults results() {
+        return results;
+    }
+
+    /** Null unless the query reads results and has no window of its own. */
+    @Nullable
+    Cadence inheritedCadence() {
+        return results == null ? null : results.cadence;
+    }
+
+    /** Whether it is the end of a window that the query reads, and so of its own. */
+    boolean isInheritedEnd(Expr expr) {
+        return inheritedCadence() != null && expr.equals(ResultColumns.WINDOW_END);
     }
 
     Name nameOf(Expr.Input column) {

@@ -4,6 +4,7 @@ import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.Name;
 import dev.millrace.records.Watermark;
+import dev.millrace.sql.plan.Cadence;
 import dev.millrace.sql.plan.Timing;
 import dev.millrace.sql.plan.ZoneHistory;
 import dev.millrace.sql.syntax.SqlErrors;
@@ -17,11 +18,13 @@ import java.util.concurrent.TimeUnit;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 
-/** A checked TUMBLE or HOP. */
-record Window(long slideMs, long sizeMs, Timing timing) {
+/** Checks a TUMBLE or HOP. */
+final class Window {
     private static final long DAY_MS = TimeUnit.DAYS.toMillis(1);
 
-    static Window of(WindowContext window, StreamColumns columns) {
+    private Window() {}
+
+    static Cadence of(WindowContext window, StreamColumns columns) {
         List<IntervalContext> intervals = window.interval();
         String function = Tokens.keyword(window.function);
         boolean hop = function.equals("HOP");
@@ -49,13 +52,19 @@ record Window(long slideMs, long sizeMs, Timing timing) {
         }
         long offsetMs = intervals.size() == lengths ? 0 : offsetMs(intervals.get(lengths), slideMs);
         ZoneHistory zone = window.zone == null ? null : zoneOf(window.zone, slideMs, sizeMs);
-        return new Window(slideMs, sizeMs, new Timing(watermark, offsetMs, zone));
+        return new Cadence(slideMs, sizeMs, new Timing(watermark, offsetMs, zone));
     }
 
     /** Null for {@code accepted_at}. */
     private static @Nullable Watermark watermarkOf(WindowContext window, StreamColumns columns) {
         Name time = Tokens.name(window.time);
         Watermark watermark = columns.watermark();
+        if (columns.results() != null) {
+            if (!ResultColumns.WINDOW_END.equals(columns.results().columns().find(time, window.time.start))) {
+                throw SqlErrors.bad(window.time.start, "a window over results goes by their window_end");
+            }
+            return watermark;
+        }
         if (time.key().equals(StreamColumns.ACCEPTED_AT)) {
             return null;
         }
@@ -63,7 +72,8 @@ record Window(long slideMs, long sizeMs, Timing timing) {
             throw SqlErrors.bad(
                     window.time.start,
                     "a window's time column must be accepted_at, or have a WATERMARK in CREATE STREAM; "
-                            + SqlErrors.quote(Tokens.name(window.stream).written()) + " has none");
+                            + SqlErrors.quote(
+                                    Tokens.name(window.relation().name()).written()) + " has none");
         }
         Name measured = columns.declared().get(watermark.column()).name();
         if (!time.key().equals(measured.key())) {

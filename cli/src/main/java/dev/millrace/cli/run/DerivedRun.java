@@ -1,0 +1,157 @@
+package dev.millrace.cli.run;
+
+import dev.millrace.engine.Engine;
+import dev.millrace.engine.Lane;
+import dev.millrace.engine.LoggedRows;
+import dev.millrace.engine.MegaGraph;
+import dev.millrace.engine.RegisteredQuery;
+import dev.millrace.engine.ResultBlock;
+import dev.millrace.engine.WindowNote;
+import dev.millrace.engine.derived.Alignment;
+import dev.millrace.engine.derived.DerivedRows;
+import dev.millrace.engine.derived.InputWindow;
+import dev.millrace.engine.table.Tables;
+import dev.millrace.engine.time.WindowGrid;
+import dev.millrace.records.Condition.Derived.Place;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.Schema;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.sql.plan.Derivation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A derived stream, and the queries that read it. It has a log's clock of its own, which is each window's end. */
+final class DerivedRun {
+    private static final int PIECE_BYTES = 1 << 20;
+    private static final int[] NONE_SKIPPED = {};
+
+    final int streamId;
+    final LaneRun lane;
+
+    /** By their places in the derivation. */
+    final List<RegisteredQuery> inputs;
+
+    final List<RegisteredQuery> readers = new ArrayList<>();
+    private final Schema schema;
+    private final Supplier<Tables> tables;
+    private final MegaGraph graph = Engine.newGraph(1);
+    private final Alignment alignment;
+    private final DerivedRows rows;
+    private long time;
+    private long offset;
+    private long watermark;
+    private long completeUntil = Long.MAX_VALUE;
+    private boolean alarmsEnded;
+    private @Nullable String failure;
+
+    DerivedRun(
+            int streamId,
+            Schema schema,
+            Derivation plan,
+            List<RegisteredQuery> inputs,
+            Supplier<Tables> tables,
+            Consumer<ResultBlock> results) {
+        this.streamId = streamId;
+        this.schema = schema;
+        this.inputs = inputs;
+        this.tables = tables;
+        lane = new LaneRun(Lane.SHORT_PANES, graph, results);
+        alignment = new Alignment(inputs.size(), 0);
+        rows = new DerivedRows(plan, schema.types(), new Place(0, 0));
+    }
+
+    void add(RegisteredQuery reader) {
+        readers.add(reader);
+        graph.add(reader);
+        lane.shard.add(reader);
+    }
+
+    /** A reader's window that starts before this is partial. */
+    long completeFrom() {
+        return inputs.stream()
+                .mapToLong(input -> WindowGrid.of(input.wholePlan()).lastPartialEnd(input.completeFrom()))
+                .max()
+                .orElseThrow();
+    }
+
+    /** And so is one that ends after this. */
+    long completeUntil() {
+        return completeUntil;
+    }
+
+    void setCompleteUntil(long end) {
+        completeUntil = end;
+    }
+
+    /** Why its readers gave no more, if so. */
+    @Nullable
+    String failure() {
+        return failure;
+    }
+
+    void fail(String why) {
+        failure = why;
+    }
+
+    void take(long queryId, WindowNote bounds, int rowCount, Bytes windowRows) {
+        for (int input = 0; input < inputs.size(); input++) {
+            if (inputs.get(input).id() == queryId) {
+                alignment.add(new InputWindow(input, bounds.start(), bounds.end(), rowCount, windowRows));
+            }
+        }
+        writeReady();
+    }
+
+    /** Every input has given its last window.  */
+    void finish(long far) {
+        IntStream.range(0, inputs.size()).forEach(input -> alignment.reach(input, far));
+        writeReady();
+        moveTo(far);
+    }
+
+    private void writeReady() {
+        try {
+            alignment.takeReady().stream()
+                    .collect(Collectors.groupingBy(InputWindow::end, TreeMap::new, Collectors.toList()))
+                    .forEach(this::write);
+        } catch (MillraceException tooMuch) {
+            failure = tooMuch.getMessage();
+        }
+    }
+
+    private void write(long end, List<InputWindow> windows) {
+        moveTo(end - 1);
+        time = Math.max(time, end);
+        for (List<InputWindow> unread = windows; failure == null && watermark < end; unread = List.of()) {
+            DerivedRows.Piece piece = rows.cut(unread, end, PIECE_BYTES);
+            graph.fold(
+                    new LoggedRows(streamId, schema, time, offset, piece.rows().bytes(), NONE_SKIPPED, watermark),
+                    tables.get(),
+                    List.of(lane.foldFor(time)));
+            offset += piece.rows().rowCount();
+            moveTo(piece.to().through());
+        }
+    }
+
+    /** Alarms stop where the files do. */
+    private void moveTo(long end) {
+        if (watermark < completeUntil && completeUntil < end) {
+            moveTo(completeUntil);
+        }
+        if (failure == null && end > watermark) {
+            if (watermark >= completeUntil && !alarmsEnded) {
+                alarmsEnded = true;
+                readers.stream().filter(RegisteredQuery::isAlarm).forEach(alarm -> lane.shard.end(alarm.id(), time));
+            }
+            watermark = end;
+            lane.shard.moveWatermark(streamId, ++time, watermark);
+            lane.reach(time);
+        }
+    }
+}

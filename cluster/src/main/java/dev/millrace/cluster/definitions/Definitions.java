@@ -1,0 +1,97 @@
+package dev.millrace.cluster.definitions;
+
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Definition;
+import dev.millrace.engine.Engine;
+import dev.millrace.engine.Lane;
+import dev.millrace.records.Name;
+import dev.millrace.records.Schema;
+import dev.millrace.records.wire.Codec;
+import dev.millrace.sql.Statement;
+import dev.millrace.sql.plan.Cadence;
+import dev.millrace.sql.plan.QueryPlan;
+import dev.millrace.sql.plan.Timing;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+
+/** Turns a request's statements into what the sequencer applies. */
+final class Definitions {
+    private final List<Definition> all = new ArrayList<>();
+    private final IdentityHashMap<Schema, Integer> checksums = new IdentityHashMap<>();
+
+    /** The derived streams that have been defined, with their subqueries, since anything could have dropped them. */
+    private final Set<Name> derived = new HashSet<>();
+
+    private Definitions() {}
+
+    static List<Definition> of(List<Statement> statements) {
+        Definitions definitions = new Definitions();
+        statements.forEach(definitions::add);
+        return definitions.all;
+    }
+
+    private void add(Statement statement) {
+        if (statement instanceof Statement.CreateQuery query) {
+            addQuery(query);
+        } else {
+            all.add(definitionOf(statement));
+        }
+        if (!(statement instanceof Statement.CreateQuery query) || query.replaces()) {
+            derived.clear();
+        }
+    }
+
+    private Definition definitionOf(Statement statement) {
+        if (statement instanceof Statement.CreateStream stream) {
+            return new Definition.OfStream(stream);
+        } else if (statement instanceof Statement.AlterStream alter) {
+            return new Definition.OfAlteration(alter);
+        } else if (statement instanceof Statement.DropStream drop) {
+            return new Definition.OfStreamDrop(drop);
+        } else if (statement instanceof Statement.WriteRows write) {
+            return new Definition.OfRows(
+                    write.name(), write.line(), checksumOf(write.schema()), write.rows(), write.kept());
+        } else if (statement instanceof Statement.PurgeQuery purge) {
+            return new Definition.OfPurge(purge);
+        } else if (statement instanceof Statement.DropWithReaders drop) {
+            return new Definition.OfDropWithReaders(drop);
+        }
+        return new Definition.OfDrop((Statement.DropQuery) statement);
+    }
+
+    private void addQuery(Statement.CreateQuery query) {
+        if (query.derived() != null && derived.add(query.stream())) {
+            query.derived().subqueries().forEach(this::addQuery);
+            all.add(new Definition.OfDerived(
+                    query.line(),
+                    query.stream(),
+                    query.schema(),
+                    query.derived().derivation()));
+        }
+        for (Statement.JoinedTable table : query.tables()) {
+            all.add(new Definition.OfJoin(query.line(), query.stream(), table.name(), checksumOf(table.schema())));
+        }
+        QueryPlan plan = query.plan();
+        all.add(new Definition.OfQuery(
+                query.name(),
+                query.line(),
+                query.text(),
+                query.stream(),
+                checksumOf(query.schema()),
+                Lane.of(plan),
+                Engine.partitionOf(plan, ClusterView.PARTITIONS),
+                Codec.of(QueryPlan.class).encode(plan).toArray(),
+                query.columnNames(),
+                Cadence.of(plan).sizeMs(),
+                Timing.of(plan).watermark() != null,
+                query.retentionMs(),
+                query.replaces()));
+    }
+
+    private int checksumOf(Schema schema) {
+        return checksums.computeIfAbsent(schema, Definition::checksumOf);
+    }
+}

@@ -1,0 +1,184 @@
+package dev.millrace.cluster.derived;
+
+import dev.millrace.cluster.delivery.Cursor;
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.delivery.Subscriber;
+import dev.millrace.cluster.delivery.Subscription;
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.runtime.MemoryUse;
+import dev.millrace.cluster.view.DerivedStream;
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.engine.derived.Alignment;
+import dev.millrace.engine.derived.InputWindow;
+import dev.millrace.engine.time.WindowGrid;
+import dev.millrace.records.Condition.Derived.Mark;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.Name;
+import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Follows one input of a derived stream. Its windows are charged as open ones are, until their rows are in the log. */
+@SuppressWarnings("FutureReturnValueIgnored") // Each outcome is handled.
+final class InputReader implements Subscriber {
+    /** Past this, it asks for no more while it has a whole window. The rest wait among the stored results. */
+    private static final long READ_AHEAD_BYTES = 2 << 20;
+
+    private final Deriver deriver;
+    private final Derivers.Host host;
+    private final int input;
+    private final Name name;
+    private final long life;
+    private final WindowGrid grid;
+    private final Alignment alignment;
+    private final MemoryAccount.Share.Holding memory;
+    private final ArrayDeque<Runnable> unanswered = new ArrayDeque<>();
+    private @Nullable Subscription subscription;
+
+    /** A window whose rows are still coming. */
+    private ResultLine.@Nullable Window begun;
+
+    private ByteWriter begunRows = new ByteWriter(0);
+    private long wholeBytes;
+    private boolean ended;
+
+    InputReader(Deriver deriver, Derivers.Host host, DerivedStream stream, int input, Alignment alignment) {
+        this.deriver = deriver;
+        this.host = host;
+        this.input = input;
+        this.alignment = alignment;
+        name = stream.plan().inputs().get(input).query();
+        life = stream.lives()[input];
+        grid = WindowGrid.of(stream.plan().inputs().get(input).cadence());
+        memory = host.environment().memory().share(MemoryUse.WINDOWS).newHolding();
+    }
+
+    void follow(long after) {
+        CompletableFuture<Subscription> reply = new CompletableFuture<>();
+        reply.whenComplete((opened, error) -> {
+            if (error != null) {
+                onError((MillraceException) error);
+            } else if (deriver.isClosed()) {
+                opened.cancel();
+            } else {
+                subscription = opened;
+                opened.start();
+            }
+        });
+        host.delivery().subscribe(List.of(new Cursor(name.key(), after)), this, reply);
+    }
+
+    boolean hasEndIn(long after, long through) {
+        return grid.firstEndAfter(after) <= through;
+    }
+
+    void release(InputWindow window) {
+        if (!deriver.isClosed()) {
+            wholeBytes -= window.bytes();
+            memory.resize(memory.bytes() - window.bytes());
+            askForMore();
+        }
+    }
+
+    void close() {
+        ended = true;
+        memory.resize(0);
+        if (subscription != null) {
+            subscription.cancel();
+        }
+    }
+
+    @Override
+    public void deliver(List<ResultLine> lines, Runnable sent) {
+        for (int line = 0; line < lines.size() && !ended; line++) {
+            take(lines.get(line));
+        }
+        unanswered.add(sent);
+        askForMore();
+        deriver.proceed();
+    }
+
+    private void askForMore() {
+        while (!unanswered.isEmpty()
+                && (wholeBytes == 0
+                        || (wholeBytes < READ_AHEAD_BYTES && !windowsShare().isFull()))) {
+            unanswered.remove().run();
+        }
+    }
+
+    /** Lines of the name's other lives may come first, and are passed over. */
+    private void take(ResultLine line) {
+        if (line instanceof ResultLine.Window window && isOurs(window.query())) {
+            begin(window);
+        } else if (line instanceof ResultLine.MoreRows more && begun != null) {
+            if (begunRows.putRaw(more.rows()).size() == begun.rows().length() + begun.moreBytes()) {
+                finish(begun, begunRows.view());
+            }
+        } else if (line instanceof ResultLine.Progress progress && begun == null) {
+            alignment.reach(input, progress.time());
+        } else if (line instanceof ResultLine.Lost lost && isOurs(lost.query())) {
+            deriver.mark(new Mark(grid.firstEndAfter(grid.lastEndHolding(lost.from() - 1)) - 1, lost.to(), true));
+        } else if (line instanceof ResultLine.Stopped stopped && isOurs(stopped.query())) {
+            fail("has stopped: " + stopped.message());
+        } else if (line instanceof ResultLine.Failed failed) {
+            onError(failed.error());
+        }
+    }
+
+    private void begin(ResultLine.Window window) {
+        long length = window.rows().length() + window.moreBytes();
+        long bytes = InputWindow.bytesOf(window.rowCount(), length);
+        long mostBytes = host.environment().memory().indivisiblePieceBytes();
+        if (bytes > mostBytes) {
+            fail("has a window of " + (bytes >> 10) + " KiB, past the limit of " + (mostBytes >> 10)
+                    + " KiB that another query can read");
+        } else if (bytes > READ_AHEAD_BYTES && windowsShare().isFull()) {
+            // It waits among the stored results, until there is room here or another node steps in.
+            deriver.close();
+        } else {
+            memory.resize(memory.bytes() + bytes);
+            begun = window;
+            // A copy, since the line's bytes may be part of a much larger block.
+            begunRows = new ByteWriter((int) length).putRaw(window.rows());
+            if (window.moreBytes() == 0) {
+                finish(window, begunRows.view());
+            }
+        }
+    }
+
+    private void finish(ResultLine.Window head, Bytes rows) {
+        InputWindow window = new InputWindow(input, head.start(), head.end(), head.rowCount(), rows);
+        begun = null;
+        begunRows = new ByteWriter(0);
+        wholeBytes += window.bytes();
+        if (head.gap()) {
+            deriver.mark(new Mark(head.end() - 1, head.end(), false));
+        }
+        alignment.add(window);
+    }
+
+    private void onError(MillraceException error) {
+        if (error.code() == ErrorCode.PAST_RETENTION) {
+            fail("no longer has results that were still to be read: they were purged, or passed their retention");
+        } else {
+            deriver.close();
+        }
+    }
+
+    private void fail(String what) {
+        ended = true;
+        deriver.fail((name.isInternal() ? "its subquery " : "its input " + name.written() + " ") + what);
+    }
+
+    private boolean isOurs(QueryInfo query) {
+        return query.startsAt() == life;
+    }
+
+    private MemoryAccount.Share windowsShare() {
+        return host.environment().memory().share(MemoryUse.WINDOWS);
+    }
+}

@@ -1,0 +1,212 @@
+package dev.millrace.cluster.sequencer;
+
+import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.DerivedStream;
+import dev.millrace.cluster.view.DerivedStream.State;
+import dev.millrace.cluster.view.Marks;
+import dev.millrace.cluster.view.Outcome;
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.engine.QueryStop;
+import dev.millrace.engine.time.Gap;
+import dev.millrace.engine.time.WindowGrid;
+import dev.millrace.records.Condition;
+import dev.millrace.records.Condition.Derived.Mark;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.Name;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What the ticks do with derived streams: take each piece once, move the watermark, pass on marks and stops, and drop what nobody reads. */
+final class DerivedRule {
+    private final ClusterView view;
+    private final Registry registry;
+    private final Consumer<Change> make;
+
+    /** Those whose watermarks the next tick may move, or whose readers it may stop. */
+    private final Set<Integer> restless = new TreeSet<>();
+
+    /** The inputs of the streams that this tick has dropped. */
+    private final List<Name> orphans = new ArrayList<>();
+
+    DerivedRule(ClusterView view, Registry registry, Consumer<Change> make) {
+        this.view = view;
+        this.registry = registry;
+        this.make = make;
+    }
+
+    /** Call after the view has been restored. */
+    void restore() {
+        restless.clear();
+        view.derived().all().forEach(stream -> restless.add(stream.streamId()));
+    }
+
+    /** Why a request is left out. If it is not, its rows must be taken, since this has moved the stream past them. */
+    Outcome.@Nullable Refused judge(int streamId, @Nullable Condition condition) {
+        if (!(condition instanceof Condition.Derived piece)) {
+            return new Outcome.Refused(
+                    ErrorCode.BAD_REQUEST, "this stream holds the results of queries, and takes no records");
+        }
+        State state = piece.streamId() == streamId ? view.derived().state(streamId) : null;
+        if (state == null || state.failure() != null || !state.place().equals(piece.from())) {
+            return new Outcome.Refused(ErrorCode.POSITION_MOVED, "another node has gone on from there");
+        }
+        Marks marks = state.marks();
+        for (Mark mark : piece.marks()) {
+            marks = marks.with(mark);
+        }
+        make.accept(new Change.DerivedMoved(streamId, new State(piece.to(), marks, piece.failure())));
+        restless.add(streamId);
+        return null;
+    }
+
+    /** After the tick's batches and marks, and before its definitions. */
+    void move(List<Change> changes, long previousTime) {
+        if (view.derived().all().isEmpty()) {
+            restless.clear();
+            return;
+        }
+        restless.removeIf(streamId -> view.derived().get(streamId) == null || !move(streamId, previousTime));
+        passOnMarks(List.copyOf(changes), previousTime);
+    }
+
+    /** At the end of a tick. Readers go before what they read, so one pass from the top drops all that has been left unread. */
+    void dropUnread(List<Change> changes) {
+        if (changes.stream().noneMatch(DerivedRule::mayLeaveUnread)) {
+            return;
+        }
+
+        List<DerivedStream> streams = new ArrayList<>(view.derived().all());
+        Collections.reverse(streams);
+        dropOrphans();
+        for (DerivedStream stream : streams) {
+            if (registry.laneMask(stream.streamId()) == 0) {
+                registry.enact(new Change.StreamDropped(stream.streamId()), "", make);
+                dropOrphans();
+            }
+        }
+    }
+
+    /** Comes before the view forgets the stream. */
+    void onDropping(int streamId) {
+        DerivedStream stream = view.derived().get(streamId);
+        if (stream != null) {
+            stream.plan().inputs().forEach(input -> orphans.add(input.query()));
+        }
+    }
+
+    private void dropOrphans() {
+        for (Name name : orphans) {
+            if (name.isInternal() && view.derived().reading(name).isEmpty()) {
+                Stream.concat(
+                                view.catalog().lives(name).stream(),
+                                Stream.ofNullable(view.catalog().understudy(name)))
+                        .filter(query -> !query.isDropped())
+                        .toList()
+                        .forEach(query -> registry.enact(
+                                new Change.QueryDropped(query.id(), query.shard(), view.time()), "", make));
+            }
+        }
+        orphans.clear();
+    }
+
+    private static boolean mayLeaveUnread(Change change) {
+        return change instanceof Change.QueryDropped
+                || change instanceof Change.QueryStopped
+                || change instanceof Change.StreamDerived
+                || change instanceof Change.StreamDropped;
+    }
+
+    /** The watermark pauses at the start of each mark, so the mark reaches no window that ends before it. Returns whether there is more to do. */
+    private boolean move(int streamId, long previousTime) {
+        State state = view.derived().state(streamId);
+        long watermark = view.watermarks(streamId).at(view.time());
+        if (watermark >= state.place().through()) {
+            if (state.failure() != null) {
+                stopReaders(streamId, state.failure());
+            }
+            return false;
+        }
+        long next = state.place().through();
+        for (Mark mark : state.marks().all()) {
+            if (mark.from() > watermark) {
+                next = Math.min(next, mark.from());
+            } else {
+                make.accept(new Change.WindowsMarked(streamId, previousTime, mark.to()));
+                if (mark.lost()) {
+                    make.accept(new Change.WindowsLost(streamId, previousTime, mark.to()));
+                }
+            }
+        }
+        make.accept(new Change.WatermarkMoved(streamId, view.time(), next));
+        setMarks(streamId, state.marks().endingAfter(next));
+        return next < state.place().through() || state.failure() != null;
+    }
+
+    private void stopReaders(int streamId, String why) {
+        view.catalog().queries().stream()
+                .filter(query -> query.registration().streamId() == streamId && !query.isDropped())
+                .toList()
+                .forEach(query -> registry.stop(new QueryStop(query.id(), view.time() + 1, why), make));
+    }
+
+    /** A window with no rows gives no line that could carry its mark, so the ticks' own causes are passed on too. */
+    private void passOnMarks(List<Change> changes, long previousTime) {
+        Map<Integer, Long> markedBefore = new TreeMap<>();
+        for (Change change : changes) {
+            Gap stall = change instanceof Change.TimeSkipped skipped
+                    ? skipped.gap()
+                    : change instanceof Change.TimeBent bent ? bent.span() : null;
+            if (stall != null) {
+                markInputs(input -> input.measured() == null ? stall : null);
+            } else if (change instanceof Change.WindowsMarked marked) {
+                markedBefore.merge(marked.streamId(), marked.startsBefore(), Math::max);
+            }
+        }
+        if (!markedBefore.isEmpty()) {
+            markInputs(input -> {
+                Long before = input.measured() == null
+                        ? null
+                        : markedBefore.get(input.registration().streamId());
+                return before == null ? null : new Gap(input.clock().endAt(previousTime, view), before);
+            });
+        }
+    }
+
+    /** Marks the stamps of each input's windows that overlap its span, if it has one. */
+    private void markInputs(Function<QueryInfo, @Nullable Gap> spans) {
+        for (DerivedStream stream : view.derived().all()) {
+            for (int input = 0; input < stream.lives().length; input++) {
+                QueryInfo query = stream.input(input, view.catalog());
+                Gap span = query == null ? null : spans.apply(query);
+                if (span != null) {
+                    WindowGrid grid =
+                            WindowGrid.of(stream.plan().inputs().get(input).cadence());
+                    Mark mark =
+                            new Mark(grid.firstEndAfter(span.from()) - 1, grid.lastEndHolding(span.to() - 1), false);
+                    if (mark.from() < mark.to()) {
+                        setMarks(
+                                stream.streamId(),
+                                view.derived().state(stream.streamId()).marks().with(mark));
+                    }
+                }
+            }
+        }
+    }
+
+    private void setMarks(int streamId, Marks marks) {
+        State state = view.derived().state(streamId);
+        if (!marks.equals(state.marks())) {
+            make.accept(new Change.DerivedMoved(streamId, new State(state.place(), marks, state.failure())));
+        }
+    }
+}

@@ -1,0 +1,39 @@
+package dev.millrace.cluster.view;
+
+import dev.millrace.engine.time.WindowGrid;
+import dev.millrace.records.Condition.Derived.Place;
+import dev.millrace.sql.plan.Derivation;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a derived stream's rows come from, and how far they have come.
+ *
+ * @param lives the {@link QueryInfo#startsAt} of each input, which tells it from other queries under its name
+ * @param completeFrom a window that starts before this holds a partial window of an input, or lacks one
+ * @param depth how many layers of queries lie under its readers
+ */
+public record DerivedStream(int streamId, Derivation plan, long[] lives, long completeFrom, int depth) {
+    /**
+     * What changes as it goes on.
+     *
+     * @param marks those that the watermark has yet to pass
+     * @param failure why no more rows will come. Its readers stop once the watermark has reached the place
+     */
+    public record State(Place place, Marks marks, @Nullable String failure) {}
+
+    /** For a reader that starts with the stream at this place. */
+    public long completeFrom(Place place) {
+        long begunThrough = place.through() + (place.rows() > 0 ? 1 : 0);
+        return plan.inputs().stream()
+                .mapToLong(input -> WindowGrid.of(input.cadence()).lastEndAtOrBefore(begunThrough))
+                .reduce(completeFrom, Math::max);
+    }
+
+    /** The input's newest registration. Null only if it has been dropped, and has expired. */
+    public @Nullable QueryInfo input(int input, Catalog catalog) {
+        return catalog.lives(plan.inputs().get(input).query()).stream()
+                .filter(life -> life.startsAt() == lives[input])
+                .reduce((older, newer) -> newer)
+                .orElse(null);
+    }
+}

@@ -1,0 +1,75 @@
+package dev.millrace.cluster.view;
+
+import dev.millrace.records.Name;
+import dev.millrace.sql.plan.Derivation;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The live derived streams. */
+public final class DerivedStreams {
+    private final Map<Integer, DerivedStream> byId = new TreeMap<>();
+    private final Map<Integer, DerivedStream.State> states = new TreeMap<>();
+    private final Map<String, Set<Integer>> idsByInput = new HashMap<>();
+
+    /** In order of id, so each comes after those under it. */
+    public Collection<DerivedStream> all() {
+        return Collections.unmodifiableCollection(byId.values());
+    }
+
+    public @Nullable DerivedStream get(int streamId) {
+        return byId.get(streamId);
+    }
+
+    /** Of a live one. */
+    public DerivedStream.State state(int streamId) {
+        return Objects.requireNonNull(states.get(streamId));
+    }
+
+    /** Those that have the query for an input, in order of id. */
+    public List<DerivedStream> reading(Name query) {
+        return idsByInput.getOrDefault(query.key(), Set.of()).stream()
+                .map(id -> Objects.requireNonNull(byId.get(id)))
+                .toList();
+    }
+
+    public void add(DerivedStream stream) {
+        byId.put(stream.streamId(), stream);
+        stream.plan()
+                .inputs()
+                .forEach(input -> idsByInput
+                        .computeIfAbsent(input.query().key(), key -> new TreeSet<>())
+                        .add(stream.streamId()));
+    }
+
+    public void put(Change.DerivedMoved moved) {
+        states.put(moved.streamId(), moved.state());
+    }
+
+    /** Does nothing for any other stream. */
+    void remove(int streamId) {
+        DerivedStream stream = byId.remove(streamId);
+        states.remove(streamId);
+        for (Derivation.Input input :
+                stream == null ? List.<Derivation.Input>of() : stream.plan().inputs()) {
+            idsByInput.computeIfPresent(
+                    input.query().key(), (key, ids) -> ids.remove(streamId) && ids.isEmpty() ? null : ids);
+        }
+    }
+
+    List<Change> toChanges() {
+        return all().stream()
+                .flatMap(stream -> Stream.<Change>of(
+                        new Change.StreamDerived(stream),
+                        new Change.DerivedMoved(stream.streamId(), state(stream.streamId()))))
+                .toList();
+    }
+}

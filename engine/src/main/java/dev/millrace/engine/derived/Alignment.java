@@ -1,0 +1,48 @@
+package dev.millrace.engine.derived;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+
+/** Holds each input's windows until every input has come as far. */
+public final class Alignment {
+    private final PriorityQueue<InputWindow> waiting =
+            new PriorityQueue<>(Comparator.comparingLong(InputWindow::end).thenComparingInt(InputWindow::input));
+    private final long[] reached;
+
+    public Alignment(int inputs, long through) {
+        reached = new long[inputs];
+        Arrays.fill(reached, through);
+    }
+
+    /** Each input's come in order. */
+    public void add(InputWindow window) {
+        waiting.add(window);
+        reach(window.input(), window.end());
+    }
+
+    /** No later window of the input ends at or before this. */
+    public void reach(int input, long time) {
+        reached[input] = Math.max(reached[input], time);
+    }
+
+    /** Every window that ends at or before this has come. */
+    public long through() {
+        return Arrays.stream(reached).min().orElseThrow();
+    }
+
+    public boolean hasReady() {
+        return !waiting.isEmpty() && waiting.element().end() <= through();
+    }
+
+    /** The windows that wait for no other, by their ends and then their inputs. */
+    public List<InputWindow> takeReady() {
+        List<InputWindow> ready = new ArrayList<>();
+        for (long through = through(); !waiting.isEmpty() && waiting.element().end() <= through; ) {
+            ready.add(waiting.remove());
+        }
+        return ready;
+    }
+}

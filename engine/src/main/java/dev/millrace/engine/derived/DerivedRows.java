@@ -1,0 +1,97 @@
+package dev.millrace.engine.derived;
+
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.Condition.Derived.Place;
+import dev.millrace.records.EncodedRows;
+import dev.millrace.records.ErrorCode;
+import dev.millrace.records.MillraceException;
+import dev.millrace.records.encoding.RowsWriter;
+import dev.millrace.sql.plan.Derivation;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Writes a derived stream's rows, a piece at a time. One thread uses it at a time. */
+public final class DerivedRows {
+    private static final int BYTES_BESIDE_A_ROW = 4;
+
+    /**
+     * The rows of one request.
+     *
+     * @param to where the stream is after these rows
+     * @param spent the windows that it has finished with
+     */
+    public record Piece(EncodedRows rows, Place to, List<InputWindow> spent) {}
+
+    private final Derivation plan;
+    private final List<ColumnType> types;
+    private final ArrayDeque<InputWindow> unread = new ArrayDeque<>();
+    private List<InputWindow> inHand = List.of();
+    private @Nullable Walk walk;
+    private Place place;
+
+    /** It must be given every window that ends after {@code from.through()}. */
+    public DerivedRows(Derivation plan, List<ColumnType> types, Place from) {
+        this.plan = plan;
+        this.types = types;
+        place = from;
+    }
+
+    /**
+     * Gives the next rows, up to about so many bytes.
+     *
+     * @param ready the next windows, as {@link Alignment} gives them
+     * @param through it has now been given every window that ends by this
+     * @throws MillraceException if a join makes too many rows
+     */
+    public Piece cut(List<InputWindow> ready, long through, int mostBytes) {
+        unread.addAll(ready);
+        RowsWriter out = new RowsWriter(types);
+        List<InputWindow> spent = new ArrayList<>();
+        for (long bytes = 0; bytes < mostBytes; ) {
+            if (walk == null && unread.isEmpty()) {
+                place = through > place.through() ? new Place(through, 0) : place;
+                break;
+            }
+            Walk rows = walk != null ? walk : openNext();
+            int row = place.rows();
+            for (; bytes < mostBytes && walk != null; row++) {
+                if (rows.next()) {
+                    out.putLong(Derivation.STAMP, place.through());
+                    out.putLong(Derivation.ROW_NUMBER, row);
+                    bytes += BYTES_BESIDE_A_ROW + rows.write(types, out);
+                    out.endRow();
+                } else {
+                    walk = null;
+                    spent.addAll(inHand);
+                    inHand = List.of();
+                }
+            }
+            place = walk == null ? new Place(place.through() + 1, 0) : new Place(place.through(), row);
+        }
+        return new Piece(out.finish(), place, spent);
+    }
+
+    private Walk openNext() {
+        long end = unread.element().end();
+        inHand = new ArrayList<>();
+        while (!unread.isEmpty() && unread.element().end() == end) {
+            inHand.add(unread.remove());
+        }
+        List<Block> blocks = inHand.stream()
+                .map(window ->
+                        new Block(window, plan.inputs().get(window.input()).columnCount()))
+                .toList();
+        Walk rows = plan.joins().isEmpty() ? new UnionWalk(blocks) : new JoinWalk(plan, blocks);
+        for (int written = 0; written < place.rows(); written++) {
+            if (place.through() != end - 1 || !rows.next()) {
+                throw new MillraceException(
+                        ErrorCode.DATA_LOST, "a window that it had begun to read has since lost rows");
+            }
+        }
+        place = new Place(end - 1, place.rows());
+        walk = rows;
+        return rows;
+    }
+}

@@ -1,0 +1,53 @@
+# Queries over queries
+
+## The problem
+
+A feeder's loss is a substation's flow less a sum of averages. Theft compares an hour with a week. Neither is one stage of grouping, and the engine had only one.
+A second stage must be final, count once through any fault, and be routed by backlog. The cluster was already large, so the measure of a design was how few mechanisms it adds.
+
+## Options
+
+Only the last was built. The others were dropped on paper, so they have no figures.
+
+| Option | Why not |
+|---|---|
+| Run the reader in the shard of its input | No delay and no copies. But a join needs both inputs in one shard, which ties their splits and moves together, and an input that is split by key has no one shard. The step could not be routed |
+| Let shards send partials to shards | Coverage, reruns and checkpoints all rest on batches in the log. Each would need a second form, whose source is a result store with its own retention |
+| Compute readers at the subscriber's node | No stored results, no alarm state, and the work is repeated for each subscriber |
+| One writer for each input, into a shared stream, with the least of their watermarks | Offsets would depend on which writer came first, so `LAST_VALUE` over a union would too. A join would have to be a `GROUP BY`, which is wrong once a key has two rows |
+| **One writer for each derived stream, which merges its inputs by window end** | The join itself runs on one node. All that follows it is routed |
+
+## Why nothing about timing can change a bit
+
+The writer holds each input's windows until every input has come as far, and then writes them by end, input and row. So the stream's rows, and their offsets, are a function of
+the results alone. Its *place* is a window end and a count of rows. The sequencer takes a piece only from the present place, as it does for a connector's position, so two
+writers at once are harmless and a writer keeps nothing on disk. The place is in the view, which spares a question.
+
+A filter over results could have been an alert on the derived stream. An alert's lines are cut by arrival, which is timing. So it is a tumbling window with the row's number
+as its first key, and each line is one window of the input. That brought `ORDER BY`, splits by key, `partial` and `gap` with no new code. For the same reason an alarm
+over results is always an alarm on windows, and `accepted_at` cannot be named.
+
+## Marks
+
+A line's `gap` is not enough. A window that a stall left empty gives no line, and a sum over such windows would be short with no mark. So the sequencer also works out which of an
+input's windows each stall or hold touches. The engine's mark covers every open window that starts before some time, which would reach back as far as the writer happened to lag. The
+watermark therefore pauses for one tick at the start of each mark.
+
+An alarm on rows judges a window with a gap, and marks its line. Holding back was considered: one election would then blind an alarm on a weekly mean for a week.
+
+## No cycle through admission
+
+Pieces wait for credit like any request, at high priority. Credit comes back when a request is folded, and shrinks when shards are late. Neither waits for a writer: an input's shard
+stores its results and goes on, and a slow writer reads them from the store. So overload delays readers and cannot wedge them.
+
+## Names
+
+A subquery and a derived stream are named by a hash of what they compute. That gives sharing, and a repeated `CREATE` that changes nothing, with no table of owners. Each tick that drops
+or stops something also drops what it leaves unread.
+
+Replacing a query that others read is refused. Readers planned on its columns and its grid, and a replacement may change both.
+
+## Who writes
+
+The primary replica of the first input has the results without a hop. The other two step in when the place has stood still for 1.5 s while the inputs' clocks went on, and step back on
+losing a race. That covers faults which the leader cannot see, such as a writer whose disk is full. A piece with no rows is sent only at an input's window end, or once a second.

@@ -1,0 +1,132 @@
+package dev.millrace.simulator.check;
+
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.simulator.history.History;
+import dev.millrace.simulator.history.Layer;
+import dev.millrace.simulator.history.Session;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A query over queries gives a serial run's windows, in order and once each. One that draws on a partial window is partial, and one that
+ * draws on a window with a gap has the mark. Neither is so without a cause nearby.
+ */
+final class Stacked implements Promise {
+    private static final int ALARM_COLUMNS = 5;
+
+    @Override
+    public void check(History history, Reference reference) {
+        for (History.Layered query : history.layered) {
+            require(query.heard().refusals.isEmpty(), () -> "results were withheld: " + query.heard().refusals);
+            check(query, history, new SerialLayers(reference, query.treeStartsAt()).run(query.layer()));
+        }
+    }
+
+    private void check(History.Layered query, History history, NavigableMap<Long, List<SerialLayers.Tally>> windows) {
+        Layer layer = query.layer();
+        long reachMs = SerialLayers.reachOf(layer);
+        long wholeAfter = query.startsAt() + reachMs;
+        NavigableMap<Long, List<Object>> due = new TreeMap<>();
+        if (layer.kind() == Layer.Kind.ALARM) {
+            changesOf(query, windows, due);
+            history.raisedOverResults.stream()
+                    .filter(read -> read.query().name().written().equals(layer.name()))
+                    .forEach(read -> checkRaised(read, due));
+        } else {
+            windows.forEach((end, rows) -> due.put(
+                    end,
+                    rows.stream()
+                            .<Object>flatMap(row -> Stream.of(row.k(), row.n(), row.ids()))
+                            .toList()));
+        }
+        long passed = 0;
+        for (ResultLine line : query.heard().sessions.stream()
+                .flatMap(session -> session.lines.stream())
+                .map(Session.Heard::line)
+                .toList()) {
+            if (line instanceof ResultLine.Window window) {
+                long end = window.end();
+                require(end > passed, () -> layer.name() + " repeats the window at " + end);
+                checkNoneIn(due, Math.max(passed, wholeAfter), end - 1, layer);
+                passed = end;
+                List<@Nullable Object> values = Reference.valuesOf(window.rows());
+                require(
+                        window.isPartial() ? end <= wholeAfter : values.equals(due.get(end)) && !isPartial(query, end),
+                        () -> layer + " has " + values + " at " + end + ", partial " + window.isPartial()
+                                + ", but should have " + due.get(end));
+
+                require(
+                        window.isPartial()
+                                || (window.gap()
+                                        ? history.hasGapIn(end - reachMs, end)
+                                        : !SerialLayers.drawsOn(layer, end, history::hasGapIn)),
+                        () -> layer + " at " + end + (window.gap() ? " has" : " lacks") + " the mark");
+            } else if (line instanceof ResultLine.Progress progress) {
+                checkNoneIn(due, Math.max(passed, wholeAfter), progress.time(), layer);
+                passed = Math.max(passed, progress.time());
+            } else if (line instanceof ResultLine.Stopped stopped) {
+                require(
+                        !history.stoppedOnFullDisks.isEmpty()
+                                && stopped.message().contains("filling the disks"),
+                        () -> layer.name() + ": " + stopped.message());
+                return;
+            } else {
+                require(line instanceof ResultLine.Failed, () -> layer.name() + " gave " + line);
+            }
+        }
+    }
+
+    private void checkRaised(ResultLine.Raised read, NavigableMap<Long, List<Object>> changes) {
+        Map<Object, List<Object>> newest = new TreeMap<>();
+        for (List<Object> values : changes.headMap(read.asOf(), true).values()) {
+            for (int at = 0; at < values.size(); at += ALARM_COLUMNS) {
+                newest.put(values.get(at), values.subList(at, at + ALARM_COLUMNS));
+            }
+        }
+        List<Object> expected = newest.values().stream()
+                .filter(row -> row.get(1).equals("raised"))
+                .flatMap(List::stream)
+                .toList();
+        require(Reference.valuesOf(read.keys().rows()).equals(expected), () -> read + " is not " + expected);
+    }
+
+    private void checkNoneIn(NavigableMap<Long, List<Object>> due, long after, long through, Layer layer) {
+        Long next = due.higherKey(after);
+        require(next == null || next > through, () -> layer + " skips the window at " + next);
+    }
+
+    private static boolean isPartial(History.Layered query, long end) {
+        return SerialLayers.drawsOn(
+                query.layer(), end, (from, to) -> from < query.treeStartsAt() && to > query.treeStartsAt());
+    }
+
+    private static void changesOf(
+            History.Layered query, NavigableMap<Long, List<SerialLayers.Tally>> windows, Map<Long, List<Object>> due) {
+        Set<Long> raised = new HashSet<>();
+        windows.tailMap(SerialLayers.lastPartialEnd(query.layer(), query.treeStartsAt()), false)
+                .forEach((end, rows) -> rows.stream()
+                        .collect(Collectors.groupingBy(SerialLayers.Tally::k, TreeMap::new, Collectors.toList()))
+                        .forEach((k, own) -> {
+                            List<SerialLayers.Tally> odd =
+                                    own.stream().filter(row -> row.n() % 2 == 1).toList();
+                            List<SerialLayers.Tally> shown = odd.isEmpty() ? own : odd;
+                            if (odd.isEmpty() ? raised.remove(k) : raised.add(k)) {
+                                due.computeIfAbsent(end, unused -> new ArrayList<>())
+                                        .addAll(List.of(
+                                                k,
+                                                odd.isEmpty() ? "cleared" : "raised",
+                                                end,
+                                                end,
+                                                shown.get(shown.size() - 1).ids()));
+                            }
+                        }));
+    }
+}

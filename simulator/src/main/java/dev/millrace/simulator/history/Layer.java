@@ -1,0 +1,85 @@
+package dev.millrace.simulator.history;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A query in a tree of queries over queries. Each gives rows of {@code (k, n, ids)}, so any can read any other.
+ *
+ * @param name null for a subquery
+ * @param slideMs with {@code sizeMs}, the window of a {@link Kind#BASE} or a {@link Kind#ROLLUP}
+ * @param constant tells its text from that of any other tree's, so that they share no subquery
+ */
+public record Layer(
+        @Nullable String name,
+        Kind kind,
+        List<Layer> inputs,
+        StreamSpec stream,
+        long slideMs,
+        long sizeMs,
+        long constant) {
+    public enum Kind {
+        /** Counts a stream's records, and adds up their ids, by k. */
+        BASE,
+        /** Has a row for every third record, with n = 1. */
+        ALERT,
+        /** Keeps the rows in which n + k is odd. */
+        FILTER,
+        /** Adds up n over a window of its own, and takes the last ids. */
+        ROLLUP,
+        UNION,
+        /** Adds the two sides' n, and takes the difference of their ids. */
+        JOIN,
+        LEFT_JOIN,
+        /** Only at the top. It raises each k that has a row with an odd n. */
+        ALARM
+    }
+
+    /** Creates every named query in the tree, each before its readers. */
+    public String sql() {
+        return named().stream().map(Layer::create).collect(Collectors.joining(";\n"));
+    }
+
+    public String create() {
+        return kind == Kind.ALARM
+                ? "CREATE ALARM %s ON %s PER k RAISE WHEN n %% 2 = 1 REPORT ids".formatted(name, from(0))
+                : "CREATE QUERY " + name + " AS " + select();
+    }
+
+    public List<Layer> named() {
+        return Stream.concat(
+                        inputs.stream().flatMap(input -> input.named().stream()),
+                        name == null ? Stream.empty() : Stream.of(this))
+                .toList();
+    }
+
+    private String select() {
+        return switch (kind) {
+            case BASE ->
+                "SELECT k, COUNT(*) AS n, SUM(id) AS ids FROM HOP(%s, accepted_at, %s) WHERE id > -%d GROUP BY window_end, k"
+                        .formatted(stream.name(), lengths(), constant);
+            case ALERT ->
+                "SELECT k, 1 AS n, id AS ids FROM %s WHERE id %% 3 = 0 AND id > -%d".formatted(stream.name(), constant);
+            case FILTER -> "SELECT * FROM %s WHERE (n + k) %% 2 = 1".formatted(from(0));
+            case ROLLUP ->
+                "SELECT k, SUM(n) AS n, LAST_VALUE(ids) AS ids FROM HOP(%s, window_end, %s) GROUP BY window_end, k"
+                        .formatted(from(0), lengths());
+            case UNION -> "SELECT k, n, ids FROM %s UNION ALL SELECT k, n, ids FROM %s".formatted(from(0), from(1));
+            case JOIN, LEFT_JOIN ->
+                "SELECT k, a.n + COALESCE(b.n, 0) AS n, a.ids - COALESCE(b.ids, 0) AS ids FROM %s a %s JOIN %s b USING (window_end, k)"
+                        .formatted(from(0), kind == Kind.JOIN ? "" : "LEFT", from(1));
+            case ALARM -> throw new IllegalStateException("an alarm is no subquery");
+        };
+    }
+
+    private String lengths() {
+        return "INTERVAL '%d ms', INTERVAL '%d ms'".formatted(slideMs, sizeMs);
+    }
+
+    private String from(int input) {
+        Layer read = inputs.get(input);
+        return read.name != null ? read.name : "(" + read.select() + ")";
+    }
+}

@@ -1,0 +1,36 @@
+package dev.millrace.sql.plan;
+
+import dev.millrace.records.Watermark;
+import java.math.BigInteger;
+import java.util.concurrent.TimeUnit;
+
+/** Where a query's windows lie. An alert has a window for each millisecond. */
+public record Cadence(long slideMs, long sizeMs, Timing timing) {
+    private static final Cadence OF_RECORDS = new Cadence(1, 1, Timing.PLAIN);
+
+    public static Cadence of(QueryPlan plan) {
+        return plan.source() instanceof QueryPlan.Windowed windowed
+                ? new Cadence(windowed.slideMs(), windowed.sizeMs(), windowed.timing())
+                : OF_RECORDS;
+    }
+
+    /** Tumbling windows on a derived stream that end where these do, so each holds the rows of one of these. */
+    public Cadence overResults() {
+        return new Cadence(slideMs, slideMs, new Timing(Watermark.DERIVED, timing.offsetMs(), timing.zone()));
+    }
+
+    /** Every start and end is a multiple of this. */
+    public long grainMs() {
+        long evenMs = commonGrain(commonGrain(slideMs, sizeMs), timing.offsetMs());
+        return timing.zone() == null
+                ? evenMs
+                : timing.zone()
+                        .secondsInUse()
+                        .map(TimeUnit.SECONDS::toMillis)
+                        .reduce(commonGrain(evenMs, TimeUnit.DAYS.toMillis(1)), Cadence::commonGrain);
+    }
+
+    public static long commonGrain(long oneMs, long otherMs) {
+        return BigInteger.valueOf(oneMs).gcd(BigInteger.valueOf(otherMs)).longValueExact();
+    }
+}

@@ -1,0 +1,30 @@
+package dev.millrace.sql.plan;
+
+import dev.millrace.records.Name;
+import java.util.List;
+
+/**
+ * How the results of some queries become the rows of a <em>derived stream</em>. They go by their windows' ends. With no joins, those of
+ * one end go input by input, as a UNION ALL. Otherwise each row of the first input is followed through the joins.
+ *
+ * <pre>row = the window's last instant | the row's number in the window | block ...
+ * block = the window's start | the input's columns</pre>
+ *
+ * A union has one block, and a join has one for each input.
+ *
+ * @param joins one for each input after the first, or none
+ */
+public record Derivation(List<Input> inputs, List<Join> joins) {
+    public static final int STAMP = 0;
+    public static final int ROW_NUMBER = 1;
+    public static final int FIRST_BLOCK = 2;
+
+    /** A query that is read. The checksum is of the {@link ResultSchema} that it was planned on */
+    public record Input(Name query, int checksum, int columnCount, Cadence cadence) {}
+
+    /** In an outer one, a row with no partner goes on, with NULLs. */
+    public record Join(boolean isOuter, List<Key> keys) {}
+
+    /** A value of the joined input that must equal one of an earlier input. Both are counted within their blocks. */
+    public record Key(int earlierInput, int earlierValue, int value) {}
+}

@@ -1,0 +1,42 @@
+package dev.millrace.sql.plan;
+
+import dev.millrace.records.Column;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.Name;
+import dev.millrace.records.wire.Codec;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * What a query that reads another's results knows of them.
+ *
+ * @param endColumns those that hold the window's end
+ * @param nullColumns those that are always NULL, and so fit any type
+ */
+public record ResultSchema(List<Column> columns, Cadence cadence, List<Integer> endColumns, List<Integer> nullColumns) {
+    private static final Expr WINDOW_END = new Expr.Input(1, ColumnType.TIMESTAMP);
+
+    public static ResultSchema of(QueryPlan plan, List<String> columnNames) {
+        List<ColumnType> types = plan.resultTypes();
+        List<Expr> outputs = plan instanceof QueryPlan.Alarm ? List.of() : plan.outputs();
+        return new ResultSchema(
+                IntStream.range(0, types.size())
+                        .mapToObj(column -> new Column(Name.unquoted(columnNames.get(column)), types.get(column)))
+                        .toList(),
+                Cadence.of(plan),
+                plan instanceof QueryPlan.Windowed ? positions(outputs, WINDOW_END::equals) : List.of(),
+                positions(outputs, Expr.NullLiteral.class::isInstance));
+    }
+
+    public int checksum() {
+        return Codec.of(ResultSchema.class).encode(this).checksum();
+    }
+
+    private static List<Integer> positions(List<Expr> outputs, Predicate<Expr> test) {
+        return IntStream.range(0, outputs.size())
+                .filter(column -> test.test(outputs.get(column)))
+                .boxed()
+                .toList();
+    }
+}

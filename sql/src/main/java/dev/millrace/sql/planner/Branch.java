@@ -1,0 +1,14 @@
+package dev.millrace.sql.planner;
+
+import dev.millrace.records.Name;
+import dev.millrace.sql.Statement;
+import dev.millrace.sql.plan.ResultSchema;
+import org.antlr.v4.runtime.Token;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The results of one query, as an input of a derived stream.
+ *
+ * @param subquery its definition, unless it was given by name
+ */
+record Branch(Name query, ResultSchema schema, Statement.@Nullable CreateQuery subquery, Token place) {}

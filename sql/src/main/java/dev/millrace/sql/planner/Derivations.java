@@ -1,0 +1,185 @@
+package dev.millrace.sql.planner;
+
+import dev.millrace.records.Column;
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.Limits;
+import dev.millrace.records.Name;
+import dev.millrace.records.Schema;
+import dev.millrace.records.wire.Codec;
+import dev.millrace.sql.Statement;
+import dev.millrace.sql.plan.Cadence;
+import dev.millrace.sql.plan.Derivation;
+import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Operator;
+import dev.millrace.sql.plan.ResultSchema;
+import dev.millrace.sql.plan.Timing;
+import dev.millrace.sql.syntax.SqlErrors;
+import dev.millrace.sql.syntax.SqlParser.JoinContext;
+import dev.millrace.sql.syntax.SqlParser.NameContext;
+import dev.millrace.sql.syntax.Tokens;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.antlr.v4.runtime.Token;
+import org.jspecify.annotations.Nullable;
+
+/** Plans the derived stream of one FROM clause: one query's results, a UNION ALL, or a join of windows with equal ends. */
+final class Derivations {
+    private final List<Branch> inputs;
+    private final List<Derivation.Join> joins = new ArrayList<>();
+    private final List<Expr> conditions = new ArrayList<>();
+    private final ResultColumns columns = new ResultColumns();
+    private final Cadence cadence;
+    private final PlanBudget budget;
+
+    Derivations(List<Branch> union, @Nullable Name qualifier, PlanBudget budget) {
+        this.budget = budget;
+        inputs = new ArrayList<>(union);
+        cadence = commonCadence(union);
+        columns.add(qualifier, unite(union), false);
+    }
+
+    void join(JoinContext join, Branch input, @Nullable Name qualifier) {
+        RequestPlanner.checkCount(joins.size() + 1, Limits.JOINS, "joins in a query", join.start);
+        Join.checkKind(join);
+        if (qualifier != null && columns.isQualifier(qualifier)) {
+            throw Sources.namedTwice(qualifier, join.relation().start);
+        }
+        boolean isOuter = join.LEFT() != null;
+        List<Expr> shared = join.shared.stream()
+                .map(name -> known(columns.find(Tokens.name(name), name.start), name))
+                .toList();
+        columns.add(qualifier, input.schema(), isOuter);
+        inputs.add(input);
+
+        List<Derivation.Key> keys = new ArrayList<>();
+        boolean byEnd = false;
+        for (Expr conjunct : Join.conjunctsOf(conditionOf(join, shared))) {
+            List<Expr> sides = conjunct instanceof Expr.Call call && call.operator() == Operator.EQUAL
+                    ? call.operands()
+                    : List.of();
+            Derivation.Key key = sides.isEmpty() ? null : columns.equate(sides.get(0), sides.get(1));
+            if (!sides.isEmpty() && sides.stream().allMatch(columns::isWindowEnd)) {
+                byEnd = true;
+            } else if (key != null) {
+                keys.add(key);
+            } else if (isOuter) {
+                throw SqlErrors.bad(
+                        join.start,
+                        "a LEFT JOIN of results takes only equalities between like columns of its two sides; put the rest in a subquery");
+            } else {
+                conditions.add(conjunct);
+            }
+        }
+        if (!byEnd) {
+            throw SqlErrors.bad(
+                    join.start,
+                    "results are joined window by window: add window_end to USING, or equate the two in ON");
+        }
+        joins.add(new Derivation.Join(isOuter, List.copyOf(keys)));
+    }
+
+    Origin origin(List<JoinContext> tableJoins, boolean hasOwnWindow, Token place) {
+        Schema schema = columns.schema();
+        RequestPlanner.checkCount(
+                schema.columns().size(),
+                Limits.COLUMNS,
+                "columns in the results that a query reads, with 2 more, and 1 for each input",
+                place);
+        Derivation derivation = new Derivation(
+                inputs.stream()
+                        .map(input -> new Derivation.Input(
+                                input.query(),
+                                input.schema().checksum(),
+                                input.schema().columns().size(),
+                                input.schema().cadence()))
+                        .toList(),
+                List.copyOf(joins));
+        Name name = ContentNames.of("results", Codec.of(Derivation.class).encode(derivation));
+        return new Origin(
+                name,
+                name,
+                new StreamColumns(
+                        schema,
+                        new StreamColumns.OfResults(columns, List.copyOf(conditions), hasOwnWindow ? null : cadence)),
+                tableJoins,
+                new Statement.Derived(
+                        derivation,
+                        inputs.stream()
+                                .flatMap(input -> Stream.ofNullable(input.subquery()))
+                                .toList()));
+    }
+
+    private Expr conditionOf(JoinContext join, List<Expr> shared) {
+        if (join.on != null) {
+            return Types.require(
+                    budget.charge(new ExpressionBinder(columns, Clause.ON).bind(join.on), join.on.start),
+                    ColumnType.BOOLEAN,
+                    "ON",
+                    join.on.start);
+        }
+        List<Expr> equalities = new ArrayList<>();
+        for (NameContext name : join.shared) {
+            equalities.add(Comparisons.compare(
+                    Operator.EQUAL,
+                    shared.get(equalities.size()),
+                    known(columns.findInLast(Tokens.name(name)), name),
+                    name.start));
+        }
+        return Calls.connect(Operator.AND, equalities, join.start);
+    }
+
+    private static Expr known(@Nullable Expr column, NameContext name) {
+        if (column == null) {
+            throw SqlErrors.bad(name.start, "both sides of the join need a column " + SqlErrors.quote(name.getText()));
+        }
+        return column;
+    }
+
+    /** The first branch names the columns. */
+    private static ResultSchema unite(List<Branch> union) {
+        ResultSchema first = union.get(0).schema();
+        List<Column> columns = new ArrayList<>(first.columns());
+        List<Integer> ends = new ArrayList<>(first.endColumns());
+        List<Integer> nulls = new ArrayList<>(first.nullColumns());
+        for (Branch branch : union.subList(1, union.size())) {
+            ResultSchema next = branch.schema();
+            if (next.columns().size() != columns.size()) {
+                throw SqlErrors.bad(
+                        branch.place(),
+                        "this branch of the UNION ALL has " + next.columns().size() + " columns, and the first has "
+                                + columns.size());
+            }
+            for (int column = 0; column < columns.size(); column++) {
+                Column before = columns.get(column);
+                ColumnType own = next.columns().get(column).type();
+                ColumnType type = next.nullColumns().contains(column)
+                        ? before.type()
+                        : nulls.contains(column) ? own : Types.common(before.type(), own);
+                if (type == null) {
+                    throw SqlErrors.bad(
+                            branch.place(),
+                            "the UNION ALL cannot give both " + before.type() + " and " + own + " as "
+                                    + SqlErrors.quote(before.name().written()));
+                }
+                columns.set(column, new Column(before.name(), type));
+            }
+            ends.retainAll(next.endColumns());
+            nulls.retainAll(next.nullColumns());
+        }
+        return new ResultSchema(columns, first.cadence(), ends, nulls);
+    }
+
+    /** Tumbling windows that end wherever a window of any branch does. */
+    private static Cadence commonCadence(List<Branch> union) {
+        List<Cadence> all = union.stream()
+                .map(branch -> branch.schema().cadence().overResults())
+                .distinct()
+                .toList();
+        if (all.size() == 1) {
+            return all.get(0);
+        }
+        long grainMs = all.stream().mapToLong(Cadence::grainMs).reduce(0, Cadence::commonGrain);
+        return new Cadence(grainMs, grainMs, Timing.PLAIN).overResults();
+    }
+}

@@ -1,0 +1,261 @@
+package dev.millrace.sql.planner;
+
+import dev.millrace.records.Limits;
+import dev.millrace.records.Name;
+import dev.millrace.records.Schema;
+import dev.millrace.records.wire.Codec;
+import dev.millrace.sql.Statement;
+import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Literals;
+import dev.millrace.sql.plan.QueryPlan;
+import dev.millrace.sql.plan.ResultSchema;
+import dev.millrace.sql.syntax.SqlErrors;
+import dev.millrace.sql.syntax.SqlParser.AlarmContext;
+import dev.millrace.sql.syntax.SqlParser.JoinContext;
+import dev.millrace.sql.syntax.SqlParser.NameContext;
+import dev.millrace.sql.syntax.SqlParser.NamedContext;
+import dev.millrace.sql.syntax.SqlParser.RelationContext;
+import dev.millrace.sql.syntax.SqlParser.SelectContext;
+import dev.millrace.sql.syntax.SqlParser.SelectsContext;
+import dev.millrace.sql.syntax.SqlParser.SourceContext;
+import dev.millrace.sql.syntax.SqlParser.UnionContext;
+import dev.millrace.sql.syntax.Tokens;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.antlr.v4.runtime.Token;
+import org.jspecify.annotations.Nullable;
+
+/** Plans one statement's query, and the subqueries under it. Each of those becomes a query of its own, named by what it computes. */
+final class Layers {
+    /** A subquery's results must outlast any wait for the other side of a join, or for a node to come back. */
+    private static final long LEAST_SUBQUERY_RETENTION_MS = TimeUnit.HOURS.toMillis(1);
+
+    /** A query that has no name yet. */
+    record Planned(Origin origin, List<Statement.JoinedTable> tables, QueryPlan plan, List<String> columnNames) {
+        Statement.CreateQuery as(Name name, int line, String text, long retentionMs, boolean replaces) {
+            return new Statement.CreateQuery(
+                    name,
+                    line,
+                    text,
+                    origin.stream(),
+                    origin.columns().schema(),
+                    tables,
+                    plan,
+                    columnNames,
+                    retentionMs,
+                    replaces,
+                    origin.derived());
+        }
+    }
+
+    /** All that makes two subqueries the same. */
+    record Subquery(String stream, Schema schema, QueryPlan plan, List<String> columnNames, long retentionMs) {}
+
+    private final Streams streams;
+    private final @Nullable Name ownName;
+    private final Function<Name, @Nullable ResultSchema> queries;
+    private final long retentionMs;
+    private final PlanBudget budget;
+    private final Map<String, Integer> depthsBySubquery = new HashMap<>();
+
+    /** What the WITH clauses in force name. */
+    private Map<String, List<Branch>> named = Map.of();
+
+    Layers(
+            Streams streams,
+            @Nullable Name ownName,
+            Function<Name, @Nullable ResultSchema> queries,
+            long retentionMs,
+            PlanBudget budget) {
+        this.streams = streams;
+        this.ownName = ownName;
+        this.queries = queries;
+        this.retentionMs = Math.max(retentionMs, LEAST_SUBQUERY_RETENTION_MS);
+        this.budget = budget;
+    }
+
+    Planned plan(SelectsContext selects) {
+        return within(
+                selects,
+                () -> selects.union().isEmpty()
+                        ? plan(selects.select(0))
+                        : everythingIn(branchesOf(selects), selects.start));
+    }
+
+    Planned plan(AlarmContext alarm) {
+        Origin origin = originOf(alarm.source(), alarm.alias, alarm.join());
+        AlarmPlanner planner = new AlarmPlanner(alarm, origin, streams::tableOf, budget);
+        QueryPlan plan = planner.plan();
+        return new Planned(origin, planner.tables(), plan, planner.columnNames());
+    }
+
+    private Planned plan(SelectContext select) {
+        Origin origin = originOf(select.source(), select.alias, select.join());
+        QueryPlanner planner = new QueryPlanner(select, origin, streams::tableOf, budget);
+        QueryPlan plan = planner.plan();
+        return new Planned(origin, planner.tables(), plan, planner.columnNames());
+    }
+
+    private <T> T within(SelectsContext selects, Supplier<T> body) {
+        Map<String, List<Branch>> outer = named;
+        named = selects.named().isEmpty() ? outer : new HashMap<>(outer);
+        Set<String> names = new HashSet<>();
+        for (NamedContext each : selects.named()) {
+            if (!names.add(Tokens.name(each.name()).key())) {
+                throw SqlErrors.bad(
+                        each.start,
+                        "WITH names two subqueries "
+                                + SqlErrors.quote(each.name().getText()));
+            }
+            List<Branch> branches = within(each.selects(), () -> branchesOf(each.selects()));
+            named.put(Tokens.name(each.name()).key(), branches);
+        }
+        T result = body.get();
+        named = outer;
+        return result;
+    }
+
+    private List<Branch> branchesOf(SelectsContext selects) {
+        for (UnionContext union : selects.union()) {
+            if (union.ALL() == null) {
+                throw SqlErrors.bad(union.start, "UNION is supported only as UNION ALL");
+            }
+        }
+        RequestPlanner.checkCount(
+                selects.select().size(), Limits.UNION_BRANCHES, "branches in a UNION ALL", selects.start);
+        List<Branch> branches = new ArrayList<>();
+        for (SelectContext select : selects.select()) {
+            if (!selects.union().isEmpty() && Rankings.isRanked(select)) {
+                throw SqlErrors.bad(
+                        select.start,
+                        "a branch of a UNION ALL cannot have ORDER BY or LIMIT; put it, or the whole union, in a subquery");
+            }
+            branches.add(subquery(plan(select), select.start));
+        }
+        return branches;
+    }
+
+    private Branch subquery(Planned planned, Token place) {
+        Origin origin = planned.origin();
+        Name name = ContentNames.of(
+                "subquery",
+                Codec.of(Subquery.class)
+                        .encode(new Subquery(
+                                origin.stream().key(),
+                                origin.columns().schema(),
+                                planned.plan(),
+                                planned.columnNames(),
+                                retentionMs)));
+        int depth = origin.derived() == null
+                ? 1
+                : 1
+                        + origin.derived().subqueries().stream()
+                                .mapToInt(inner -> depthsBySubquery.getOrDefault(
+                                        inner.name().key(), 0))
+                                .max()
+                                .orElse(0);
+        RequestPlanner.checkCount(depth, Limits.LAYERS, "layers of queries", place);
+        depthsBySubquery.put(name.key(), depth);
+        return new Branch(
+                name,
+                ResultSchema.of(planned.plan(), planned.columnNames()),
+                planned.as(name, place.getLine(), "", retentionMs, true),
+                place);
+    }
+
+    private Planned everythingIn(List<Branch> union, Token place) {
+        Origin origin = new Derivations(union, null, budget).origin(List.of(), false, place);
+        FromClause from = new FromClause(origin, streams::tableOf, budget);
+        List<Sources.Starred> columns = from.sources.star(place);
+        List<Expr> outputs = columns.stream().map(Sources.Starred::value).toList();
+        from.keepRows(outputs, place);
+        QueryPlan plan = from.windowed(
+                from.window(null),
+                Literals.TRUE,
+                Literals.TRUE,
+                outputs.stream()
+                        .map(output -> from.grouping.toGroupRow(output, place))
+                        .toList(),
+                null);
+        return new Planned(
+                origin,
+                List.of(),
+                plan,
+                columns.stream().map(column -> column.name().written()).toList());
+    }
+
+    private Origin originOf(SourceContext source, @Nullable NameContext alias, List<JoinContext> joins) {
+        RelationContext first = source.window() != null ? source.window().relation() : source.relation();
+        int ofResults = (int)
+                joins.stream().takeWhile(join -> isResults(join.relation())).count();
+        for (JoinContext join : joins.subList(isResults(first) ? ofResults : 0, joins.size())) {
+            if (isResults(join.relation())) {
+                throw SqlErrors.bad(
+                        join.relation().start,
+                        isResults(first)
+                                ? "join all the results first, and then the tables"
+                                : "results can be joined only to results; group the stream's rows by window in a subquery, and join that");
+            }
+        }
+        if (!isResults(first)) {
+            StreamColumns columns = streams.columnsOf(first.name());
+            return new Origin(
+                    streams.loggedIn(first.name()),
+                    Tokens.name(alias != null ? alias : first.name()),
+                    columns,
+                    joins,
+                    null);
+        }
+        List<Branch> branches = resultsOf(first);
+        Derivations derived = new Derivations(
+                ofResults == 0 ? branches : List.of(asOne(branches)), qualifierOf(first, alias), budget);
+        for (JoinContext join : joins.subList(0, ofResults)) {
+            derived.join(join, asOne(resultsOf(join.relation())), qualifierOf(join.relation(), join.alias));
+        }
+        return derived.origin(joins.subList(ofResults, joins.size()), source.window() != null, source.start);
+    }
+
+    private static @Nullable Name qualifierOf(RelationContext relation, @Nullable NameContext alias) {
+        NameContext name = alias != null ? alias : relation.name();
+        return name == null ? null : Tokens.name(name);
+    }
+
+    private Branch asOne(List<Branch> union) {
+        Token place = union.get(0).place();
+        return union.size() == 1 ? union.get(0) : subquery(everythingIn(union, place), place);
+    }
+
+    /** A name from WITH goes before a stream or a table, and those go before a query. */
+    private boolean isResults(RelationContext relation) {
+        if (relation.name() == null) {
+            return true;
+        }
+        Name name = Tokens.name(relation.name());
+        return named.containsKey(name.key()) || (!streams.has(name) && queries.apply(name) != null);
+    }
+
+    private List<Branch> resultsOf(RelationContext relation) {
+        if (relation.name() == null) {
+            return within(relation.selects(), () -> branchesOf(relation.selects()));
+        }
+        Name name = Tokens.name(relation.name());
+        List<Branch> branches = named.get(name.key());
+        if (branches != null) {
+            return branches;
+        }
+        if (ownName != null && ownName.key().equals(name.key())) {
+            throw SqlErrors.bad(relation.start, "a query cannot read its own results");
+        }
+        // However it is spelt, its readers share one derived stream.
+        return List.of(new Branch(
+                new Name(name.key(), true), Objects.requireNonNull(queries.apply(name)), null, relation.start));
+    }
+}
