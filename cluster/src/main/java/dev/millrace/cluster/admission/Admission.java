@@ -20,7 +20,7 @@ public final class Admission implements Ticks.Listener {
     public static final int REQUEST_OVERHEAD_BYTES = 512;
 
     /** How long a request may wait while others finish. A burst is better queued than refused. */
-    private static final long PATIENCE_MS = 200;
+    private static final long PATIENCE_MS = 120;
 
     /** In an overload, waiting would only add to the delay of the requests that do get in. */
     private static final long OVERLOAD_PATIENCE_MS = 15;

@@ -11,8 +11,14 @@ final class Credit {
     /** Refusing a small request costs about as much as taking it, so a node that refused nearly all would not recover. */
     static final long LEAST_BYTES = 32 << 10;
 
-    /** The queue that is allowed. It must cover the scatter of finishing times, or the stages would run dry. */
-    static final double QUEUE_MS = 40;
+    /**
+     * What a request may take besides its copy: the waits for its batch and its tick, and a queue. That must cover the scatter on busy
+     * cores, where it waits for its turn at each step. With less, a node that could keep up would refuse.
+     */
+    static final double ALLOWED_MS = 115;
+
+    /** The queue that is allowed however slow the ticks are, or the stages would run dry. */
+    private static final double LEAST_QUEUE_MS = 40;
 
     private static final double FIRST_FLOOR_MS = 500;
 
@@ -110,7 +116,7 @@ final class Credit {
     }
 
     double targetMs(double paceMs) {
-        return FLOOR_WEIGHT * floorMs + paceMs + QUEUE_MS;
+        return FLOOR_WEIGHT * floorMs + Math.max(ALLOWED_MS, paceMs + LEAST_QUEUE_MS);
     }
 
     long limitBytes() {

@@ -27,7 +27,7 @@ class CreditTest {
         Steady steady = flood(bytes, bytesPerMs, travelMs, 60_000, false);
 
         assertThat(steady.shareOfCapacity()).isGreaterThan(0.95);
-        assertThat(steady.tookMs()).isLessThan(1.5 * (travelMs + 2 * bytes / bytesPerMs) + 80);
+        assertThat(steady.tookMs()).isLessThan(1.5 * (travelMs + 2 * bytes / bytesPerMs) + Credit.ALLOWED_MS + 30);
     }
 
     @Test
@@ -35,7 +35,7 @@ class CreditTest {
         flood(5000, 100_000, 10, 2000, false);
         flood(5000, 1000, 10, 20_000, false);
 
-        assertThat(flood(5000, 1000, 10, 2000, false).tookMs()).isLessThan(100);
+        assertThat(flood(5000, 1000, 10, 2000, false).tookMs()).isLessThan(Credit.ALLOWED_MS + 50);
     }
 
     @Test
