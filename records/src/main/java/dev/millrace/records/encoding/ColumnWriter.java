@@ -2,6 +2,7 @@ package dev.millrace.records.encoding;
 
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
+import dev.millrace.records.ColumnVector;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.wire.ByteWriter;
@@ -50,7 +51,41 @@ final class ColumnWriter {
         if (type != ColumnType.DOUBLE || !Double.isFinite(value)) {
             throw doesNotFit(Double.toString(value));
         }
-        add(row, Double.doubleToRawLongBits(value + 0.0)); // The addition turns -0.0 into 0.0.
+        add(row, bitsOf(value));
+    }
+
+    /** Takes a run with no NULLs in one sweep. Returns false, with nothing taken, unless all are numbers that fit. */
+    boolean tryPutNumbers(int row, ColumnVector source, int from, int count) {
+        if (row != rowCount || source.type != type || type == ColumnType.VARCHAR) {
+            return false;
+        }
+        makeRoom(count);
+        long[] into = values;
+        int at = valueCount;
+        if (type == ColumnType.DOUBLE) {
+            for (int i = 0; i < count; i++) {
+                double value = source.doubles[from + i];
+                if (!Double.isFinite(value)) {
+                    return false;
+                }
+                into[at + i] = bitsOf(value);
+            }
+        } else {
+            for (int i = 0; i < count; i++) {
+                long value = source.longs[from + i];
+                if (value < least || value > greatest) {
+                    return false;
+                }
+                into[at + i] = value;
+            }
+        }
+        valueCount += count;
+        rowCount += count;
+        return true;
+    }
+
+    private static long bitsOf(double value) {
+        return Double.doubleToRawLongBits(value + 0.0); // The addition turns -0.0 into 0.0.
     }
 
     void putText(int row, String value) {
@@ -74,15 +109,26 @@ final class ColumnWriter {
     }
 
     private void add(int row, long value) {
+        if (row != rowCount || valueCount == values.length) {
+            prepareFor(row);
+        }
+        values[valueCount++] = value;
+        rowCount = row + 1;
+    }
+
+    private void prepareFor(int row) {
         if (row != rowCount) {
             checkUnset(row);
             markNullsBefore(row);
         }
-        if (valueCount == values.length) {
-            values = Arrays.copyOf(values, Math.min(4 * valueCount, ColumnBatch.MAX_ROWS));
+        makeRoom(1);
+    }
+
+    private void makeRoom(int count) {
+        if (valueCount + count > values.length) {
+            values = Arrays.copyOf(
+                    values, Math.min(Math.max(4 * values.length, valueCount + count), ColumnBatch.MAX_ROWS));
         }
-        values[valueCount++] = value;
-        rowCount = row + 1;
     }
 
     private void checkUnset(int row) {

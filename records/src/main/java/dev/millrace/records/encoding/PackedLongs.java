@@ -58,7 +58,18 @@ final class PackedLongs {
         long word = 0;
         int usedBits = 0;
         int position = 0;
-        for (int i = 0; i < count; i++) {
+        int first = 0;
+        for (; width <= MAX_UNALIGNED_WIDTH / 4 && first < count - 3; first += 4) {
+            long low = (values[first] - base) | (values[first + 1] - base) << width;
+            long high = (values[first + 2] - base) | (values[first + 3] - base) << width;
+            word |= (low | high << 2 * width) << usedBits;
+            WORDS.set(into, position, word);
+            usedBits += 4 * width;
+            position += usedBits >>> 3;
+            word >>>= usedBits & ~7;
+            usedBits &= 7;
+        }
+        for (int i = first; i < count; i++) {
             word |= (values[i] - base) << usedBits;
             WORDS.set(into, position, word);
             usedBits += width;
@@ -106,7 +117,17 @@ final class PackedLongs {
         int start = offset;
         int step = width;
         int loadable = loadableCount();
-        for (int i = 0, bit = 0; i < loadable; i++, bit += step) {
+        int first = 0;
+        if (step <= MAX_UNALIGNED_WIDTH / 4) {
+            for (int bit = 0; first < loadable - 3; first += 4, bit += 4 * step) {
+                long word = (long) WORDS.get(source, start + (bit >>> 3)) >>> (bit & 7);
+                into[at + first] = least + (word & mask);
+                into[at + first + 1] = least + ((word >>>= step) & mask);
+                into[at + first + 2] = least + ((word >>>= step) & mask);
+                into[at + first + 3] = least + ((word >>> step) & mask);
+            }
+        }
+        for (int i = first, bit = first * step; i < loadable; i++, bit += step) {
             into[at + i] = least + (((long) WORDS.get(source, start + (bit >>> 3)) >>> (bit & 7)) & mask);
         }
         for (int i = loadable; i < count; i++) {

@@ -83,6 +83,9 @@ public final class RowsWriter {
     }
 
     private void copy(ColumnVector source, int from, int count, ColumnWriter into) {
+        if (!source.mayHaveNulls && into.tryPutNumbers(chunkRows, source, from, count)) {
+            return;
+        }
         for (int i = 0; i < count; i++) {
             if (source.isNull(from + i)) {
                 continue;

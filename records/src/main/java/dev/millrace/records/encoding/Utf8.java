@@ -29,10 +29,15 @@ public final class Utf8 {
     }
 
     private static boolean isAscii(Bytes text) {
-        long highBits = 0;
+        byte[] array = text.array();
         int end = text.offset() + text.length();
-        for (int at = text.offset(); at < end && highBits == 0; at += Long.BYTES) {
-            highBits = Words.at(text.array(), at, end) & Words.HIGH_BITS;
+        long highBits = 0;
+        for (int at = text.offset(); at < end && highBits == 0; at += 4 * Long.BYTES) {
+            highBits = (Words.at(array, at, end)
+                            | Words.at(array, at + Long.BYTES, end)
+                            | Words.at(array, at + 2 * Long.BYTES, end)
+                            | Words.at(array, at + 3 * Long.BYTES, end))
+                    & Words.HIGH_BITS;
         }
         return highBits == 0;
     }

@@ -20,6 +20,11 @@ public final class Words {
         if (position <= end - Long.BYTES) {
             return (long) LONGS.get(text, position);
         }
+        return lastBytes(text, position, end);
+    }
+
+    /** Apart, so that the usual case is small enough to be inlined everywhere. */
+    private static long lastBytes(byte[] text, int position, int end) {
         long word = 0;
         for (int index = end - 1; index >= position; index--) {
             word = word << Byte.SIZE | (text[index] & 0xFF);

@@ -28,6 +28,7 @@ abstract class RegularScanner {
     private static final int EXACT_DIGITS = 15;
 
     private static final int LONG_DIGITS = 18;
+    private static final long ZEROS = '0' * Words.ONES;
 
     final byte[] text;
     final int end;
@@ -79,8 +80,35 @@ abstract class RegularScanner {
         return position < end ? text[position] : 0;
     }
 
-    /** Takes a short number with no exponent and no leading zero, if one is next, and is all of the value. */
+    /** Takes a number with no exponent and no leading zero, if one is next, and is all of the value. */
     final boolean tryNumber(int column) {
+        ColumnType type = types[column];
+        long word = Words.at(text, at, end) ^ ZEROS;
+        long marks = nonDigits(word);
+        int point = Words.before(marks);
+        int length = point;
+        int decimals = 0;
+        long packed = word;
+        if (type == ColumnType.DOUBLE && (byte) (word >>> Byte.SIZE * point) == ('.' ^ '0')) {
+            length = Words.before(marks & (marks - 1));
+            decimals = length - point - 1;
+            long wholePart = (1L << Byte.SIZE * point) - 1;
+            packed = (word & wholePart) | (word >>> Byte.SIZE & ~wholePart);
+        }
+        // Most numbers end within this word, and have no sign.
+        if (point == 0 || length == Long.BYTES) {
+            return tryLongNumber(column);
+        } else if (length == point + 1
+                || ((byte) word == 0 && point > 1)
+                || !endsValue((byte) (word >>> Byte.SIZE * length) ^ '0')) {
+            return false;
+        }
+        putNumber(column, valueOf(packed, point + decimals), decimals);
+        at += length;
+        return true;
+    }
+
+    private boolean tryLongNumber(int column) {
         int start = at;
         boolean negative = byteAt(start) == '-';
         int first = negative ? start + 1 : start;
@@ -99,15 +127,18 @@ abstract class RegularScanner {
         if (!regular) {
             return false;
         }
-        long value = negative ? -digits : digits;
-        if (type == ColumnType.DOUBLE) {
-            // Both sides are exact, so the division rounds as reading the decimal does.
-            rows.putDouble(column, (double) value / POWERS_OF_TEN[Math.max(0, last - point - 1)]);
-        } else {
-            rows.putLong(column, type == ColumnType.TIMESTAMP ? EpochMillis.checked(value) : value);
-        }
+        putNumber(column, negative ? -digits : digits, Math.max(0, last - point - 1));
         at = last;
         return true;
+    }
+
+    private void putNumber(int column, long value, int decimals) {
+        if (types[column] == ColumnType.DOUBLE) {
+            // Both sides are exact, so the division rounds as reading the decimal does.
+            rows.putDouble(column, (double) value / POWERS_OF_TEN[decimals]);
+        } else {
+            rows.putLong(column, types[column] == ColumnType.TIMESTAMP ? EpochMillis.checked(value) : value);
+        }
     }
 
     /** Appends a run of digits to {@link #digits}, up to eight in a step, and returns where it ends. */
@@ -115,17 +146,27 @@ abstract class RegularScanner {
         int position = from;
         int count;
         do {
-            long word = Words.at(text, position, end) ^ ('0' * Words.ONES);
-            count = Words.before(((word + (0x80 - 10) * Words.ONES) | word) & Words.HIGH_BITS);
+            long word = Words.at(text, position, end) ^ ZEROS;
+            count = Words.before(nonDigits(word));
             if (count > 0) {
-                word <<= Long.SIZE - Byte.SIZE * count;
-                word = (word * 10 + (word >>> 8)) & 0x00FF00FF00FF00FFL;
-                word = (word * 100 + (word >>> 16)) & 0x0000FFFF0000FFFFL;
-                digits = digits * (long) POWERS_OF_TEN[count] + ((word * 10_000 + (word >>> 32)) & 0xFFFFFFFFL);
+                digits = digits * (long) POWERS_OF_TEN[count] + valueOf(word, count);
             }
             position += count;
         } while (count == Long.BYTES);
         return position;
+    }
+
+    /** Marks the bytes over 9. The marks are right up to the first byte that is not ASCII. */
+    private static long nonDigits(long word) {
+        return ((word + (0x80 - 10) * Words.ONES) | word) & Words.HIGH_BITS;
+    }
+
+    /** The number that a word's first bytes make, each of them a digit's value. */
+    private static long valueOf(long word, int count) {
+        long sums = word << Long.SIZE - Byte.SIZE * count;
+        sums = (sums * 10 + (sums >>> 8)) & 0x00FF00FF00FF00FFL;
+        sums = (sums * 100 + (sums >>> 16)) & 0x0000FFFF0000FFFFL;
+        return (sums * 10_000 + (sums >>> 32)) & 0xFFFFFFFFL;
     }
 
     /** The first position from here that holds one of two bytes or a control character, or else the body's end. */
