@@ -121,18 +121,60 @@ final class KeyRoute {
             tellOfLadders(sink);
         }
         Pairs found = work.delivered;
-        if (shape.keyed == NO_DIMENSION) {
-            Arrays.fill(found.ids, 0, count, targets.get(0));
+        long[] keys = shape.keyed == NO_DIMENSION ? null : work.block.keys(shape.keyed);
+        if (keys == null || areAlike(keys, rows, count)) {
+            matchAll(targets.get(keys == null ? 0 : keys[rows[0]]), rows, count, work.block, found);
         } else {
-            targets.lookUp(work.block.keys(shape.keyed), rows, count, found.ids);
-        }
-        found.selectFound(rows, count);
-        if (shape.bounded != NO_DIMENSION && found.count > 0) {
-            climb(work.block.keys(shape.bounded), found);
+            targets.lookUp(keys, rows, count, found.ids);
+            found.selectFound(rows, count);
+            if (shape.bounded != NO_DIMENSION && found.count > 0) {
+                climb(work.block.keys(shape.bounded), found);
+            }
         }
         if (found.count > 0) {
             sink.matched(shape.template, found.rows, found.ids, found.count);
         }
+    }
+
+    /** A request often comes from one tenant or region. Keys that differ mostly do so within the first few rows. */
+    private static boolean areAlike(long[] keys, int[] rows, int count) {
+        if (count == 0) {
+            return false;
+        }
+        long first = keys[rows[0]];
+        for (int at = rows[0], last = rows[count - 1]; at <= last; at++) {
+            if (keys[at] != first) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void matchAll(int target, int[] rows, int count, BlockKeys block, Pairs found) {
+        if (target == LongTable.ABSENT) {
+            found.count = 0;
+        } else if (shape.bounded == NO_DIMENSION) {
+            System.arraycopy(rows, 0, found.rows, 0, count);
+            Arrays.fill(found.ids, 0, count, target);
+            found.count = count;
+        } else {
+            climbOne(ladders[target], block.keys(shape.bounded), rows, count, found);
+        }
+    }
+
+    private void climbOne(long[] ladder, long[] keys, int[] rows, int count, Pairs found) {
+        int[] keptRows = found.rows;
+        int[] slots = found.ids;
+        long flip = shape.flip;
+        int kept = 0;
+        for (int i = 0; i < count; i++) {
+            long key = keys[rows[i]];
+            int passed = rungsPassed(ladder, key ^ flip);
+            keptRows[kept] = rows[i];
+            slots[kept] = (int) ladder[2 * passed];
+            kept += key < Keys.LOWEST ? 0 : -passed >>> 31;
+        }
+        found.count = kept;
     }
 
     /** Replaces each ladder with the slot of the tightest rung that its row passes. */
@@ -157,8 +199,9 @@ final class KeyRoute {
     /** A binary search with no branch on the data, which would be mispredicted half the time. */
     private static int rungsPassed(long[] ladder, long value) {
         int passed = 0;
-        for (int left = (int) ladder[0] + 1; left > 1; left -= left / 2) {
-            passed += (left / 2) & ~OrderedLongs.maskIfLess(value, ladder[2 * (passed + left / 2) - 1]);
+        for (int left = (int) ladder[0] + 1; left > 1; left -= left >> 1) {
+            int next = passed + (left >> 1);
+            passed = value < ladder[2 * next - 1] ? passed : next;
         }
         return passed;
     }
