@@ -55,7 +55,9 @@ public record Settings(
 
     /** A plain storm that any machine can carry, with the same kind of input and results. */
     public Settings inSmall(long lengthMs) {
-        Load small = new Load(200_000, 1000, lengthMs / 2, 0, 0, 200, 20, 100, load.shuffled());
+        // A high rate comes in large requests, which take other paths through the client.
+        long rate = Math.max(200_000, Math.min(1_000_000, load.peakRate() / 10));
+        Load small = new Load(rate, 1000, lengthMs / 2, 0, 0, 200, 20, 100, load.shuffled());
         return new Settings(
                 Scenario.named("storm"),
                 seed + 1,

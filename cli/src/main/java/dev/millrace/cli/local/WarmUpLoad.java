@@ -33,6 +33,11 @@ final class WarmUpLoad {
     private static final int PRODUCERS = 96;
     private static final int SUBSCRIBERS = 24;
     private static final int MOST_ROWS = 700;
+    /** Without bursts of large requests, the first real one would throw away the compiled code of the whole way in. */
+    private static final int BURST_PRODUCERS = 6;
+
+    private static final int BURST_ROWS = 16_000;
+    private static final int ROUNDS_BETWEEN_BURSTS = 400;
     private static final long ROUND_MS = 2;
     private static final int SENDS_IN_ROUND = 8;
     private static final int ROUNDS_BETWEEN_CHANGES = 25;
@@ -90,6 +95,12 @@ final class WarmUpLoad {
             this.producer = producer;
             this.body = body;
         }
+
+        void sendIfIdle() {
+            if (last.isDone()) {
+                last = producer.send(body.bytes(), body.format());
+            }
+        }
     }
 
     private final MillraceClient client;
@@ -114,15 +125,18 @@ final class WarmUpLoad {
         }
         Schema schema = client.schema("s");
         List<Sender> senders = new ArrayList<>();
+        List<Sender> bursters = new ArrayList<>();
         for (int round = 0; goesOn.getAsBoolean(); round++) {
             if (senders.size() < PRODUCERS) {
-                senders.add(new Sender(client.producer("s"), body(senders.size(), schema)));
+                int rows = 1 + (int) (MOST_ROWS * Math.pow(random.nextDouble(), 6));
+                senders.add(new Sender(client.producer("s"), body(senders.size(), rows, schema)));
+            } else if (bursters.size() < BURST_PRODUCERS) {
+                bursters.add(new Sender(client.producer("s"), body(bursters.size(), BURST_ROWS, schema)));
+            } else if (round % ROUNDS_BETWEEN_BURSTS == 0) {
+                bursters.forEach(Sender::sendIfIdle);
             }
             for (int send = 0; send < SENDS_IN_ROUND; send++) {
-                Sender sender = senders.get(random.nextInt(senders.size()));
-                if (sender.last.isDone()) {
-                    sender.last = sender.producer.send(sender.body.bytes(), sender.body.format());
-                }
+                senders.get(random.nextInt(senders.size())).sendIfIdle();
             }
             if (round % ROUNDS_BETWEEN_CHANGES == 0) {
                 client.sql("DROP QUERY q" + (queryCount - 1) + ";" + create(KINDS.get(random.nextInt(KINDS.size()))));
@@ -143,11 +157,10 @@ final class WarmUpLoad {
     }
 
     /** Most producers send binary rows of one zone. The others send text, or rows of any zone. */
-    private Body body(int producer, Schema schema) {
+    private Body body(int producer, int rows, Schema schema) {
         StringBuilder csv = new StringBuilder(String.join(",", COLUMNS)).append('\n');
         StringBuilder json = new StringBuilder();
         int zone = producer % ZONES;
-        int rows = 1 + (int) (MOST_ROWS * Math.pow(random.nextDouble(), 6));
         for (int row = 0; row < rows; row++) {
             int id = producer % 7 == 0 ? random.nextInt(IDS) : zone * (IDS / ZONES) + random.nextInt(IDS / ZONES);
             int site = id / (IDS / SITES);
