@@ -19,7 +19,7 @@ final class Family {
     /** Short enough for the families to take turns on a thread, and long enough to be worth a trip to the loop. */
     private static final long STEP_WORK = 2_000_000;
 
-    /** Live batches are left to reruns while the last ones have waited this long. */
+    /** Live batches are left to reruns while the last ones have waited this long, and for a whole epoch. A rerun is no quicker than that. */
     private static final long LONGEST_WAIT_MS = 200;
 
     /** A fork that asks for batches this old has no use yet for live ones. */
@@ -73,7 +73,7 @@ final class Family {
         Lane lane = first.lane();
         if ((lane.epochStart(batches.get(0).ref().acceptedAt()) >= foldsUntil && !lane.isHeavy())
                 || nowMs() < behindUntilMs
-                || line.queue.liveWaitMs() >= LONGEST_WAIT_MS) {
+                || line.queue.liveWaitMs() >= Math.max(LONGEST_WAIT_MS, lane.epochEnd(0) - lane.epochStart(0))) {
             return;
         }
         List<LoadedBatch> needed = batches.stream()

@@ -44,6 +44,9 @@ final class ShardRun {
     /** How much later each turn closes an epoch. It is about as long as the first takes to close and deliver it. */
     private static final long TURN_MS = 80;
 
+    /** A fork is cut to a size that takes longer, and its standbys must leave the cores to the primaries. */
+    private static final long FORKS_TURN_MS = 250;
+
     /** So far into a long epoch, the last one's results are out. Partitions then prepare their windows in turn. */
     static final long LULL_MS = 300;
 
@@ -457,7 +460,7 @@ final class ShardRun {
     private boolean isOurTurnFor(long epochEnd) {
         Member self = ticks.self();
         int turn = self == null ? 0 : ticks.view().topology().turnOf(self.address(), shard);
-        return turn == 0 || ticks.view().time() >= epochEnd + turn * TURN_MS;
+        return turn == 0 || ticks.view().time() >= epochEnd + turn * (shard.isForked() ? FORKS_TURN_MS : TURN_MS);
     }
 
     private boolean advanceIfLater(long time) {

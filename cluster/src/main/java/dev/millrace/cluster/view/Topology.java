@@ -74,9 +74,7 @@ public final class Topology {
 
     /** How many replicas close an epoch before this one does. Only whole seconds are taken in {@link Turns}. */
     public int turnOf(String address, ShardId shard) {
-        return shard.lane() != Lane.WHOLE_SECONDS || shard.isForked()
-                ? 0
-                : Math.max(0, turns.get().byPartition().get(shard.partition()).indexOf(address));
+        return shard.lane() == Lane.WHOLE_SECONDS ? turns.get().of(address, shard.partition()) : 0;
     }
 
     /** A submission waits for the next multiple of this. With none waiting, ticks are {@link #IDLE_TICK_MS} apart. */
