@@ -18,6 +18,7 @@ import dev.millrace.server.runtime.Pools;
 import dev.millrace.server.runtime.Sockets;
 import dev.millrace.server.runtime.StartFailure;
 import dev.millrace.server.runtime.SystemClock;
+import dev.millrace.server.runtime.ThreadUse;
 import dev.millrace.server.security.Identity;
 import dev.millrace.server.security.Tls;
 import io.netty.channel.EventLoopGroup;
@@ -74,7 +75,10 @@ public final class RunningNode implements AutoCloseable {
                         Pools.newLowPriorityPool("background", backgroundThreads, onFailure),
                         backgroundThreads,
                         clock,
-                        new GivingWay(clock, LockSupport::parkNanos)),
+                        new GivingWay(
+                                ThreadUse::allocatedBytes,
+                                new ThreadUse(loop, clock)::loopBusy,
+                                LockSupport::parkNanos)),
                 Pools.newPool("disk", cores == 1 ? 2 : 8, onFailure));
         loop.execute(() -> {
             Node made = new Node(environment, config.toOptions());

@@ -31,8 +31,12 @@ public final class Epoch {
     private @Nullable Gap missingLog;
     private long heldBytes;
 
+    /** What {@link #settle} last found, until a batch or a partial is added. A shard that is behind asks on every tick. */
+    private @Nullable List<BatchRef> missing;
+
     public void expect(BatchRef batch) {
         expected.add(batch);
+        missing = null;
     }
 
     /** The log itself is missing for this span, which begins in the epoch. */
@@ -55,6 +59,7 @@ public final class Epoch {
         if (overlaps(piece, covered)) {
             return;
         }
+        missing = null;
         if (!partial.spare()) {
             accept(piece);
         } else if (spares.stream().noneMatch(spare -> Arrays.equals(spare.covered(), piece.covered()))) {
@@ -73,6 +78,13 @@ public final class Epoch {
      * batch of the epoch. If there are none, the spares that were needed have now been accepted.
      */
     public List<BatchRef> settle() {
+        if (missing == null) {
+            missing = Collections.unmodifiableList(findMissing());
+        }
+        return missing;
+    }
+
+    private List<BatchRef> findMissing() {
         LongSet withSpares = spares.isEmpty() ? covered : new LongOpenHashSet(covered);
         List<Piece> needed = new ArrayList<>();
         long unneededBytes = 0;
@@ -85,19 +97,19 @@ public final class Epoch {
                 unneededBytes += spare.bytes().length();
             }
         }
-        List<BatchRef> missing = new ArrayList<>();
+        List<BatchRef> uncovered = new ArrayList<>();
         for (BatchRef batch : expected) {
             if (!withSpares.contains(batch.key())) {
-                missing.add(batch);
+                uncovered.add(batch);
             }
         }
-        if (missing.isEmpty()) {
+        if (uncovered.isEmpty()) {
             needed.forEach(this::accept);
             spares.clear();
             heldBytes -= unneededBytes;
             Invariants.check(covered.size() == expected.size(), "partials cover only their own epoch's batches");
         }
-        return missing;
+        return uncovered;
     }
 
     /** The chosen batches, of those named so far, that no partial or spare covers. It settles nothing. */

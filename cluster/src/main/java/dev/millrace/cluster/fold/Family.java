@@ -25,7 +25,8 @@ final class Family {
     /** A fork that asks for batches this old has no use yet for live ones. */
     private static final long BEHIND_MS = 2000;
 
-    private static final long BEHIND_MEMORY_MS = 500;
+    private static final long LEAST_BEHIND_MEMORY_MS = 500;
+    private static final long LONGEST_BEHIND_MEMORY_MS = 10_000;
     private static final long KEEP_IDLE_GRAPH_MS = 2000;
 
     /** A query, and {@link ShardMap#foldsUntil} for it. */
@@ -85,8 +86,11 @@ final class Family {
     }
 
     void foldAgain(ShardId shard, List<LoadedBatch> batches, Consumer<LanePartial> output, Runnable done) {
-        if (view.time() - batches.get(0).ref().acceptedAt() > BEHIND_MS) {
-            behindUntilMs = nowMs() + BEHIND_MEMORY_MS;
+        long behindMs = view.time() - batches.get(0).ref().acceptedAt();
+        if (behindMs > BEHIND_MS) {
+            // It will hardly be level any sooner, and in a crowd it may not ask again for seconds.
+            behindUntilMs =
+                    nowMs() + Math.min((behindMs - BEHIND_MS) / 2, LONGEST_BEHIND_MEMORY_MS) + LEAST_BEHIND_MEMORY_MS;
         }
         line.addSpare(batches, Scope.of(servedWith(shard), view.shardMap()), output, done);
     }

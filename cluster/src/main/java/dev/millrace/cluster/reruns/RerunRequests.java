@@ -215,21 +215,20 @@ public final class RerunRequests {
 
     /**
      * The entry node, the other holders, and this node, which can fetch the batches. A hot stream has only a few holders, who would take
-     * long over all that its folder owed. So each full run goes to a helper before them, and a fork's backlog even before the entry node.
+     * long over all that its folder owed. So each full run goes to a helper before them. A fork's backlog is shared among the holders instead,
+     * since forks drift apart and a helper would fetch the log again for each.
      */
     private List<String> holdersOf(Chase chase) {
         BatchRef batch = chase.batches.get(0);
         List<String> others = new ArrayList<>();
         Set<String> holders = new LinkedHashSet<>();
-        if (chase.isBacklog) {
-            helperFor(batch).ifPresent(holders::add);
-        }
+
         for (Member holder : source.holdersOf(batch.batch())) {
             if (holder.up()) {
-                (holder.id() == batch.entryNode() ? holders : others).add(holder.address());
+                (holder.id() == batch.entryNode() && !chase.isBacklog ? holders : others).add(holder.address());
             }
         }
-        if (BatchRef.rowsIn(chase.batches) >= MOST_ROWS_IN_RERUN) {
+        if (!chase.isBacklog && BatchRef.rowsIn(chase.batches) >= MOST_ROWS_IN_RERUN) {
             helperFor(batch).ifPresent(holders::add);
         }
         Collections.rotate(others, (int) (batch.tickIndex() / 10 % ClusterView.COPIES));

@@ -1,37 +1,51 @@
 package dev.millrace.server.runtime;
 
-import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.FairScheduler;
 import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleSupplier;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 
 /**
- * Slows a crowd of background work on a busy machine. A low priority does not reach the work that a task causes in the kernel, the
- * collector and the loop, so there must be fewer tasks. A thread rests in proportion to how long its task was kept off a core, and to
- * how many parties wait. So neither an idle machine nor a fork that keeps up loses much.
+ * Slows a crowd of background work on a busy node. A low priority does not reach the work that a task causes in the collector, the
+ * kernel and the loop, and that goes with the bytes that it makes. So a thread rests for each byte that its task allocated. An idle
+ * node, a few forks, and any number that make little, all run at nearly full speed.
  */
 public final class GivingWay implements FairScheduler.Pace {
-    private static final int PARTIES_PER_REST = 2;
-    private static final int MOST_RESTS = 16;
-    private static final long LONGEST_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    /** For a whole crowd beside a loop that is always busy. Beside one that is 40% busy, a thread makes 20 MB a second. */
+    private static final double NANOS_PER_BYTE = 300;
 
-    private final Clock clock;
+    /** So many wait whenever the slices of one query close a window. */
+    private static final int FEW_PARTIES = 3;
+
+    private static final int CROWD = 16;
+    private static final long LONGEST_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private final LongSupplier allocatedBytes;
+    private final DoubleSupplier loopBusy;
     private final LongConsumer restForNanos;
 
-    public GivingWay(Clock clock, LongConsumer restForNanos) {
-        this.clock = clock;
+    /**
+     * @param allocatedBytes by the calling thread, so far
+     * @param loopBusy the share of a core that the loop has lately used
+     */
+    public GivingWay(LongSupplier allocatedBytes, DoubleSupplier loopBusy, LongConsumer restForNanos) {
+        this.allocatedBytes = allocatedBytes;
+        this.loopBusy = loopBusy;
         this.restForNanos = restForNanos;
     }
 
     @Override
     public void run(Runnable task, int partiesWaiting) {
-        long offCoreBefore = offCoreNanos();
+        if (partiesWaiting <= FEW_PARTIES) {
+            task.run();
+            return;
+        }
+        long bytesBefore = allocatedBytes.getAsLong();
         task.run();
-        long rests = Math.min(partiesWaiting / PARTIES_PER_REST, MOST_RESTS);
-        restForNanos.accept(Math.min(rests * (offCoreNanos() - offCoreBefore), LONGEST_NANOS));
-    }
-
-    private long offCoreNanos() {
-        return clock.steadyNanos() - clock.threadCpuNanos();
+        long bytes = allocatedBytes.getAsLong() - bytesBefore;
+        double crowding = Math.min(1, (double) (partiesWaiting - FEW_PARTIES) / (CROWD - FEW_PARTIES));
+        double pressure = crowding * loopBusy.getAsDouble();
+        restForNanos.accept(Math.min((long) (bytes * NANOS_PER_BYTE * pressure * pressure), LONGEST_NANOS));
     }
 }

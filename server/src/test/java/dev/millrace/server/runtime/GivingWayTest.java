@@ -2,61 +2,44 @@ package dev.millrace.server.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.millrace.cluster.runtime.Clock;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class GivingWayTest {
-    private static final class SetClock implements Clock {
-        long passedNanos;
-        long onCoreNanos;
+    private static final long MB = 1_000_000;
 
-        @Override
-        public long wallMs() {
-            return steadyMs();
-        }
-
-        @Override
-        public long steadyNanos() {
-            return passedNanos;
-        }
-
-        @Override
-        public long threadCpuNanos() {
-            return onCoreNanos;
-        }
+    @Test
+    void aCrowdOnABusyNodeRestsForItsBytes() {
+        assertThat(restMs(MB, 0.5, 1000)).isEqualTo(75);
+        assertThat(restMs(2 * MB, 0.5, 16)).isEqualTo(150);
     }
 
     @Test
-    void aCrowdOnABusyMachineRests() {
-        assertThat(restMs(2, 3, 4)).isEqualTo(6);
-        assertThat(restMs(2, 3, 1000)).isEqualTo(48);
+    void aCrowdOnAnIdleNodeDoesNot() {
+        assertThat(restMs(MB, 0.05, 1000)).isZero();
     }
 
     @Test
-    void aCrowdOnAnIdleMachineDoesNot() {
-        assertThat(restMs(50, 0, 1000)).isZero();
+    void aCrowdThatMakesLittleDoesNot() {
+        assertThat(restMs(1000, 0.5, 1000)).isZero();
     }
 
     @Test
-    void aLoneForkDoesNot() {
-        assertThat(restMs(2, 50, 1)).isZero();
+    void aFewForksDoNot() {
+        assertThat(restMs(100 * MB, 1, 3)).isZero();
     }
 
     @Test
-    void aLongPauseOfTheProcessIsNotRepaid() {
-        assertThat(restMs(2, 60_000, 1000)).isEqualTo(200);
+    void oneLargeStepDoesNotHoldTheThreadForLong() {
+        assertThat(restMs(1000 * MB, 1, 1000)).isEqualTo(500);
     }
 
-    private static long restMs(long onCoreMs, long offCoreMs, int partiesWaiting) {
-        SetClock clock = new SetClock();
+    private static long restMs(long bytes, double loopBusy, int partiesWaiting) {
+        AtomicLong allocated = new AtomicLong(MB);
         AtomicLong restedNanos = new AtomicLong();
-        Runnable task = () -> {
-            clock.onCoreNanos += TimeUnit.MILLISECONDS.toNanos(onCoreMs);
-            clock.passedNanos += TimeUnit.MILLISECONDS.toNanos(onCoreMs + offCoreMs);
-        };
-        new GivingWay(clock, restedNanos::addAndGet).run(task, partiesWaiting);
+        new GivingWay(allocated::get, () -> loopBusy, restedNanos::addAndGet)
+                .run(() -> allocated.addAndGet(bytes), partiesWaiting);
         return TimeUnit.NANOSECONDS.toMillis(restedNanos.get());
     }
 }
