@@ -83,7 +83,7 @@ final class Parts {
         Transfers transfers = new Transfers(environment, messenger);
         tables = new TableHost(environment, ticks, log, transfers);
 
-        ShardMail mail = new ShardMail(messenger, ticks.view());
+        ShardMail mail = new ShardMail(environment.loop(), messenger, ticks.view());
 
         combiner = new Combiner(environment, messenger, ticks, mail);
         FoldStage folds = new FoldStage(environment, ticks, tables, combiner::send);

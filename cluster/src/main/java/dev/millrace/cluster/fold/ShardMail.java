@@ -2,6 +2,7 @@ package dev.millrace.cluster.fold;
 
 import dev.millrace.cluster.coverage.LanePartial;
 import dev.millrace.cluster.runtime.Bulk;
+import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.LayoutCache;
@@ -22,14 +23,16 @@ public final class ShardMail {
     /** A fork's partial can be large, and must not hold up the founding shards'. */
     record ForkPartial(LanePartial partial) implements Bulk {}
 
-    /** Nodes that get the same pieces. */
-    private record Round(Set<Integer> partitions, List<String> addresses) {}
+    /** Nodes that get the same pieces, so long after the partial is ready. */
+    private record Round(long delayMs, Set<Integer> partitions, List<String> addresses) {}
 
+    private final Loop loop;
     private final Messenger messenger;
     private final ClusterView view;
     private final LayoutCache<Map<List<ShardId>, List<Round>>> roundsByShards;
 
-    public ShardMail(Messenger messenger, ClusterView view) {
+    public ShardMail(Loop loop, Messenger messenger, ClusterView view) {
+        this.loop = loop;
         this.messenger = messenger;
         this.view = view;
         roundsByShards = new LayoutCache<>(view, HashMap::new);
@@ -39,7 +42,13 @@ public final class ShardMail {
     /** An empty partial goes too: a shard never takes silence to mean that nothing matched. */
     public void send(LanePartial partial) {
         for (Round round : roundsByShards.get().computeIfAbsent(partial.shards(), this::roundsFor)) {
-            sendTo(round.addresses(), partial.only(round.partitions()::contains));
+            LanePartial theirs = partial.only(round.partitions()::contains);
+            if (round.delayMs() > 0 && partial.isForForks()) {
+                // They would not use it before their turn, and the links are at their busiest now.
+                loop.schedule(round.delayMs(), () -> sendTo(round.addresses(), theirs));
+            } else {
+                sendTo(round.addresses(), theirs);
+            }
         }
     }
 
@@ -49,25 +58,26 @@ public final class ShardMail {
 
     /** A long epoch's pieces are large, so those that subscribers wait for go ahead of the rest. */
     private List<Round> roundsFor(List<ShardId> shards) {
-        Map<String, Set<Integer>> first = new TreeMap<>();
-        Map<String, Set<Integer>> second = new TreeMap<>();
+        Map<Long, Map<String, Set<Integer>>> byDelay = new TreeMap<>();
         for (ShardId shard : shards) {
-            String primary = view.topology().primaryOf(shard);
             for (Member replica : view.replicaMembers(shard.partition())) {
                 if (replica.up()) {
-                    (shard.lane().closesEveryTick() || replica.address().equals(primary) ? first : second)
+                    byDelay.computeIfAbsent(
+                                    view.topology().turnDelayMs(replica.address(), shard), absent -> new TreeMap<>())
                             .computeIfAbsent(replica.address(), absent -> new TreeSet<>())
                             .add(shard.partition());
                 }
             }
         }
-        return Stream.concat(roundsOf(first), roundsOf(second)).toList();
+        return byDelay.entrySet().stream()
+                .flatMap(turn -> roundsOf(turn.getKey(), turn.getValue()))
+                .toList();
     }
 
-    private static Stream<Round> roundsOf(Map<String, Set<Integer>> partitionsByAddress) {
+    private static Stream<Round> roundsOf(long delayMs, Map<String, Set<Integer>> partitionsByAddress) {
         Map<Set<Integer>, Round> rounds = new LinkedHashMap<>();
         partitionsByAddress.forEach((address, partitions) -> rounds.computeIfAbsent(
-                        partitions, absent -> new Round(partitions, new ArrayList<>()))
+                        partitions, absent -> new Round(delayMs, partitions, new ArrayList<>()))
                 .addresses()
                 .add(address));
         return rounds.values().stream();

@@ -32,10 +32,11 @@ public final class Chaser {
         this.hasRoomFor = hasRoomFor;
     }
 
-    /** Asks for the batches that are overdue, oldest first. Returns whether one of them seems lost for good. */
-    public boolean chase(long sealedThrough, RerunRequests reruns) {
+    /** Asks for the batches that are overdue, oldest first. Returns whether one of them seems lost for good. Partials are sent {@code heldBackMs} late. */
+    public boolean chase(long sealedThrough, long heldBackMs, RerunRequests reruns) {
         int slower = Rerun.timeFactorOf(shard);
-        long overdueThrough = Math.min(sealedThrough, ticks.view().time() - Math.min(2, slower) * reruns.deadlineMs());
+        long overdueThrough =
+                Math.min(sealedThrough, ticks.view().time() - heldBackMs - Math.min(2, slower) * reruns.deadlineMs());
         boolean lost = false;
         long rows = 0;
         int count = 0;

@@ -22,6 +22,7 @@ import dev.millrace.cluster.view.ShardMap;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.TickBatch;
+import dev.millrace.cluster.view.Topology;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.time.Gap;
@@ -40,12 +41,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardRun {
     private static final int MOST_TICKS_AHEAD = 400;
-
-    /** How much later each turn closes an epoch. It is about as long as the first takes to close and deliver it. */
-    private static final long TURN_MS = 80;
-
-    /** A fork is cut to a size that takes longer, and its standbys must leave the cores to the primaries. */
-    private static final long FORKS_TURN_MS = 250;
 
     /** So far into a long epoch, the last one's results are out. Partitions then prepare their windows in turn. */
     static final long LULL_MS = 300;
@@ -234,7 +229,7 @@ final class ShardRun {
         long quietThrough = Math.min(sealedThrough, shard.lane().epochEnd(advancedTo) - 1);
         windows.passTime(quietThrough - Math.floorMod(quietThrough, PROGRESS_STEP_MS));
         long epochEnd = shard.lane().epochEnd(advancedTo);
-        if (sealedThrough >= advancedTo + LULL_MS + shard.partition() % ClusterView.PARTITIONS * TURN_MS
+        if (sealedThrough >= advancedTo + LULL_MS + shard.partition() % ClusterView.PARTITIONS * Topology.TURN_MS
                 && sealedThrough < epochEnd) {
             windows.prepare(epochEnd);
         }
@@ -242,7 +237,7 @@ final class ShardRun {
 
     /** See {@link Chaser#chase}. */
     boolean chase(RerunRequests reruns) {
-        return chaser.chase(sealedThrough, reruns);
+        return chaser.chase(sealedThrough, shard.isForked() ? turnDelayMs() : 0, reruns);
     }
 
     private void followView() {
@@ -458,9 +453,13 @@ final class ShardRun {
     }
 
     private boolean isOurTurnFor(long epochEnd) {
+        long delayMs = turnDelayMs();
+        return delayMs == 0 || ticks.view().time() >= epochEnd + delayMs;
+    }
+
+    private long turnDelayMs() {
         Member self = ticks.self();
-        int turn = self == null ? 0 : ticks.view().topology().turnOf(self.address(), shard);
-        return turn == 0 || ticks.view().time() >= epochEnd + turn * (shard.isForked() ? FORKS_TURN_MS : TURN_MS);
+        return self == null ? 0 : ticks.view().topology().turnDelayMs(self.address(), shard);
     }
 
     private boolean advanceIfLater(long time) {

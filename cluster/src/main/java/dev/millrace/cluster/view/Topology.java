@@ -15,6 +15,12 @@ public final class Topology {
     /** The periods that the leader chooses from, the shortest first. Each divides the idle one. */
     public static final List<Long> TICK_PERIODS_MS = List.of(5L, 10L, 25L, IDLE_TICK_MS);
 
+    /** How much later each turn closes an epoch. It is about as long as the first takes to close and deliver it. */
+    public static final long TURN_MS = 80;
+
+    /** A fork is cut to a size that takes longer, and its standbys must leave the cores and links to the primaries. */
+    private static final long FORKS_TURN_MS = 250;
+
     private static final long USUAL_REPORT_PERIOD_MS = 250;
     private static final long LONGEST_REPORT_PERIOD_MS = 1000;
     private static final long MOST_REPORTS_A_SECOND = 2000;
@@ -75,6 +81,11 @@ public final class Topology {
     /** How many replicas close an epoch before this one does. Only whole seconds are taken in {@link Turns}. */
     public int turnOf(String address, ShardId shard) {
         return shard.lane() == Lane.WHOLE_SECONDS ? turns.get().of(address, shard.partition()) : 0;
+    }
+
+    /** How long after an epoch's end this replica's turn comes. */
+    public long turnDelayMs(String address, ShardId shard) {
+        return turnOf(address, shard) * (shard.isForked() ? FORKS_TURN_MS : TURN_MS);
     }
 
     /** A submission waits for the next multiple of this. With none waiting, ticks are {@link #IDLE_TICK_MS} apart. */
