@@ -101,3 +101,8 @@ answer came after 8 to 12 s, no later silence was over 4 s, and it was ready aft
 
 The checker restarts nodes through the launcher, which first builds the product if any source has changed. That took 27 s on two shared cores. With a starved start it fits the one case, in a tree that was being
 edited, and that it never came back. It is not proven.
+
+## Two slow voters
+
+Seed 71486 reached term 1,900 on a healthy network. A bad spell had left two voters named as slow. Each handed the lead at once to the voter with the longest log, which was the other,
+and each new leader began their probation afresh. The lead now goes only to a voter that is not degraded.

@@ -2,6 +2,7 @@ package dev.millrace.cluster.consensus;
 
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** This node's part in the Raft group. Every node has one, and it stays dormant unless the node is made a voter. */
@@ -28,8 +29,11 @@ public interface Consensus {
     /** On the leader: takes the next safe step toward these voters, if none is under way. Call it until they are. */
     void steerVoters(List<String> wanted);
 
-    /** On the leader: has another voter take over at once. Returns false if none keeps up, or this node does not lead. */
-    boolean handOver();
+    /** On the leader: has another voter that suits take over at once. Returns false if none keeps up, or this node does not lead. */
+    boolean handOver(Predicate<String> suits);
+
+    /** Rises with each election. It is 0 on a node that is no voter. */
+    int term();
 
     /** An operator's word that this node's disk is gone for good, so that the vote gate stops waiting for it. */
     void declareLost(String address);

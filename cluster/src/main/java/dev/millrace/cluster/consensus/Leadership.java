@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,10 +98,10 @@ final class Leadership {
         }
     }
 
-    /** To the voter with the longest log, if any keeps up. */
-    void handOver() {
+    /** To the voter with the longest log among those that suit, if any keeps up. */
+    void handOver(Predicate<String> suits) {
         RaftModels.roster(raft.effectiveGroupMembers()).voters().stream()
-                .filter(voter -> !voter.equals(raft.localEndpoint()) && keepsUp(voter))
+                .filter(voter -> !voter.equals(raft.localEndpoint()) && suits.test(voter.address()) && keepsUp(voter))
                 .max(Comparator.comparingLong(
                         voter -> leader.getFollowerState(voter).matchIndex()))
                 .ifPresent(this::handOverTo);

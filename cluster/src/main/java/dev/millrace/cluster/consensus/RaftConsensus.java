@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -94,6 +95,11 @@ public final class RaftConsensus implements Consensus {
     }
 
     @Override
+    public int term() {
+        return voter == null ? 0 : voter.term();
+    }
+
+    @Override
     public boolean isVoting() {
         return voter != null && voter.isVoting();
     }
@@ -127,11 +133,11 @@ public final class RaftConsensus implements Consensus {
     }
 
     @Override
-    public boolean handOver() {
+    public boolean handOver(Predicate<String> suits) {
         if (voter == null || !isLeader()) {
             return false;
         }
-        voter.whenLeading(Leadership::handOver);
+        voter.whenLeading(leadership -> leadership.handOver(suits));
         return !isLeader();
     }
 

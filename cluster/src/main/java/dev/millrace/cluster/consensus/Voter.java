@@ -126,6 +126,10 @@ final class Voter {
         }
     }
 
+    int term() {
+        return raft().term();
+    }
+
     @Nullable
     String leader() {
         return raft().leader() instanceof Seat leader ? leader.address() : null;

@@ -103,7 +103,7 @@ public final class Controllers implements Control {
     }
 
     @Override
-    public boolean wantsHandOver() {
-        return health.isLeaderSlow(messenger.address());
+    public List<String> betterLeaders() {
+        return health.betterLeadersThan(messenger.address());
     }
 }

@@ -74,17 +74,19 @@ final class NodeHealth {
         return standing != null && view.time() < standing.restsUntil;
     }
 
-    /** Whether every tick is being held up by this leader, while most voters would do better. */
-    boolean isLeaderSlow(String leader) {
+    /** The sound voters, if they are most and this leader is slow. Two slow ones would pass the lead back and forth for ever. */
+    List<String> betterLeadersThan(String leader) {
         Member self = view.member(leader);
-        return self != null
-                && view.slow().contains(self.id())
-                && 2
-                                * view.voters().stream()
-                                        .map(view::member)
-                                        .filter(voter -> voter != null && !view.isDegraded(voter))
-                                        .count()
-                        > view.voters().size();
+        if (self == null || !view.slow().contains(self.id())) {
+            return List.of();
+        }
+        List<String> sound = view.voters().stream()
+                .filter(address -> {
+                    Member voter = view.member(address);
+                    return voter != null && !view.isDegraded(voter);
+                })
+                .toList();
+        return 2 * sound.size() > view.voters().size() ? sound : List.of();
     }
 
     /** A new leader has no suspicions, and starts the probation again for those that the last one named. */

@@ -19,6 +19,6 @@ public interface Control {
      */
     void decide(Consensus raft, long previousTime, long time, List<Decision> decisions);
 
-    /** Whether another voter would lead better. */
-    boolean wantsHandOver();
+    /** The voters that should lead in place of this one. Empty unless it is holding the ticks up. */
+    List<String> betterLeaders();
 }

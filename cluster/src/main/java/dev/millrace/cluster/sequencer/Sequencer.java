@@ -86,6 +86,10 @@ public final class Sequencer implements Root {
         return Optional.ofNullable(timekeeper.problem());
     }
 
+    public int term() {
+        return consensus == null ? 0 : consensus.term();
+    }
+
     /** Of use on a voter only. */
     public AuditLog audit() {
         return state.audit();
@@ -218,8 +222,9 @@ public final class Sequencer implements Root {
         waiting.clear();
         admissions.clear();
         raft.propose(Proposal.CODEC.encode(proposal));
-        if (control.wantsHandOver()) {
-            raft.handOver();
+        List<String> better = control.betterLeaders();
+        if (!better.isEmpty()) {
+            raft.handOver(better::contains);
         }
     }
 

@@ -9,12 +9,14 @@ import org.jspecify.annotations.Nullable;
  * The cluster, as its leader sees it.
  *
  * @param node the node that answered
+ * @param term rises with each election
  * @param ready every active node is up and has caught up, and no data is short of copies
  * @param problems what an operator should know, in plain sentences
  */
 public record ClusterStatus(
         String node,
         String leader,
+        int term,
         boolean ready,
         long time,
         int streams,

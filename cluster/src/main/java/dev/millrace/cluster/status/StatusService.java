@@ -109,6 +109,7 @@ public final class StatusService {
         return new ClusterStatus(
                 askedOf,
                 messenger.address(),
+                sequencer.term(),
                 ready,
                 view.time(),
                 view.catalog().liveStreams().size() - view.derived().all().size(),

@@ -156,6 +156,7 @@ final class FakeNode implements Session, Gate {
         return completedFuture(new ClusterStatus(
                 "a:1",
                 "b:1",
+                3,
                 true,
                 7,
                 1,

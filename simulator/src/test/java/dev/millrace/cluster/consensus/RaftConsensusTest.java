@@ -67,6 +67,17 @@ class RaftConsensusTest {
     }
 
     @Test
+    void handsOverOnlyToAVoterThatSuits() {
+        startSettled(FIVE);
+        for (String wanted : FIVE) {
+            String before = leader();
+            world.machine(before).execute(() -> group.node(before).handOver(wanted::equals));
+            world.runFor(1_000);
+            assertThat(leader()).isEqualTo(wanted);
+        }
+    }
+
+    @Test
     void electsALeaderThoughEverySyncTakesASecond() {
         begin(FIVE);
         FIVE.forEach(address -> world.machine(address).disk().setLatencyMicros(1_000_000, 20));
