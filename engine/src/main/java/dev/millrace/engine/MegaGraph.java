@@ -41,7 +41,7 @@ public interface MegaGraph {
      */
     Fold open(Lane lane, long epochEnd, List<KeyRange> slices);
 
-    /** Decodes a batch once and adds it to each fold. Batches of an epoch may come in any order. */
+    /** Decodes a batch once and adds it to each fold, of which no two are of one lane. Batches of an epoch may come in any order. */
     default void fold(LoggedRows batch, Tables tables, List<Fold> into) {
         begin(batch, tables, into).advance(Long.MAX_VALUE);
     }

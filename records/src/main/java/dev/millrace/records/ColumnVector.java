@@ -17,6 +17,9 @@ public final class ColumnVector {
 
     public boolean mayHaveNulls;
 
+    /** For texts that were read through a {@link dev.millrace.records.encoding.TextPool}, each row's tag. Otherwise empty. */
+    public long[] tags = {};
+
     public ColumnVector(ColumnType type, int capacity) {
         this.type = type;
         longs = new long[type.heldAsLong() ? capacity : 0];

@@ -17,12 +17,14 @@ public final class Readings {
     final long[] scratch = new long[CAPACITY];
 
     private final int[] hashes = new int[CAPACITY];
+    private final List<ColumnType> types;
     private int hashed;
     private int mostRows;
 
     private long end;
 
     Readings(List<ColumnType> types, int keyCount) {
+        this.types = types;
         batch = new ColumnBatch(types, CAPACITY);
         keys = new KeyFormat(types.subList(0, keyCount));
     }
@@ -48,6 +50,10 @@ public final class Readings {
     public void release() {
         batch.releaseTexts(mostRows);
         mostRows = 0;
+    }
+
+    public List<ColumnType> types() {
+        return types;
     }
 
     public boolean isFull() {

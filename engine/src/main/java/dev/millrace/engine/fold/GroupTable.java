@@ -184,7 +184,7 @@ final class GroupTable extends FoldTable {
         for (int i = 0; i < count; i++) {
             uses[i] = form.useOfSlot[slotOf(entries[i])];
         }
-        ColumnBatch operands = lifted.gather(block.batch, rows, uses, count, work.matching);
+        ColumnBatch operands = lifted.gather(block.batch, rows, uses, count, work.matching.operands);
         ColumnVector values = work.evaluator.evaluate(
                 lifted.shape.condition(),
                 operands,

@@ -9,6 +9,7 @@ import dev.millrace.records.ColumnVector;
 import dev.millrace.records.Schema;
 import dev.millrace.records.Watermark;
 import dev.millrace.records.encoding.RowsReader;
+import dev.millrace.records.encoding.TextPool;
 import dev.millrace.sql.plan.RowScope;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
@@ -31,6 +32,7 @@ final class RowBlock {
     long acceptedAt;
 
     private final List<ColumnType> storedTypes;
+    private final TextPool pool;
     private RowsReader reader;
     private final RuleChange rules;
     private final @Nullable Watermark rule;
@@ -48,11 +50,12 @@ final class RowBlock {
     private int nextRow;
     private boolean isLarge;
 
-    RowBlock(Schema schema, RuleChange rules) {
+    RowBlock(Schema schema, RuleChange rules, TextPool pool) {
+        this.pool = pool;
         this.rules = rules;
         List<ColumnType> types = new ArrayList<>(schema.types());
         storedTypes = schema.types();
-        reader = new RowsReader(storedTypes);
+        reader = new RowsReader(storedTypes, pool);
         rule = schema.watermark();
         types.add(ColumnType.TIMESTAMP);
         batch = new ColumnBatch(types);
@@ -90,7 +93,7 @@ final class RowBlock {
         firstOffset += count;
         if (!reader.next(batch, wanted)) {
             // Neither a large batch nor its text must stay until the stream's next one.
-            reader = isLarge ? new RowsReader(storedTypes) : reader;
+            reader = isLarge ? new RowsReader(storedTypes, pool) : reader;
             for (int column = 0; column < wanted.length; column++) {
                 String[] texts = batch.column(column).texts;
                 Arrays.fill(texts, 0, wanted[column] ? Math.min(texts.length, nextRow) : 0, null);

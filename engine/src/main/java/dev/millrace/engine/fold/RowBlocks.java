@@ -3,6 +3,7 @@ package dev.millrace.engine.fold;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.Schema;
+import dev.millrace.records.encoding.TextPool;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 
 /** A graph's blocks, for the schemas that it has read most lately. One for each of 10,000 streams would take a gigabyte. */
@@ -11,6 +12,7 @@ final class RowBlocks {
 
     private final RuleChange rules;
     private final Object2ObjectLinkedOpenHashMap<Schema, RowBlock> oldestFirst = new Object2ObjectLinkedOpenHashMap<>();
+    private final TextPool texts = new TextPool();
     private int columns;
     private long mostBytes = Long.MAX_VALUE;
 
@@ -21,6 +23,7 @@ final class RowBlocks {
     /** The block in use is kept whatever it takes. */
     void limitTo(long bytes) {
         mostBytes = bytes;
+        texts.limitTo(bytes / 4);
     }
 
     /** Valid until the next call. */
@@ -32,7 +35,7 @@ final class RowBlocks {
                 columns -= oldestFirst.firstKey().types().size();
                 oldestFirst.removeFirst();
             }
-            block = new RowBlock(schema, rules);
+            block = new RowBlock(schema, rules, texts);
             oldestFirst.put(schema, block);
         }
         return block;
@@ -44,6 +47,6 @@ final class RowBlocks {
     }
 
     long bytes() {
-        return (long) columns * ColumnBatch.MAX_ROWS * Long.BYTES;
+        return (long) columns * ColumnBatch.MAX_ROWS * Long.BYTES + texts.retainedBytes();
     }
 }

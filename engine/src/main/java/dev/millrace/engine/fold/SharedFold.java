@@ -39,7 +39,7 @@ final class SharedFold {
     @Nullable
     Family family;
 
-    /** See {@link LaneGraph#ladderKeyOf}. */
+    /** See {@link ScopeGraph#ladderKeyOf}. */
     long ladderKey;
 
     private @Nullable Member newest;

@@ -6,6 +6,7 @@ import dev.millrace.engine.sharing.FoldIdentity;
 import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.engine.table.Joins;
 import dev.millrace.engine.table.Tables;
+import dev.millrace.records.Invariants;
 import dev.millrace.records.Schema;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.QueryPlan;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class StreamGraph {
     private final int schemaVersion;
     private final RowBlocks blocks;
-    private final Map<Lane, Map<RowScope, LaneGraph>> lanes = new EnumMap<>(Lane.class);
+    private final Map<RowScope, ScopeGraph> scopes = new EnumMap<>(RowScope.class);
 
     private final Joins joins = new Joins();
 
@@ -34,33 +35,24 @@ final class StreamGraph {
     }
 
     SharedFold add(FoldIdentity identity, Expr filter, FoldShape shape) {
-        Lane lane = identity.example().lane();
-        return lanes.computeIfAbsent(lane, absent -> new EnumMap<>(RowScope.class))
-                .computeIfAbsent(RowScope.of(filter), absent -> new LaneGraph(lane))
+        return scopes.computeIfAbsent(RowScope.of(filter), absent -> new ScopeGraph())
                 .add(identity, joins.acquire(RowScope.unwrap(filter)), shape.map(joins::acquire));
     }
 
     /** Returns whether any fold is left. */
     boolean remove(SharedFold fold) {
-        Lane lane = fold.identity.example().lane();
-        Map<RowScope, LaneGraph> scopes = Objects.requireNonNull(lanes.get(lane));
         QueryPlan plan = fold.identity.example().plan();
         Objects.requireNonNull(scopes.get(RowScope.of(plan.filter())))
                 .remove(fold, joins.release(RowScope.unwrap(plan.filter())));
         FoldShape.of(plan).expressions().forEach(joins::release);
-        scopes.values().removeIf(LaneGraph::isEmpty);
-        if (scopes.isEmpty()) {
-            lanes.remove(lane);
-        }
-        return !lanes.isEmpty();
+        scopes.values().removeIf(ScopeGraph::isEmpty);
+        return !scopes.isEmpty();
     }
 
     /** Takes the fold's filter out of the index, where it costs nothing, or puts it back. Its entries stay as they are. */
     void setMatching(SharedFold fold, boolean matching) {
         Expr written = fold.identity.example().plan().filter();
-        LaneGraph graph = Objects.requireNonNull(
-                Objects.requireNonNull(lanes.get(fold.identity.example().lane()))
-                        .get(RowScope.of(written)));
+        ScopeGraph graph = Objects.requireNonNull(scopes.get(RowScope.of(written)));
         if (matching) {
             graph.resume(fold, joins.acquire(RowScope.unwrap(written)));
             joins.release(RowScope.unwrap(written));
@@ -74,16 +66,16 @@ final class StreamGraph {
         boolean[] wanted = new boolean[batch.schema().widthAt(schemaVersion) + 1];
         List<Runnable> steps = new ArrayList<>();
         RowBlock rows = blockFor(batch.schema());
-        for (Destination fold : into) {
-            lanes.getOrDefault(fold.lane(), Map.of()).forEach((scope, graph) -> {
-                if (!graph.isMatching()) {
-                    return;
-                }
+        Map<Lane, Destination> byLane = new EnumMap<>(Lane.class);
+        into.forEach(
+                fold -> Invariants.check(byLane.put(fold.lane(), fold) == null, "a batch goes to one fold a lane"));
+        scopes.forEach((scope, graph) -> {
+            if (byLane.keySet().stream().anyMatch(graph::isMatchingIn)) {
                 graph.markColumnsRead(wanted);
                 rows.markColumnsRead(scope, graph.needsOrder(), wanted);
-                steps.add(() -> rows.within(scope, () -> graph.fold(rows, fold, work)));
-            });
-        }
+                steps.add(() -> rows.within(scope, () -> graph.fold(rows, byLane, work)));
+            }
+        });
         if (steps.isEmpty()) {
             return () -> false;
         }

@@ -29,7 +29,7 @@ final class Template {
 
     final Slots<SharedFold> folds = new Slots<>();
     final NewestQueries newestQueries = new NewestQueries();
-    private final Lane lane;
+    final Lane lane;
 
     /** Those of {@link SpareTables} that are for this template. */
     final List<FoldTable> spares = new ArrayList<>(0);

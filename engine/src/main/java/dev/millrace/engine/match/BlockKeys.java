@@ -4,6 +4,7 @@ import dev.millrace.engine.aggregate.OrderedLongs;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
+import dev.millrace.records.encoding.TextPool;
 import dev.millrace.sql.plan.Expr;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -32,13 +33,18 @@ final class BlockKeys {
     private ColumnBatch batch = new ColumnBatch(List.of(), 0);
     private int[] blockRows = IntArrays.EMPTY_ARRAY;
     private int blockCount;
-    private final DistinctTexts distinct = new DistinctTexts();
-    private int distinctColumn;
-
-    /** The rows for which the dimension in hand is worked out. The others repeat their texts. */
+    /** The rows for which the dimension in hand is worked out. */
     private int[] rows = IntArrays.EMPTY_ARRAY;
 
     private int count;
+
+    /** The rows whose texts are new to it, and pairs of any other such row and the first with its text. */
+    private final int[] newRows = new int[ColumnBatch.MAX_ROWS];
+
+    private final IntArrayList repeats = new IntArrayList();
+    /** The {@link #bitOf} each dimension whose keys are worked out. */
+    private long knownBits;
+
     private long[] works = LongArrays.EMPTY_ARRAY;
     private long work;
 
@@ -54,6 +60,7 @@ final class BlockKeys {
         }
         work = 0;
         known.clear();
+        knownBits = 0;
         usedKeyBuffers = 0;
         usedPartBuffers = 0;
         if (keys.length < ofIndex.limit()) {
@@ -65,7 +72,6 @@ final class BlockKeys {
         batch = block;
         blockRows = selected;
         blockCount = selectedCount;
-        distinctColumn = Dimension.NO_COLUMN;
     }
 
     /** What the dimensions have cost in this block, in the units of {@link dev.millrace.engine.expression.Effort}. */
@@ -89,6 +95,20 @@ final class BlockKeys {
         return blockRows[position];
     }
 
+    /** Those past the first 63 share a bit, and are never taken to be known. */
+    static long bitOf(int dimension) {
+        return 1L << Math.min(dimension, Long.SIZE - 1);
+    }
+
+    boolean knowsAll(long bits) {
+        return (bits & ~knownBits) == 0;
+    }
+
+    /** By dimension, for those that have been asked for. */
+    long[][] knownKeys() {
+        return keys;
+    }
+
     long[] keys(int dimension) {
         long[] found = keys[dimension];
         return found != null ? found : findKeys(dimensions.get(dimension));
@@ -98,20 +118,14 @@ final class BlockKeys {
     int @Nullable [] parts(int dimension, int row) {
         BlockParts found = parts[dimension];
         found = found != null ? found : findParts(dimensions.get(dimension));
-        long before = evaluator.effort.work();
-        int[] ids = found.of(row, evaluator.effort);
-        long searched = evaluator.effort.work() - before;
-        if (searched > 0) {
-            evaluator.effort.takeUncharged();
-            works[dimension] += searched;
-            work += searched;
+        if (!found.has(row)) {
+            found.put(row, partsOf(dimensions.get(dimension), row));
         }
-        return ids;
+        return found.of(row);
     }
 
-    /** Whether it satisfies the constraints from some place on. */
-    boolean isInside(long[] box, int from, int row) {
-        for (int at = from; at < box.length; at = Box.next(box, at)) {
+    boolean isInside(long[] box, int row) {
+        for (int at = 0; at < box.length; at = Box.next(box, at)) {
             if (!satisfies(box, at, row)) {
                 return false;
             }
@@ -135,7 +149,12 @@ final class BlockKeys {
         long[] found = keyBuffers.get(usedKeyBuffers++);
         if (dimension.uses == 0) {
             Arrays.fill(found, Keys.NULL);
+        } else if (dimension.source.kind() == Dimension.Kind.WILDNESS) {
+            findWildRows(dimension.watched, found);
         } else {
+            long[] tags = tagsOf(dimension);
+            rows = tags.length == 0 ? blockRows : newRows;
+            count = tags.length == 0 ? blockCount : recall(dimension.memo, tags, found);
             ColumnVector values = evaluate(dimension);
             if (dimension.lowest > Keys.LOWEST
                     && dimension.source.value() instanceof Expr.Input
@@ -144,15 +163,70 @@ final class BlockKeys {
             } else {
                 convert(dimension, values, found);
                 markNulls(values, found);
-                for (int i = 0; count < blockCount && i < blockCount; i++) {
-                    found[blockRows[i]] = found[distinct.firsts[blockRows[i]]];
+                if (tags.length > 0) {
+                    remember(dimension.memo, tags, found);
                 }
             }
             evaluator.release();
         }
         known.add(dimension.id);
+        knownBits |= bitOf(dimension.id) & Long.MAX_VALUE;
         keys[dimension.id] = found;
         return found;
+    }
+
+    /** Empty unless the dimension follows from one column of tagged texts. */
+    private long[] tagsOf(Dimension dimension) {
+        return dimension.textColumn == Dimension.NO_COLUMN
+                ? LongArrays.EMPTY_ARRAY
+                : batch.column(dimension.textColumn).tags;
+    }
+
+    /** Gives the rows whose texts are remembered their keys, and returns how many others must be worked out. */
+    private int recall(TextMemo memo, long[] tags, long[] into) {
+        memo.begin(tags, blockRows, blockCount);
+        repeats.clear();
+        int newCount = 0;
+        for (int i = 0; i < blockCount; i++) {
+            int row = blockRows[i];
+            long tag = tags[row];
+            if (memo.has(tag)) {
+                into[row] = memo.keyOf(tag);
+            } else if (memo.has(TextMemo.pending(tag))) {
+                repeats.add(row);
+                repeats.add((int) memo.keyOf(tag));
+            } else {
+                memo.put(TextMemo.pending(tag), row);
+                newRows[newCount++] = row;
+            }
+        }
+        return newCount;
+    }
+
+    private void remember(TextMemo memo, long[] tags, long[] found) {
+        for (int at = 0; at < repeats.size(); at += 2) {
+            found[repeats.getInt(at)] = found[repeats.getInt(at + 1)];
+        }
+        for (int i = 0; i < count; i++) {
+            memo.put(tags[rows[i]], found[rows[i]]);
+        }
+        if (evaluator.effort.isSpent()) {
+            memo.forget();
+        }
+    }
+
+    private void findWildRows(int[] watched, long[] into) {
+        for (int i = 0; i < blockCount; i++) {
+            into[blockRows[i]] = 0;
+        }
+        for (int id : watched) {
+            long[] values = keys(id);
+            long[] tame = Keys.tame(dimensions.get(id).holdsDoubles);
+            for (int i = 0; i < blockCount; i++) {
+                long key = values[blockRows[i]];
+                into[blockRows[i]] |= key != Keys.NULL && (key < tame[0] || key > tame[1]) ? 1 : 0;
+            }
+        }
     }
 
     private void convert(Dimension dimension, ColumnVector values, long[] into) {
@@ -189,33 +263,47 @@ final class BlockKeys {
             partBuffers.add(new BlockParts());
         }
         BlockParts found = partBuffers.get(usedPartBuffers++);
-        found.begin(dimension.texts());
-        if (dimension.uses > 0 && dimension.source.value() instanceof Expr.Input input) {
-            found.read(batch.column(input.index()));
-        } else if (dimension.uses > 0) {
-            ColumnVector values = evaluate(dimension);
-            found.copy(values, blockRows, blockCount, count < blockCount ? distinct.firsts : null);
-            evaluator.release();
-        }
+        found.clear();
+        dimension.memo.begin(tagsOf(dimension), blockRows, blockCount);
         known.add(dimension.id);
         parts[dimension.id] = found;
         return found;
     }
 
+    private int @Nullable [] partsOf(Dimension dimension, int row) {
+        if (dimension.uses == 0) {
+            return null;
+        }
+        long[] tags = tagsOf(dimension);
+        long tag = tags.length == 0 ? TextPool.NO_TAG : tags[row];
+        if (dimension.memo.has(tag)) {
+            return dimension.memo.partsOf(tag);
+        }
+        newRows[0] = row;
+        rows = newRows;
+        count = 1;
+        ColumnVector values = evaluate(dimension);
+        int[] ids = values.isNull(row) ? null : dimension.texts().partsOf(values.texts[row], evaluator.effort);
+        evaluator.release();
+        charge(dimension);
+        if (ids != null && tag != TextPool.NO_TAG && !evaluator.effort.isSpent()) {
+            dimension.memo.put(tag, ids);
+        }
+        return ids;
+    }
+
+    private void charge(Dimension dimension) {
+        long spent = evaluator.effort.takeUncharged();
+        works[dimension.id] += spent;
+        work += spent;
+    }
+
     /** Its faults are nobody's yet: a term meets them only if the row gets that far in its filter. */
     private ColumnVector evaluate(Dimension dimension) {
         faults.clear();
-        boolean followsText = dimension.textColumn != Dimension.NO_COLUMN;
-        if (followsText && distinctColumn != dimension.textColumn) {
-            distinctColumn = dimension.textColumn;
-            distinct.find(batch.column(distinctColumn), blockRows, blockCount);
-        }
-        rows = followsText ? distinct.rows : blockRows;
-        count = followsText ? distinct.count : blockCount;
         evaluator.effort.takeUncharged();
         ColumnVector values = evaluator.evaluate(dimension.source.value(), batch, rows, count, faultListener);
-        works[dimension.id] = evaluator.effort.takeUncharged();
-        work += works[dimension.id];
+        charge(dimension);
         return values;
     }
 }

@@ -6,6 +6,8 @@ import java.util.Arrays;
 
 /** What is known of the rows that get to a node: a range of keys on each dimension, and some parts that their texts have. */
 final class Cell {
+    private static final int MOST_ENDS_OF_A_TERM = 8;
+
     private long[] lows = LongArrays.EMPTY_ARRAY;
     private long[] highs = LongArrays.EMPTY_ARRAY;
 
@@ -57,6 +59,22 @@ final class Cell {
             step(~dimension.id, keyOrPart, 0);
         } else {
             narrow(dimension.id, keyOrPart, keyOrPart);
+        }
+    }
+
+    /** Adds a constraint's ranges that reach into the cell, or a few of them, and those of their ends at which it could be cut. */
+    void addRanges(long[] box, int at, LongArrayList ranges, LongArrayList ends) {
+        int dimension = Box.dimension(box, at);
+        int first = Box.firstReaching(box, at, low(dimension));
+        int last = Box.firstReaching(box, at, high(dimension));
+        for (int pair = first; pair <= last; pair += 2 * (1 + (last - first) / MOST_ENDS_OF_A_TERM)) {
+            ranges.addElements(ranges.size(), box, pair, 2);
+            if (box[pair] > low(dimension) && box[pair] <= high(dimension)) {
+                ends.add(box[pair]);
+            }
+            if (box[pair + 1] >= low(dimension) && box[pair + 1] < high(dimension)) {
+                ends.add(box[pair + 1] + 1);
+            }
         }
     }
 

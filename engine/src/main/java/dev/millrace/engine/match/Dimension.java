@@ -3,6 +3,7 @@ package dev.millrace.engine.match;
 import dev.millrace.engine.sharing.Exprs;
 import dev.millrace.records.ColumnType;
 import dev.millrace.sql.plan.Expr;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Objects;
@@ -17,6 +18,8 @@ final class Dimension {
         VALUE,
         /** A {@link TextWords word} of a text. */
         WORD,
+        /** 1 if any of some other dimensions makes the row {@linkplain Hulls wild}, else 0. */
+        WILDNESS,
         /** These three give a row no key, but the ids of all the <em>parts</em> that its text has in that place. */
         PREFIX,
         SUFFIX,
@@ -44,6 +47,12 @@ final class Dimension {
     /** Null unless terms name texts of it. */
     final @Nullable TextIds texts;
 
+    /** Of use only if it has a {@link #textColumn}. */
+    final TextMemo memo = new TextMemo();
+
+    /** Those that its {@link Kind#WILDNESS} follows from. */
+    int[] watched = IntArrays.EMPTY_ARRAY;
+
     /** While no term uses it, its columns may not be decoded, and every row is taken to have NULL. */
     int uses;
 
@@ -52,8 +61,8 @@ final class Dimension {
         this.source = source;
         type = source.value.type();
         holdsDoubles = type == ColumnType.DOUBLE;
-        mayFault = Filters.mayFault(source.value);
-        hasParts = source.kind != Kind.VALUE && source.kind != Kind.WORD;
+        mayFault = source.kind != Kind.WILDNESS && Filters.mayFault(source.value);
+        hasParts = source.kind == Kind.PREFIX || source.kind == Kind.SUFFIX || source.kind == Kind.INSIDE;
         texts = type == ColumnType.VARCHAR && source.kind != Kind.WORD ? new TextIds(source.kind) : null;
         IntSet read = new IntOpenHashSet(2);
         Exprs.forEachInput(source.value, read::add);
@@ -63,6 +72,10 @@ final class Dimension {
         boolean narrow = type == ColumnType.INT && source.value instanceof Expr.Input;
         lowest = type == ColumnType.BOOLEAN ? 0 : narrow ? Integer.MIN_VALUE : Keys.LOWEST;
         highest = type == ColumnType.BOOLEAN ? 1 : narrow ? Integer.MAX_VALUE : Keys.HIGHEST;
+    }
+
+    boolean holdsNumbers() {
+        return type != ColumnType.VARCHAR && type != ColumnType.BOOLEAN;
     }
 
     TextIds texts() {

@@ -8,7 +8,9 @@ import dev.millrace.sql.plan.Operator;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -17,19 +19,21 @@ import org.jspecify.annotations.Nullable;
  * it too. That choice changes what matching costs, and never what it finds.
  */
 final class Dimensions {
-    private static final int MOST_EXPRESSIONS = 128;
+    private static final int MOST_EXPRESSIONS = 256;
 
     /** Of those that differ only in their literals, and that interval arithmetic could not stand in for. */
     private static final int MOST_KEY_VARIANTS = 32;
 
+    private static final int ASKS_OF_A_POPULAR_ONE = 32;
+    private static final int MOST_REMEMBERED = 1024;
     private static final int NO_TEXT = -1;
 
     /** How an expression with literals is used. Those without any are always shared. */
     enum Use {
         /** In a formula. Its literals are probably the query's own. */
         OPERAND(0),
-        /** Compared with a bound. If its literals are the query's own, only the first such query loses by it. */
-        BOUNDED(1),
+        /** Compared with a bound. It must first have been asked for many times, since its literals may be the query's own. */
+        BOUNDED(MOST_KEY_VARIANTS),
         KEY(MOST_KEY_VARIANTS);
 
         final int mostVariants;
@@ -42,6 +46,7 @@ final class Dimensions {
     private final Slots<Dimension> all = new Slots<>();
     private final Map<Dimension.Source, Dimension> bySource = new LinkedHashMap<>();
     private final Int2IntOpenHashMap variantsByFamily = new Int2IntOpenHashMap();
+    private final Int2IntOpenHashMap recentAsks = new Int2IntOpenHashMap();
     private int expressionCount;
     private int usedCount;
 
@@ -80,8 +85,28 @@ final class Dimensions {
         return dimension;
     }
 
+    /** The caller holds those that it follows from. Null if there are too many dimensions. */
+    @Nullable
+    Dimension acquireWildness(int[] watched) {
+        List<Expr> values = new ArrayList<>(watched.length);
+        for (int id : watched) {
+            values.add(get(id).source.value());
+        }
+        // The call is only a name, and is never evaluated.
+        Expr name = new Expr.Call(Operator.OR, values, ColumnType.BOOLEAN);
+        Dimension wildness = acquire(new Dimension.Source(name, Dimension.Kind.WILDNESS, 0), Use.KEY);
+        if (wildness != null) {
+            wildness.watched = watched;
+        }
+        return wildness;
+    }
+
     int acquireText(Dimension dimension, String text) {
         int id = dimension.texts().acquire(text);
+        if (dimension.texts().uses(id) == 1) {
+            // A number that was let go of means nothing to any term until it is given out again, here.
+            dimension.memo.forget();
+        }
         hold(dimension, id);
         return id;
     }
@@ -132,8 +157,17 @@ final class Dimensions {
         } else if (expressionCount == MOST_EXPRESSIONS || Literals.isLiteral(value) || hidesFaults(value)) {
             return false;
         }
-        int mostVariants = use == Use.BOUNDED && wraps(value) ? MOST_KEY_VARIANTS : use.mostVariants;
-        return !Exprs.hasLeaf(value, Literals::isLiteral) || variantsByFamily.get(familyOf(value)) < mostVariants;
+        return !Exprs.hasLeaf(value, Literals::isLiteral)
+                || (use.mostVariants > 0
+                        && (use == Use.KEY || wraps(value) || isPopular(value))
+                        && variantsByFamily.get(familyOf(value)) < use.mostVariants);
+    }
+
+    private boolean isPopular(Expr value) {
+        if (recentAsks.size() == MOST_REMEMBERED) {
+            recentAsks.clear();
+        }
+        return recentAsks.addTo(value.hashCode(), 1) >= ASKS_OF_A_POPULAR_ONE;
     }
 
     private void count(Dimension.Source source, int change) {

@@ -3,7 +3,6 @@ package dev.millrace.engine.match;
 import dev.millrace.engine.expression.Effort;
 import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /** Turns one block's visits to leaves into pairs of a row and an entry, tests those that need it, and hands them to the sink. */
 final class Dispatcher {
@@ -12,6 +11,7 @@ final class Dispatcher {
     /** In the units of {@link Effort}. */
     private static final int TEST_WORK = 4;
 
+    private final Tree tree;
     private final Terms terms;
     private final Residuals residuals;
     private final MatchWorkspace work;
@@ -22,7 +22,8 @@ final class Dispatcher {
     /** For each leaf whose terms fault, its number of rows. They are told once a block. */
     private final Object2IntLinkedOpenHashMap<int[]> faultingLeaves = new Object2IntLinkedOpenHashMap<>(0);
 
-    Dispatcher(Terms terms, Residuals residuals, MatchWorkspace work, MatchSink sink) {
+    Dispatcher(Tree tree, Terms terms, Residuals residuals, MatchWorkspace work, MatchSink sink) {
+        this.tree = tree;
         this.terms = terms;
         this.residuals = residuals;
         this.work = work;
@@ -32,30 +33,42 @@ final class Dispatcher {
     }
 
     /** Rows never fall until the next {@link #flush}. */
-    void visit(int[] leaf, long @Nullable [] sieve, int row) {
-        int at = leaf[Leaves.FAULTS_END];
-        int end = leaf[Leaves.END];
-        if (at > Leaves.HEADER) {
-            faultingLeaves.addTo(leaf, 1);
+    void visit(int node, int row) {
+        long[] list = tree.checklist(node);
+        if (list.length == 0) {
+            takeAll(tree.leaf(node), row);
+            return;
+        } else if (Checklist.hasFaults(list)) {
+            faultingLeaves.addTo(tree.leaf(node), 1);
         }
-        long probe = sieve == null ? 0 : Sieve.probe(sieve, row, work.block);
-        while (at < end) {
-            int before = pairs.count;
-            int stop = Math.min(end, at + Pairs.CAPACITY - before);
-            if (sieve != null) {
-                int cost = Sieve.sift(sieve, probe, leaf, at, stop, row, pairs);
-                Leaves.chargeSifted(leaf, cost, pairs.count - before);
-            } else {
-                for (int i = 0; i < stop - at; i++) {
-                    pairs.rows[before + i] = row;
-                    pairs.ids[before + i] = leaf[at + i];
-                }
-                pairs.count += stop - at;
-            }
-            at = stop;
-            if (at < end) {
+        Checklist.prepare(list, work.block);
+        int cost = -Checklist.costOfLeaf(list);
+        int passed = 0;
+        for (int at = Checklist.START; at < list.length; ) {
+            if (pairs.count > Pairs.CAPACITY - Checklist.MOST_TESTS) {
                 flush();
             }
+            int before = pairs.count;
+            at = Checklist.run(list, at, row, work.block.knownKeys(), pairs);
+            for (int i = before; i < pairs.count; i++) {
+                pairs.rows[i] = row;
+                cost += Entries.cost(pairs.ids[i]);
+            }
+            passed += pairs.count - before;
+        }
+        tree.charge(node, Leaves.wasteOf(cost, passed));
+    }
+
+    private void takeAll(int[] leaf, int row) {
+        if (leaf[Leaves.FAULTS_END] > Leaves.HEADER) {
+            faultingLeaves.addTo(leaf, 1);
+        }
+        for (int at = leaf[Leaves.FAULTS_END]; at < leaf[Leaves.END]; at++) {
+            if (pairs.count == Pairs.CAPACITY) {
+                flush();
+            }
+            pairs.rows[pairs.count] = row;
+            pairs.ids[pairs.count++] = leaf[at];
         }
     }
 
@@ -76,9 +89,6 @@ final class Dispatcher {
         int flags = 0;
         for (int i = 0; i < pairs.count; i++) {
             flags |= pairs.ids[i];
-        }
-        if ((flags & Entries.BOUNDS) != 0) {
-            testBounds();
         }
         if ((flags & Entries.LISTS) != 0) {
             testLists();
@@ -103,32 +113,17 @@ final class Dispatcher {
         faultingLeaves.clear();
     }
 
-    private void testBounds() {
-        int[] positions = work.positions;
-        int[] entries = pairs.ids;
-        int count = select(Entries.BOUNDS);
-        // In a loop of its own, so that the cache misses overlap.
-        for (int i = 0; i < count; i++) {
-            work.uses[i] = terms.bounds.touch(Entries.term(entries[positions[i]]));
-        }
-        for (int i = 0; i < count; i++) {
-            int at = positions[i];
-            entries[at] |= terms.bounds.test(Entries.term(entries[at]), pairs.rows[at], work.block);
-        }
-        pairs.selectFound(pairs.rows, pairs.count);
-    }
-
     private void testLists() {
         int[] positions = work.positions;
         int[] entries = pairs.ids;
         int count = select(Entries.LISTS);
         for (int i = 0; i < count; i++) {
             int term = Entries.term(entries[positions[i]]);
-            work.uses[i] = Math.min(terms.listStarts[term], terms.boxes[term].length);
+            work.uses[i] = terms.boxes[term].length;
         }
         for (int i = 0; i < count; i++) {
             int at = positions[i];
-            if (!work.block.isInside(terms.boxes[Entries.term(entries[at])], work.uses[i], pairs.rows[at])) {
+            if (!work.block.isInside(terms.boxes[Entries.term(entries[at])], pairs.rows[at])) {
                 entries[at] = FAILED;
             }
         }
@@ -165,7 +160,7 @@ final class Dispatcher {
             int at = work.positions[i];
             long residual = terms.residuals[Entries.term(entries[at])];
             work.uses[at] = (int) residual;
-            runs.offer(at, (int) (residual >> Integer.SIZE));
+            runs.offer(at, Residuals.idOf(residual));
         }
         int runCount = runs.gather();
         for (int run = 0; run < runCount; run++) {

@@ -48,6 +48,10 @@ final class Draft {
         return sets.size() == 1 && parts.isEmpty() && formula.isEmpty() ? sets.firstIntKey() : -1;
     }
 
+    boolean constrains(int dimension) {
+        return sets.containsKey(dimension);
+    }
+
     long[] keysOn(int dimension) {
         return Keys.intersection(sets.get(dimension));
     }
@@ -55,15 +59,13 @@ final class Draft {
     /** Null if no row can be in it. */
     long @Nullable [] box() {
         LongArrayList box = new LongArrayList(setWords + parts.size());
-        LongArrayList lists = new LongArrayList();
         for (int dimension : sets.keySet().toIntArray()) {
             long[] keys = keysOn(dimension);
             if (keys.length == 0) {
                 return null;
             }
-            Box.append(dimension, keys, Bounds.isSimple(dimension, keys) ? box : lists);
+            Box.append(dimension, keys, box);
         }
-        box.addAll(lists);
         box.addAll(parts);
         return box.toLongArray();
     }

@@ -5,10 +5,10 @@ final class Entries {
     /** For a term that no row in the cell passes or meets a fault in. */
     static final int NONE = -1;
 
-    /** Test the term's {@link Bounds}. */
+    /** Test the keys in the term's box, by the leaf's {@link Checklist}. */
     static final int BOUNDS = 1;
 
-    /** Test the rest of its box. */
+    /** Test its whole box, which has parts or a long list. */
     static final int LISTS = 2;
 
     static final int RESIDUAL = 4;

@@ -231,7 +231,7 @@ final class FormulaCuts {
     /** Null unless it is inside the cell. */
     private SplitChooser.@Nullable Split cutAt(Dimension dimension, long cut) {
         return cut > cell.low(dimension.id) && cut <= cell.high(dimension.id)
-                ? new SplitChooser.Split(dimension, false, cut, false)
+                ? new SplitChooser.Split(dimension, false, cut, true, false)
                 : null;
     }
 }

@@ -56,6 +56,11 @@ final class Formulas {
         return at + (int) (formula[at] >>> Integer.SIZE);
     }
 
+    /** NaN if the expression is no constant. */
+    static double constantAt(long[] formula, int at) {
+        return form(formula[at]) == Form.CONSTANT ? Double.longBitsToDouble(formula[at + 1]) : Double.NaN;
+    }
+
     /** Each once. */
     static int[] dimensionsOf(long[] formula) {
         IntLinkedOpenHashSet read = new IntLinkedOpenHashSet(4);

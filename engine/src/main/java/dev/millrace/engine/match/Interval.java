@@ -44,6 +44,13 @@ final class Interval {
         }
     }
 
+    void keepWithin(double magnitude) {
+        set(Math.max(low, -magnitude), Math.min(high, magnitude), mayBeNull);
+        if (!hasValues()) {
+            setNothing(true);
+        }
+    }
+
     boolean hasValues() {
         return low <= high;
     }

@@ -16,10 +16,29 @@ final class Intervals {
     private boolean mayFault;
 
     private int sureFaults;
+    private boolean onlyTame;
 
     Intervals(Dimensions dimensions, Cell cell) {
         this.dimensions = dimensions;
         this.cell = cell;
+    }
+
+    /** Whether to speak only of the cell's {@linkplain Hulls tame} rows. */
+    void assumeTame(boolean assumed) {
+        onlyTame = assumed;
+    }
+
+    /** Of one condition. */
+    boolean mayFault(long[] condition) {
+        judge(condition);
+        return mayFault || sureFaults > 0;
+    }
+
+    /** Of an expression that cannot fault. It lasts until the next call. */
+    Interval rangeOf(long[] expressions, int at) {
+        formula = expressions;
+        mayFault = false;
+        return evaluate(at, 0, false);
     }
 
     Verdict judge(long[] conditions) {
@@ -69,7 +88,7 @@ final class Intervals {
     private void read(Dimension dimension, boolean forAll, Interval result) {
         long low = cell.low(dimension.id);
         long high = cell.high(dimension.id);
-        if (dimension.mayFault && low <= Keys.FAULTS && high >= Keys.FAULT) {
+        if (dimension.mayFault && !onlyTame && low <= Keys.FAULTS && high >= Keys.FAULT) {
             fault(forAll && low == Keys.FAULT && high == Keys.FAULT);
         }
         if (high < dimension.lowest || low > dimension.highest) {
@@ -80,6 +99,9 @@ final class Intervals {
                     Keys.toNumber(Math.min(high, dimension.highest), dimension.holdsDoubles),
                     low < Keys.LOWEST);
             result.widen(dimension.type);
+            if (onlyTame) {
+                result.keepWithin(Math.nextUp(Keys.largestTame(dimension.holdsDoubles)));
+            }
         }
     }
 

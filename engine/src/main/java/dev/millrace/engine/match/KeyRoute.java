@@ -125,7 +125,7 @@ final class KeyRoute {
         if (keys == null || areAlike(keys, rows, count)) {
             matchAll(targets.get(keys == null ? 0 : keys[rows[0]]), rows, count, work.block, found);
         } else {
-            targets.lookUp(keys, rows, count, found.ids);
+            targets.lookUp(keys, rows, count, found.ids, work.positions);
             found.selectFound(rows, count);
             if (shape.bounded != NO_DIMENSION && found.count > 0) {
                 climb(work.block.keys(shape.bounded), found);

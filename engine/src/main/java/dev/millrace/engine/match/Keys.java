@@ -28,11 +28,21 @@ final class Keys {
     static final long OTHER_TEXT = -1;
 
     static final long[] NONE = {};
+    static final long[] ALL = {NULL, HIGHEST};
     static final long[] VALUES = {LOWEST, HIGHEST};
 
     private static final long HIGHEST_DOUBLE = OrderedLongs.of(Double.MAX_VALUE);
 
     private Keys() {}
+
+    /** Three tame doubles can be multiplied, and three tame integers added, without overflow. */
+    static double largestTame(boolean isDouble) {
+        return isDouble ? 0x1p300 : 0x1p61;
+    }
+
+    static long[] tame(boolean isDouble) {
+        return new long[] {near(-largestTame(isDouble), isDouble), near(largestTame(isDouble), isDouble)};
+    }
 
     static long[] point(long key) {
         return new long[] {key, key};
@@ -53,8 +63,17 @@ final class Keys {
 
     /** The values that a set of values lacks. */
     static long[] otherValues(long[] set) {
+        return othersFrom(LOWEST, set);
+    }
+
+    /** All the keys that a set lacks, NULL and the faults too. */
+    static long[] others(long[] set) {
+        return othersFrom(NULL, set);
+    }
+
+    private static long[] othersFrom(long least, long[] set) {
         LongArrayList others = new LongArrayList();
-        long next = LOWEST;
+        long next = least;
         for (int at = 0; at < set.length; at += 2) {
             if (set[at] > next) {
                 others.add(next);

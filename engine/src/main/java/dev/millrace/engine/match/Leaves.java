@@ -13,24 +13,24 @@ final class Leaves {
     /** How many entries are open. */
     static final int OPEN = 2;
 
-    /** How many entries have bounds to test, which a {@link Sieve} does. */
-    static final int SIFTED = 3;
+    /** How many entries have bounds to test, which a {@link Checklist} does. */
+    static final int BOUNDED = 3;
 
     /** What the tests of the others cost for a row. This and all below are in the units of {@link Entries#cost}. */
     private static final int COST = 4;
 
-    /** What rows have wasted here, towards the price of a split. */
-    private static final int DEBT = 5;
+    static final int HEADER = 5;
 
-    static final int HEADER = 6;
+    /** What a checklist takes for an entry. */
+    private static final int CHECK = 5;
 
     /** Tests that cost no more than further levels would, or than the matches beside them do, are not waste. */
-    private static final int FREE = 64;
+    private static final int FREE = 48;
 
     private static final int FREE_WITH_A_MATCH = 8;
 
     /** A split costs this much, and so much for each entry, and so many times the tests of one row. */
-    private static final int PRICE = 10_000;
+    static final int PRICE = 10_000;
 
     private static final int PRICE_EACH = 150;
     private static final int PRICE_IN_ROWS = 10;
@@ -58,7 +58,7 @@ final class Leaves {
         }
         grown[at] = entry;
         grown[OPEN] += Entries.isOpen(entry) ? 1 : 0;
-        grown[SIFTED] += entry & Entries.BOUNDS;
+        grown[BOUNDED] += entry & Entries.BOUNDS;
         grown[COST] += (entry & Entries.BOUNDS) == 0 ? Entries.cost(entry) : 0;
         return grown;
     }
@@ -68,7 +68,7 @@ final class Leaves {
         leaf[END] = HEADER;
         leaf[FAULTS_END] = HEADER;
         leaf[OPEN] = 0;
-        leaf[SIFTED] = 0;
+        leaf[BOUNDED] = 0;
         leaf[COST] = 0;
         for (int at = HEADER; at < end; at++) {
             if (!terms.isDead(Entries.term(leaf[at]))) {
@@ -77,35 +77,26 @@ final class Leaves {
         }
     }
 
-    /** Charges it for what some rows are sure to waste, and returns whether a split has been paid for. */
-    static boolean charge(int[] leaf, int rows) {
+    static int cost(int[] leaf) {
+        return leaf[COST];
+    }
+
+    /** What each row is sure to waste in it. */
+    static int wasteOfRow(int[] leaf) {
         int matches = leaf[END] - leaf[FAULTS_END] - leaf[OPEN];
-        return addWaste(leaf, (long) rows * (leaf[COST] + leaf[SIFTED] - FREE - FREE_WITH_A_MATCH * matches));
+        return wasteOf(leaf[COST] + CHECK * leaf[BOUNDED], matches);
     }
 
-    /** The same for rows that come as a vector. A level costs those so little that every test is waste. */
-    static boolean chargeVector(int[] leaf, int rows) {
-        return addWaste(leaf, (long) rows * (leaf[COST] + (long) leaf[SIFTED] * Entries.cost(Entries.BOUNDS)));
+    /** The same for a row of a vector. A level costs those so little that every test is waste. */
+    static long wasteInVector(int[] leaf) {
+        return leaf[COST] + (long) leaf[BOUNDED] * Entries.cost(Entries.BOUNDS);
     }
 
-    /** Charges it for the tests that its sieve left for one row. */
-    static void chargeSifted(int[] leaf, int cost, int pairs) {
-        addWaste(leaf, cost - leaf[COST] - FREE - FREE_WITH_A_MATCH * pairs);
+    static int wasteOf(int cost, int matches) {
+        return Math.max(0, cost - FREE - FREE_WITH_A_MATCH * matches);
     }
 
-    /** After a split that could not be made, the next try must wait for this many times the price. */
-    static void defer(int[] leaf, int times) {
-        leaf[DEBT] = (int) Math.max(Integer.MIN_VALUE, (long) -times * priceOf(leaf));
-    }
-
-    private static boolean addWaste(int[] leaf, long waste) {
-        if (waste > 0) {
-            leaf[DEBT] = (int) Math.min(Integer.MAX_VALUE, leaf[DEBT] + waste);
-        }
-        return leaf[DEBT] > PRICE && leaf[DEBT] > priceOf(leaf);
-    }
-
-    private static int priceOf(int[] leaf) {
+    static int priceOf(int[] leaf) {
         long price = PRICE + (long) PRICE_EACH * size(leaf) + (long) PRICE_IN_ROWS * leaf[COST];
         return (int) Math.min(Integer.MAX_VALUE / 2, price);
     }

@@ -10,7 +10,7 @@ final class LongTable {
     static final int ABSENT = -1;
 
     /** Keys are looked up in a plain array while that needs at most this many cells for each. */
-    private static final int DENSE_CELLS = 8;
+    private static final int DENSE_CELLS = 16;
 
     private static final int FREE_CELLS = 32;
 
@@ -67,12 +67,20 @@ final class LongTable {
     }
 
     /** Sets each {@code found[i]} for the key of {@code rows[i]}. */
-    void lookUp(long[] keys, int[] rows, int count, int[] found) {
+    void lookUp(long[] keys, int[] rows, int count, int[] found, int[] scratch) {
         int[] table = dense;
         long base = denseBase;
         if (table.length == 0) {
+            // Whether a key passes the sieve is a toss-up, so those that do are first listed without a branch.
+            int sieved = 0;
             for (int i = 0; i < count; i++) {
-                found[i] = get(keys[rows[i]]);
+                long bit = sieveBit(keys[rows[i]]);
+                found[i] = ABSENT;
+                scratch[sieved] = i;
+                sieved += (int) (sieve[(int) (bit >>> 6)] >>> bit) & 1;
+            }
+            for (int i = 0; i < sieved; i++) {
+                found[scratch[i]] = values.get(keys[rows[scratch[i]]]);
             }
         } else {
             for (int i = 0; i < count; i++) {

@@ -1,12 +1,7 @@
 package dev.millrace.engine.match;
 
-import dev.millrace.records.ColumnBatch;
-import dev.millrace.records.ColumnType;
-import dev.millrace.records.ColumnVector;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 
 /** The scratch space of matching, which all the indexes of one thread share. */
@@ -37,8 +32,7 @@ public final class MatchWorkspace {
     final int[] positions = new int[Pairs.CAPACITY];
 
     private final List<int[]> selections = new ArrayList<>();
-    private final ColumnBatch operands = new ColumnBatch(List.of(), 0);
-    private final Map<ColumnType, List<ColumnVector>> vectors = new EnumMap<>(ColumnType.class);
+    public final Operands operands = new Operands(Pairs.CAPACITY);
 
     public MatchWorkspace(RowEvaluator evaluator) {
         this.evaluator = evaluator;
@@ -51,18 +45,5 @@ public final class MatchWorkspace {
             selections.add(new int[Pairs.CAPACITY]);
         }
         return selections.get(number);
-    }
-
-    /** Valid until the next call. */
-    ColumnBatch operandsOf(List<ColumnType> types) {
-        for (int operand = 0; operand < types.size(); operand++) {
-            ColumnType type = types.get(operand);
-            List<ColumnVector> ofType = vectors.computeIfAbsent(type, absent -> new ArrayList<>());
-            while (ofType.size() <= operand) {
-                ofType.add(new ColumnVector(type, Pairs.CAPACITY));
-            }
-            operands.attach(operand, ofType.get(operand));
-        }
-        return operands;
     }
 }

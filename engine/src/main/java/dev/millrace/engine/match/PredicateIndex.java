@@ -12,7 +12,7 @@ import java.util.Objects;
 /** The filters of many folds over one stream. Matching costs what matches, and little for the filters that do not. */
 public final class PredicateIndex {
     /** Each costs a pass over the rows. Further filters go in the tree. */
-    private static final int MOST_ROUTES = 12;
+    private static final int MOST_ROUTES = 24;
 
     private final Filters filters = new Filters();
     private final Slots<Term> all = new Slots<>();
@@ -36,16 +36,16 @@ public final class PredicateIndex {
             if (box == null) {
                 continue;
             }
-            boolean isWhole = plan.terms().size() == 1 && plan.residual().isEmpty();
+            boolean isWhole = plan.terms().size() == 1 && draft.formula.isEmpty();
             KeyRoute.Place place = isWhole ? KeyRoute.Place.of(box, dimensions, template, slot) : null;
             if (place != null && addToRoute(place, usesLadders)) {
                 added.place = place;
                 return added;
             }
-            ids.add(terms.add(box, draft.formula.toLongArray(), template, slot, dimensions));
+            ids.add(terms.add(box, draft.formula.toLongArray(), template, slot));
         }
         if (!ids.isEmpty()) {
-            addToTree(ids, plan.residual());
+            addToTree(ids, plan);
         }
         added.ids = ids.toIntArray();
         return added;
@@ -82,7 +82,7 @@ public final class PredicateIndex {
         }
         if (terms.liveCount() > 0) {
             work.seen.clear(terms.limit());
-            Dispatcher out = new Dispatcher(terms, residuals, work, sink);
+            Dispatcher out = new Dispatcher(tree, terms, residuals, work, sink);
             new Walk(tree, splitter, work, out).run(rows, count);
             out.reportFaults();
             if (splitter.takeWantsRestart()) {
@@ -118,11 +118,12 @@ public final class PredicateIndex {
                 && routes.computeIfAbsent(shape, KeyRoute::new).add(place);
     }
 
-    private void addToTree(IntArrayList ids, List<Expr> conditions) {
+    private void addToTree(IntArrayList ids, TermPlanner.Plan plan) {
+        List<Expr> conditions = plan.residual();
         boolean mayFault = conditions.stream().anyMatch(Filters::mayFault);
         long residual = Terms.NONE;
         for (int id : ids.toIntArray()) {
-            if (ids.size() > 1) {
+            if (ids.size() > 1 && plan.overlaps()) {
                 terms.setOwner(id, ids.getInt(0), mayFault);
             }
             // A term without a formula settles its filter, unless the faults of the others must be counted.

@@ -87,12 +87,12 @@ public final class Residual {
             rows[i] = work.pairs.rows[position];
             uses[i] = work.uses[position];
         }
-        return gather(work.block.batch(), rows, uses, count, work);
+        return gather(work.block.batch(), rows, uses, count, work.operands);
     }
 
     /** The operands, whose row {@code i} has {@code rows[i]} and the constants of {@code uses[i]}. */
-    public ColumnBatch gather(ColumnBatch batch, int[] rows, int[] uses, int count, MatchWorkspace work) {
-        ColumnBatch operands = work.operandsOf(shape.types);
+    public ColumnBatch gather(ColumnBatch batch, int[] rows, int[] uses, int count, Operands scratch) {
+        ColumnBatch operands = scratch.of(shape.types);
         for (int operand = 0; operand < shape.sources.size(); operand++) {
             int source = shape.sources.get(operand);
             if (source >= 0) {

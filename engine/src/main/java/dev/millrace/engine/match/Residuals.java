@@ -6,17 +6,21 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** An index's residuals, one for each shape. */
-final class Residuals {
+/** Residuals, one for each shape. */
+public final class Residuals {
     private final Slots<Residual> all = new Slots<>();
     private final Map<Residual.Shape, Residual> byShape = new HashMap<>();
 
-    Residual get(int id) {
+    public static int idOf(long use) {
+        return (int) (use >> Integer.SIZE);
+    }
+
+    public Residual get(int id) {
         return all.get(id);
     }
 
     /** Returns the residual's id (high half) and the use's. */
-    long acquire(Expr condition) {
+    public long acquire(Expr condition) {
         List<Expr> constants = new ArrayList<>();
         Residual residual = byShape.computeIfAbsent(
                 Residual.shapeOf(condition, constants),
@@ -24,8 +28,8 @@ final class Residuals {
         return (long) residual.id << Integer.SIZE | residual.addUse(constants);
     }
 
-    void release(long use) {
-        Residual residual = get((int) (use >> Integer.SIZE));
+    public void release(long use) {
+        Residual residual = get(idOf(use));
         if (!residual.removeUse((int) use)) {
             byShape.remove(residual.shape);
             all.remove(residual.id);

@@ -17,23 +17,27 @@ final class SplitChooser {
     /** Settling a pair that passes saves its test, but not its match. */
     private static final double WORTH_OF_A_PASS = 0.25;
 
-    /** A cut gets half as far as a lookup. If it leaves every term behind it is better, since it is quicker. */
-    private static final double WORTH_OF_A_CUT = 0.5;
+    /** Cuts get less far than a lookup. One that leaves every term behind is better, since it is quicker. */
+    private static final double WORTH_OF_A_CUT = 0.7;
 
-    private static final double WORTH_OF_PROGRESS = 0.55;
+    private static final double WORTH_OF_PROGRESS = 0.35;
+    private static final double WORTH_OF_A_FORMULA_CUT = 0.5;
 
     /** How many imagined rows are spread as the terms' ends are, so that few real ones do not unbalance the tree. */
     private static final int PRIOR_ROWS = 4;
 
-    private static final int MOST_ENDS_OF_A_TERM = 8;
+    /** A cut that leaves rows this share of the ends behind needs no others beside it. */
+    private static final double DECISIVE_PROGRESS = 0.9;
+
     private static final int FORMULA_ROWS = 3;
     private static final int FORMULA_TERMS = 16;
 
     /**
      * @param cut means nothing for a lookup
+     * @param standsAlone whether it is the only cut, or one among many
      * @param isMixed whether many of the terms do not depend on the dimension
      */
-    record Split(Dimension dimension, boolean isLookup, long cut, boolean isMixed) {}
+    record Split(Dimension dimension, boolean isLookup, long cut, boolean standsAlone, boolean isMixed) {}
 
     private static final class Candidate {
         double worth;
@@ -76,15 +80,22 @@ final class SplitChooser {
         for (Int2ObjectMap.Entry<Candidate> entry : candidates.int2ObjectEntrySet()) {
             Dimension dimension = dimensions.get(entry.getIntKey());
             Candidate candidate = entry.getValue();
+            if (dimension.source.kind() == Dimension.Kind.WILDNESS) {
+                // One cut near the root puts the terms for wild rows out of the way of all others.
+                return new Split(dimension, false, 1, true, false);
+            }
             boolean isLookup = 2 * candidate.lookups > candidate.constraints;
             long cut = isLookup ? 0 : bestCut(candidate.ends, sample, block.keys(dimension.id));
             double worth = candidate.worth / sample.terms().length;
-            worth *= isLookup
-                    ? 1
-                    : WORTH_OF_A_CUT
-                            + WORTH_OF_PROGRESS * progress(candidate.ends, cut, sample, block.keys(dimension.id));
+            double progress = isLookup ? 0 : progress(candidate.ends, cut, sample, block.keys(dimension.id));
+            worth *= isLookup ? 1 : WORTH_OF_A_CUT + WORTH_OF_PROGRESS * progress;
             if (worth > bestWorth) {
-                best = new Split(dimension, isLookup, cut, 4 * candidate.constraints < 3 * sample.terms().length);
+                best = new Split(
+                        dimension,
+                        isLookup,
+                        cut,
+                        progress >= DECISIVE_PROGRESS,
+                        4 * candidate.constraints < 3 * sample.terms().length);
                 bestWorth = worth;
             }
         }
@@ -104,16 +115,7 @@ final class SplitChooser {
             candidate.lookups++;
             return;
         }
-        int first = Box.firstReaching(box, at, cell.low(dimension));
-        int last = Box.firstReaching(box, at, cell.high(dimension));
-        for (int pair = first; pair <= last; pair += 2 * (1 + (last - first) / MOST_ENDS_OF_A_TERM)) {
-            if (box[pair] > cell.low(dimension) && box[pair] <= cell.high(dimension)) {
-                candidate.ends.add(box[pair]);
-            }
-            if (box[pair + 1] >= cell.low(dimension) && box[pair + 1] < cell.high(dimension)) {
-                candidate.ends.add(box[pair + 1] + 1);
-            }
-        }
+        cell.addRanges(box, at, new LongArrayList(), candidate.ends);
     }
 
     /** The end that leaves rows with the fewest other ends on their side. Sorts the ends. */
@@ -167,7 +169,7 @@ final class SplitChooser {
         int triedRows = Math.min(FORMULA_ROWS, sample.rows().length);
         for (int i = 0; i < tried; i++) {
             int term = sample.terms()[i * sample.terms().length / tried];
-            if (terms.formulas[term].length == 0 || judge.judgeFormula(term) != Verdict.MAYBE) {
+            if (terms.formulas[term].length == 0 || judge.isOnEdge(term) || judge.judgeFormula(term) != Verdict.MAYBE) {
                 continue;
             }
             int[] read = Formulas.dimensionsOf(terms.formulas[term]);
@@ -177,7 +179,7 @@ final class SplitChooser {
                 for (int dimension : read) {
                     cell.narrowTo(dimensions.get(dimension), block.keys(dimension)[row]);
                 }
-                if (block.isInside(terms.boxes[term], 0, row) && judge.judgeFormula(term) != Verdict.MAYBE) {
+                if (block.isInside(terms.boxes[term], row) && judge.judgeFormula(term) != Verdict.MAYBE) {
                     Arrays.sort(read);
                     settledByDimensions
                             .computeIfAbsent(IntList.of(read), absent -> new IntArrayList())
@@ -188,7 +190,7 @@ final class SplitChooser {
         }
         return settledByDimensions.entrySet().stream()
                 .max(Comparator.comparingInt(group -> group.getValue().size()))
-                .filter(group -> WORTH_OF_A_CUT * group.getValue().size() / tried / triedRows > rival)
+                .filter(group -> WORTH_OF_A_FORMULA_CUT * group.getValue().size() / tried / triedRows > rival)
                 .map(group -> new FormulaCuts(
                                 judge,
                                 group.getKey()

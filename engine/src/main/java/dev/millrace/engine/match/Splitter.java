@@ -1,5 +1,7 @@
 package dev.millrace.engine.match;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+
 /** Splits a leaf whose rows have paid for it. */
 final class Splitter {
     /** Past this depth the cuts have followed rows that moved on, and the tree starts again. */
@@ -40,7 +42,7 @@ final class Splitter {
         boolean tooDeep = tree.enterCell(node) > DEEPEST;
         tree.dropDead(node);
         int[] leaf = tree.leaf(node);
-        Leaves.defer(leaf, PRICES_AFTER_A_FAILURE);
+        tree.defer(node, PRICES_AFTER_A_FAILURE);
         boolean isBad = leaf[Leaves.OPEN] > TESTS_OF_A_BAD_LEAF;
         if (tooDeep || tree.fullness() > (isBad ? 2 : 1)) {
             wantsRestart |= isBad;
@@ -50,7 +52,7 @@ final class Splitter {
         if (sample.openCount() == 0) {
             return false;
         } else if (isWorthJudging(sample)) {
-            fill(node, tree.empty(node), true);
+            judgeAgain(node);
             return true;
         }
         SplitChooser.Split split = chooser.choose(sample, rows, count, block);
@@ -98,27 +100,43 @@ final class Splitter {
                 others = Leaves.add(others, leaf[at]);
             }
         }
-        tree.makeCut(node, dimension, split.cut());
         boolean copiesOthers = Leaves.size(others) <= MOST_COPIED && Leaves.size(leaf) <= SMALL_LEAF;
+        long[] cuts = split.standsAlone()
+                ? new long[] {split.cut()}
+                : Cuts.around(split.cut(), dimension, following, copiesOthers ? Leaves.size(others) : 0, terms, judge);
+        tree.makeCuts(node, dimension, cuts);
+        // A fence around formulas often settles none, and judging them is most of what a split costs.
+        boolean[] worthJudging = new boolean[cuts.length + 1];
         int mark = cell.mark();
-        for (int upper = 0; upper < 2; upper++) {
-            int side = tree.side(node, upper == 1);
-            cell.narrowToSide(dimension, split.cut(), upper == 1);
-            // A fence around formulas often settles none, and judging them is most of what a split costs.
-            fill(side, following, Leaves.size(leaf) <= SMALL_LEAF || settledCount(sample) > 0);
+        for (int child = 0; child < worthJudging.length; child++) {
+            tree.narrowToChild(node, child);
+            worthJudging[child] = cuts.length > 1 || Leaves.size(leaf) <= SMALL_LEAF || settledCount(sample) > 0;
             cell.undoTo(mark);
-            if (copiesOthers) {
-                fill(side, others, false);
+        }
+        for (int at = Leaves.HEADER; at < following[Leaves.END]; at++) {
+            IntArrayList reached = tree.childrenReached(node, Entries.term(following[at]));
+            for (int i = 0; i < reached.size(); i++) {
+                int child = reached.getInt(i);
+                tree.narrowToChild(node, child);
+                tree.addToChild(
+                        node, child, worthJudging[child] ? judge.entryOf(Entries.term(following[at])) : following[at]);
+                cell.undoTo(mark);
             }
         }
-        for (int at = Leaves.HEADER; at < others[Leaves.END] && !copiesOthers; at++) {
-            tree.add(tree.restFor(node), others[at]);
+        for (int at = Leaves.HEADER; at < others[Leaves.END]; at++) {
+            for (int child = 0; copiesOthers && child <= cuts.length; child++) {
+                tree.addToChild(node, child, others[at]);
+            }
+            if (!copiesOthers) {
+                tree.add(tree.restFor(node), others[at]);
+            }
         }
     }
 
-    private void fill(int node, int[] from, boolean judgesAgain) {
-        for (int at = Leaves.HEADER; at < from[Leaves.END]; at++) {
-            tree.add(node, judgesAgain ? judge.entryOf(Entries.term(from[at])) : from[at]);
+    private void judgeAgain(int node) {
+        int[] leaf = tree.empty(node);
+        for (int at = Leaves.HEADER; at < leaf[Leaves.END]; at++) {
+            tree.add(node, judge.entryOf(Entries.term(leaf[at])));
         }
     }
 

@@ -14,28 +14,39 @@ final class TermPlanner {
     private static final int GROWTH = 8;
 
     private static final int FREE_SIZE = 256;
+    private static final int MOST_KEPT_APART = 4;
 
     /** What one of those may take in a term. */
     private static final int WORDS_EACH = 3;
 
     /**
+     * @param overlaps whether a row may be in the boxes of several terms
      * @param residual the filter's conditions that the terms' boxes do not settle
      */
-    record Plan(List<Draft> terms, List<Expr> residual) {}
+    record Plan(List<Draft> terms, boolean overlaps, List<Expr> residual) {}
 
     private final Dimensions dimensions;
     private final Formulas formulas;
     private final TextConditions texts;
+    private final Hulls hulls;
+
+    /** Of the filter in hand. */
+    private boolean mayOverlap;
 
     TermPlanner(Dimensions dimensions) {
         this.dimensions = dimensions;
         formulas = new Formulas(dimensions);
         texts = new TextConditions(dimensions);
+        hulls = new Hulls(dimensions);
     }
 
     Plan plan(Expr filter) {
         List<Expr> residual = new ArrayList<>();
-        return new Plan(allOf(Filters.operandsOf(Operator.AND, filter), residual), residual);
+        mayOverlap = false;
+        List<Draft> alternatives = allOf(Filters.operandsOf(Operator.AND, filter), residual);
+        List<Draft> terms = new ArrayList<>();
+        alternatives.forEach(term -> terms.addAll(hulls.of(term)));
+        return new Plan(terms, mayOverlap && alternatives.size() > 1, residual);
     }
 
     private List<Draft> allOf(List<Expr> conditions, List<Expr> residual) {
@@ -85,10 +96,20 @@ final class TermPlanner {
                 }
             }
         }
+        // A few sets are kept apart, by having each exclude those before it, so that no row is found twice.
+        boolean keepsApart = choices.isEmpty() && setsByDimension.size() <= MOST_KEPT_APART;
+        mayOverlap |= !keepsApart;
+        Draft outside = new Draft();
         for (Int2ObjectMap.Entry<List<long[]>> sets : setsByDimension.int2ObjectEntrySet()) {
+            long[] keys = Keys.union(sets.getValue());
             Draft choice = new Draft();
-            choice.require(sets.getIntKey(), Keys.union(sets.getValue()));
-            choices.add(choice);
+            choice.require(sets.getIntKey(), keys);
+            choices.add(choice.and(outside));
+            if (keepsApart && keys.length <= 2 * MOST_KEPT_APART) {
+                outside.require(sets.getIntKey(), Keys.others(keys));
+            } else {
+                mayOverlap |= setsByDimension.size() > 1;
+            }
         }
         // Growth at each level of a deep nest would compound.
         return wordsOf(choices) > WORDS_EACH * ((long) GROWTH * sizeOf(condition) + FREE_SIZE)

@@ -16,10 +16,6 @@ final class Terms {
 
     long[][] boxes = {};
     long[][] formulas = {};
-    final Bounds bounds = new Bounds();
-
-    /** Where its box goes on after its bounds. */
-    int[] listStarts = IntArrays.EMPTY_ARRAY;
 
     /** The template (high half) and slot of its fold, or {@link #DEAD}. */
     long[] targets = LongArrays.EMPTY_ARRAY;
@@ -40,18 +36,16 @@ final class Terms {
     private int limit;
     private long words;
 
-    int add(long[] box, long[] formula, int template, int slot, Dimensions dimensions) {
+    int add(long[] box, long[] formula, int template, int slot) {
         int id = free.isEmpty() ? limit++ : free.popInt();
         if (id == targets.length) {
             targets = LongArrays.grow(targets, id + 1);
             boxes = Arrays.copyOf(boxes, targets.length);
             formulas = Arrays.copyOf(formulas, targets.length);
-            listStarts = Arrays.copyOf(listStarts, targets.length);
             owners = Arrays.copyOf(owners, targets.length);
             residuals = Arrays.copyOf(residuals, targets.length);
         }
         boxes[id] = box;
-        listStarts[id] = bounds.set(id, box, dimensions);
         formulas[id] = formula.length == 0 ? LongArrays.EMPTY_ARRAY : formula;
         targets[id] = (long) template << Integer.SIZE | slot;
         owners[id] = NONE;
@@ -85,11 +79,6 @@ final class Terms {
     void freeDead() {
         free.addAll(dead);
         dead.clear();
-    }
-
-    /** Where the bounds that an entry must be tested for end in its term's box. */
-    int boundsEnd(int entry) {
-        return (entry & Entries.BOUNDS) == 0 || isDead(Entries.term(entry)) ? 0 : listStarts[Entries.term(entry)];
     }
 
     boolean isDead(int id) {

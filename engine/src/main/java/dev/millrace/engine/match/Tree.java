@@ -1,6 +1,5 @@
 package dev.millrace.engine.match;
 
-import dev.millrace.engine.aggregate.OrderedLongs;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
@@ -8,10 +7,10 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
 /**
- * The nodes of an index, in arrays. A node is a {@linkplain Leaves leaf}, a <em>cut</em> with a child on each side of a key, or a
+ * The nodes of an index, in arrays. A node is a {@linkplain Leaves leaf}, some <em>cuts</em> with a child between each two, or a
  * <em>lookup</em> with a child for each of some keys or parts. The last two may also have a <em>rest</em>: a child that every row
  * visits, with the terms that their dimension says nothing about. A row finds each term in one leaf at most.
  */
@@ -27,17 +26,16 @@ final class Tree {
     static final int PARTS = 3;
 
     /** A new term is copied to about this many leaves at most. Past that it goes to a rest. */
-    private static final int MOST_COPIES = 8;
+    private static final int MOST_COPIES = 48;
 
     /** The tree's size in words, for each word of its terms and besides, past which only the worst leaves are split. */
-    private static final int WORDS_EACH = 10;
+    private static final int WORDS_EACH = 16;
 
     private static final int FREE_WORDS = 1 << 17;
     private static final int NODE_WORDS = 20;
-    private static final int ENTRY_WORDS = 2;
-    private static final int FEWEST_SIFTED = 3;
+    private static final int ENTRY_WORDS = 3;
 
-    /** For each node: its cut; its kind, dimension and rest; its upper and lower child. */
+    /** For each node: what rows have wasted in it, towards the price of a split; its kind, dimension and rest; what each row wastes. */
     private static final int STRIDE = 3;
 
     private static final int KIND_SHIFT = 60;
@@ -52,12 +50,12 @@ final class Tree {
     private int[][] leaves = {};
     private LongTable[] tables = {};
 
-    /** Made at a leaf's first visit since it changed. */
-    private long[][] sieves = {};
+    /** For a leaf, its {@link Checklist}, made at the first visit since it changed. For cuts, their keys and then their children. */
+    private long[][] contents = {};
 
     private int[] parents = IntArrays.EMPTY_ARRAY;
 
-    /** For the child of a lookup, its key or part. For a rest, how many more terms it takes before it is made afresh. */
+    /** For the child of a lookup, its key or part, and for one of cuts, its position. For a rest, how many more terms it takes before it is made afresh. */
     private long[] labels = LongArrays.EMPTY_ARRAY;
 
     private final IntArrayList free = new IntArrayList();
@@ -84,17 +82,24 @@ final class Tree {
         return (int) nodes[STRIDE * node + 1];
     }
 
-    /** The least key of its upper side. */
-    long cut(int node) {
-        return nodes[STRIDE * node];
+    int cutCount(int node) {
+        return contents[node].length >> 1;
     }
 
-    int side(int node, boolean upper) {
-        return (int) (nodes[STRIDE * node + 2] >>> (upper ? Integer.SIZE : 0));
+    /** The least key of the child after it. */
+    long cut(int node, int position) {
+        return contents[node][position];
     }
 
-    int sideOf(int node, long key) {
-        return (int) (nodes[STRIDE * node + 2] >>> (Integer.SIZE & ~OrderedLongs.maskIfLess(key, cut(node))));
+    /** {@link #NO_NODE} if it would have no term. */
+    int child(int node, int position) {
+        return (int) contents[node][cutCount(node) + position];
+    }
+
+    int childOf(int node, long key) {
+        long[] cuts = contents[node];
+        int count = cuts.length >> 1;
+        return (int) cuts[count + Cuts.countUpTo(cuts, count, key)];
     }
 
     LongTable table(int node) {
@@ -105,19 +110,33 @@ final class Tree {
         return leaves[node];
     }
 
-    /** Null if the leaf has too few bounds for one to pay. */
-    long @Nullable [] sieve(int node) {
-        if (sieves[node] == null && leaves[node][Leaves.SIFTED] >= FEWEST_SIFTED) {
+    long[] checklist(int node) {
+        if (contents[node] == null) {
             enterCell(node);
-            sieves[node] = Sieve.of(leaves[node], terms, dimensions, judge);
+            contents[node] = Checklist.of(leaves[node], terms, dimensions, judge);
         }
-        return sieves[node];
+        return contents[node];
     }
 
-    /** Lets the cache fetch the start of a leaf. In a loop of their own, such misses overlap. */
+    /** Lets the cache fetch a leaf. In a loop of their own, such misses overlap. */
     int touch(int node) {
-        long[] sieve = sieves[node];
-        return leaves[node][Leaves.END] + (sieve == null ? 0 : (int) (sieve[0] + sieve[sieve.length / 2]));
+        long[] list = contents[node];
+        return list == null || list.length == 0 ? leaves[node][Leaves.END] : (int) (list[0] + list[list.length / 2]);
+    }
+
+    /** Charges a leaf for what a row is sure to waste, and returns whether a split has been paid for. */
+    boolean chargeForRow(int node) {
+        return charge(node, nodes[STRIDE * node + 2]);
+    }
+
+    boolean charge(int node, long waste) {
+        long debt = nodes[STRIDE * node] += waste;
+        return debt > Leaves.PRICE && debt > Leaves.priceOf(leaves[node]);
+    }
+
+    /** After a split that could not be made, the next try must wait for this many times the price. */
+    void defer(int node, int times) {
+        nodes[STRIDE * node] = (long) -times * Leaves.priceOf(leaves[node]);
     }
 
     /** Its size as a share of its allowance. */
@@ -146,7 +165,7 @@ final class Tree {
         nodes = LongArrays.EMPTY_ARRAY;
         leaves = new int[0][];
         tables = new LongTable[0];
-        sieves = new long[0][];
+        contents = new long[0][];
         free.clear();
         limit = 0;
         entryCount = 0;
@@ -166,7 +185,7 @@ final class Tree {
         for (int child = node; child != ROOT; child = parents[child]) {
             int parent = parents[child];
             if (child != rest(parent) && kind(parent) == CUT) {
-                cell.narrowToSide(dimension(parent), cut(parent), child == side(parent, true));
+                narrowToChild(parent, (int) labels[child]);
             } else if (child != rest(parent)) {
                 cell.narrowTo(dimensions.get(dimension(parent)), labels[child]);
             }
@@ -180,7 +199,7 @@ final class Tree {
         Leaves.dropDead(leaves[node], terms);
         if (Leaves.size(leaves[node]) < before) {
             entryCount -= before - Leaves.size(leaves[node]);
-            sieves[node] = null;
+            onChanged(node);
         }
     }
 
@@ -189,25 +208,54 @@ final class Tree {
         int[] leaf = leaves[node];
         entryCount -= Leaves.size(leaf);
         leaves[node] = Leaves.empty(1);
-        sieves[node] = null;
+        nodes[STRIDE * node] = 0;
+        onChanged(node);
         return leaf;
     }
 
     void add(int node, int entry) {
         if (entry != Entries.NONE) {
             leaves[node] = Leaves.add(leaves[node], entry);
-            sieves[node] = null;
+            onChanged(node);
             entryCount++;
         }
     }
 
     /** Of an empty leaf. */
-    void makeCut(int node, int dimension, long cut) {
-        int lower = newLeaf(node, 0);
-        int upper = newLeaf(node, 0);
+    void makeCuts(int node, int dimension, long[] cuts) {
         setKind(node, CUT, dimension);
-        nodes[STRIDE * node] = cut;
-        nodes[STRIDE * node + 2] = (long) upper << Integer.SIZE | lower;
+        contents[node] = Arrays.copyOf(cuts, 2 * cuts.length + 1);
+    }
+
+    /** Narrows the judge's cell to a child of some cuts. */
+    void narrowToChild(int node, int position) {
+        cell.narrow(
+                dimension(node),
+                position == 0 ? Keys.NULL : cut(node, position - 1),
+                position == cutCount(node) ? Keys.HIGHEST : cut(node, position) - 1);
+    }
+
+    /** The positions of the children of some cuts that the term's box reaches into. The judge's cell is the node's. */
+    IntArrayList childrenReached(int node, int term) {
+        long[] box = terms.boxes[term];
+        int at = judge.openConstraint(term, dimension(node));
+        long[] ranges = at < 0 ? Keys.ALL : box;
+        IntArrayList reached = new IntArrayList(4);
+        int next = 0;
+        for (int pair = at + 1; pair < (at < 0 ? ranges.length : Box.next(box, at)); pair += 2) {
+            int last = Cuts.countUpTo(contents[node], cutCount(node), ranges[pair + 1]);
+            next = Math.max(next, Cuts.countUpTo(contents[node], cutCount(node), ranges[pair]));
+            for (; next <= last; next++) {
+                reached.add(next);
+            }
+        }
+        return reached;
+    }
+
+    void addToChild(int node, int position, int entry) {
+        if (entry != Entries.NONE) {
+            add(childAt(node, position), entry);
+        }
     }
 
     /** Of an empty leaf. */
@@ -256,22 +304,34 @@ final class Tree {
         if (!judge.dependsOn(term, dimension)) {
             return false;
         }
+        IntArrayList reached = childrenReached(node, term);
+        if (reached.size() > 2 * copies) {
+            return false;
+        }
         int mark = cell.mark();
-        boolean[] reaches = new boolean[2];
-        for (int side = 0; side < 2; side++) {
-            cell.narrowToSide(dimension, cut(node), side == 1);
-            reaches[side] = judge.entryOf(term) != Entries.NONE;
+        reached.removeIf((int position) -> {
+            narrowToChild(node, position);
+            boolean isOutside = judge.entryOf(term) == Entries.NONE;
+            cell.undoTo(mark);
+            return isOutside;
+        });
+        if (reached.size() > copies) {
+            return false;
+        }
+        for (int i = 0; i < reached.size(); i++) {
+            narrowToChild(node, reached.getInt(i));
+            insert(childAt(node, reached.getInt(i)), term, copies / reached.size());
             cell.undoTo(mark);
         }
-        int copiesEach = reaches[0] && reaches[1] ? copies / 2 : copies;
-        for (int side = 0; side < 2 && copiesEach > 0; side++) {
-            if (reaches[side]) {
-                cell.narrowToSide(dimension, cut(node), side == 1);
-                insert(side(node, side == 1), term, copiesEach);
-                cell.undoTo(mark);
-            }
+        return true;
+    }
+
+    private int childAt(int node, int position) {
+        if (child(node, position) == NO_NODE) {
+            int child = newLeaf(node, position);
+            contents[node][cutCount(node) + position] = child;
         }
-        return copiesEach > 0;
+        return child(node, position);
     }
 
     private boolean insertUnderKeys(int node, int term, int copies) {
@@ -307,8 +367,14 @@ final class Tree {
                 members.add(Entries.term(leaf[at]));
             }
         } else {
-            children.addElements(
-                    0, kind(node) == CUT ? new int[] {side(node, false), side(node, true)} : tables[node].values());
+            if (kind(node) == CUT) {
+                IntStream.rangeClosed(0, cutCount(node))
+                        .map(position -> child(node, position))
+                        .filter(child -> child != NO_NODE)
+                        .forEach(children::add);
+            } else {
+                children.addElements(0, tables[node].values());
+            }
             if (rest(node) != NO_NODE) {
                 children.add(rest(node));
             }
@@ -323,8 +389,17 @@ final class Tree {
     @SuppressWarnings("NullAway") // Only a node of the matching kind has a leaf or a table.
     private void setKind(int node, int kind, int dimension) {
         nodes[STRIDE * node + 1] = (long) kind << KIND_SHIFT | (long) dimension << Integer.SIZE;
+        nodes[STRIDE * node] = 0;
+        nodes[STRIDE * node + 2] = 0;
         leaves[node] = null;
         tables[node] = null;
+        contents[node] = null;
+    }
+
+    @SuppressWarnings("NullAway") // It is made again when a row needs it.
+    private void onChanged(int node) {
+        contents[node] = null;
+        nodes[STRIDE * node + 2] = Leaves.wasteOfRow(leaves[node]);
     }
 
     private int newLeaf(int parent, long label) {
@@ -332,7 +407,7 @@ final class Tree {
         if (node == leaves.length) {
             leaves = ObjectArrays.grow(leaves, node + 1);
             tables = Arrays.copyOf(tables, leaves.length);
-            sieves = Arrays.copyOf(sieves, leaves.length);
+            contents = Arrays.copyOf(contents, leaves.length);
             parents = Arrays.copyOf(parents, leaves.length);
             labels = Arrays.copyOf(labels, leaves.length);
             nodes = Arrays.copyOf(nodes, STRIDE * leaves.length);

@@ -44,10 +44,12 @@ final class Walk {
         }
         do {
             boolean changed = count >= VECTOR_ROWS;
-            while (changed && tree.kind(node) == Tree.LEAF && Leaves.chargeVector(tree.leaf(node), count)) {
+            while (changed
+                    && tree.kind(node) == Tree.LEAF
+                    && tree.charge(node, count * Leaves.wasteInVector(tree.leaf(node)))) {
                 changed = splitter.split(node, rows, count, block);
             }
-            if (count < VECTOR_ROWS || (tree.kind(node) == Tree.LEAF && tree.sieve(node) != null)) {
+            if (count < VECTOR_ROWS || (tree.kind(node) == Tree.LEAF && tree.checklist(node).length > 0)) {
                 pending.makeRoom(count);
                 System.arraycopy(rows, 0, pending.rows, pending.count, count);
                 Arrays.fill(pending.nodes, pending.count, pending.count + count, node);
@@ -56,7 +58,13 @@ final class Walk {
             }
             switch (tree.kind(node)) {
                 case Tree.LEAF -> out.visitAll(tree.leaf(node), rows, count);
-                case Tree.CUT -> part(node, rows, count, depth);
+                case Tree.CUT -> {
+                    if (tree.cutCount(node) == 1) {
+                        part(node, rows, count, depth);
+                    } else {
+                        spread(node, rows, count);
+                    }
+                }
                 case Tree.KEYS -> lookUp(node, rows, count);
                 default -> searchTexts(node, rows, count);
             }
@@ -69,7 +77,7 @@ final class Walk {
 
     private void part(int node, int[] rows, int count, int depth) {
         long[] keys = block.keys(tree.dimension(node));
-        long cut = tree.cut(node);
+        long cut = tree.cut(node, 0);
         int[] lower = work.selection(2 * depth);
         int[] upper = work.selection(2 * depth + 1);
         int lowerCount = 0;
@@ -79,13 +87,25 @@ final class Walk {
             upper[i - lowerCount] = row;
             lowerCount -= OrderedLongs.maskIfLess(keys[row], cut);
         }
-        descend(tree.side(node, false), lower, lowerCount, depth + 1);
-        descend(tree.side(node, true), upper, count - lowerCount, depth + 1);
+        if (tree.child(node, 0) != Tree.NO_NODE) {
+            descend(tree.child(node, 0), lower, lowerCount, depth + 1);
+        }
+        if (tree.child(node, 1) != Tree.NO_NODE) {
+            descend(tree.child(node, 1), upper, count - lowerCount, depth + 1);
+        }
+    }
+
+    private void spread(int node, int[] rows, int count) {
+        long[] keys = block.keys(tree.dimension(node));
+        pending.makeRoom(count);
+        for (int i = 0; i < count; i++) {
+            pending.addIfAny(rows[i], tree.childOf(node, keys[rows[i]]));
+        }
     }
 
     private void lookUp(int node, int[] rows, int count) {
         int[] children = work.ints;
-        tree.table(node).lookUp(block.keys(tree.dimension(node)), rows, count, children);
+        tree.table(node).lookUp(block.keys(tree.dimension(node)), rows, count, children, work.positions);
         pending.makeRoom(count);
         for (int i = 0; i < count; i++) {
             pending.addIfAny(rows[i], children[i]);
@@ -131,7 +151,7 @@ final class Walk {
             int row = rows[i];
             int node = nodes[i];
             if (kinds[i] == Tree.CUT) {
-                pending.add(row, tree.sideOf(node, block.keys(tree.dimension(node))[row]));
+                pending.addIfAny(row, tree.childOf(node, block.keys(tree.dimension(node))[row]));
             } else if (kinds[i] == Tree.LEAF) {
                 arrived.add(row, node);
                 continue;
@@ -163,14 +183,14 @@ final class Walk {
             work.ints[i % Pairs.CAPACITY] = tree.touch(arrived.nodes[i]);
         }
         for (int i = 0; i < arrived.count; i++) {
-            inDebt += Leaves.charge(tree.leaf(arrived.nodes[i]), 1) ? 1 : 0;
+            inDebt += tree.chargeForRow(arrived.nodes[i]) ? 1 : 0;
         }
         if (inDebt > 0) {
             splitLeaves();
         }
         Visits ordered = arrived.inOrderOfRow(work.ordered, work.rowStarts);
         for (int i = 0; i < ordered.count; i++) {
-            out.visit(tree.leaf(ordered.nodes[i]), tree.sieve(ordered.nodes[i]), ordered.rows[i]);
+            out.visit(ordered.nodes[i], ordered.rows[i]);
         }
         out.flush();
         arrived.count = 0;
@@ -182,7 +202,7 @@ final class Walk {
         int count = arrived.count;
         arrived.count = 0;
         for (int i = 0; i < count; i++) {
-            if (Leaves.charge(tree.leaf(arrived.nodes[i]), 0)) {
+            if (tree.charge(arrived.nodes[i], 0)) {
                 waiting.add((long) arrived.nodes[i] << Integer.SIZE | arrived.rows[i]);
             } else {
                 arrived.add(arrived.rows[i], arrived.nodes[i]);

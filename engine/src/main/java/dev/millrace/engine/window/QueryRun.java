@@ -6,6 +6,7 @@ import dev.millrace.records.wire.ByteReader;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The next few queries to be merged into or closed. Reaching a fold's groups takes several dependent cache misses.
@@ -26,10 +27,15 @@ final class QueryRun {
     private final int[] foundTallies = new int[CAPACITY];
 
     /**
-     * Reads entries of a partial, and adds to the tallies those that have one. Keeps the others that name a known
+     * Reads entries of a partial, and adds to the tallies those that have one. Keeps the others, unless they are held for quiet alarms, that name a known
      * query, with that query, and returns how many those are.
      */
-    int read(ByteReader partial, Long2ObjectOpenHashMap<StandingQuery> known, Tallies tallies, long epochStart) {
+    int read(
+            ByteReader partial,
+            Long2ObjectOpenHashMap<StandingQuery> known,
+            Tallies tallies,
+            @Nullable QuietAlarms quietAlarms,
+            long epochStart) {
         int read = 0;
         for (; read < CAPACITY && partial.remaining() > 0; read++) {
             entries[read] = PartialEntry.read(partial);
@@ -43,7 +49,7 @@ final class QueryRun {
                     && entries[i].faults() == 0
                     && entries[i].body().length() > 0) {
                 tallies.add(foundTallies[i], entries[i].body());
-            } else {
+            } else if (quietAlarms == null || !quietAlarms.hold(entries[i], epochStart)) {
                 entries[count++] = entries[i];
             }
         }

@@ -63,6 +63,9 @@ public final class Shard {
     /** Whether a partial has come since the last advance. */
     private boolean merging;
 
+    /** Made for the first alarm on records. */
+    private @Nullable QuietAlarms quietAlarms;
+
     private long mergedEpochEnd;
     private long preparedFor;
 
@@ -100,10 +103,13 @@ public final class Shard {
         StandingQuery query =
                 new StandingQuery(registered, grids.share(WindowGrid.of(plan), Function.identity()), fold, projection);
         Invariants.check(queries.put(query.id, query) == null, "a query is added once");
+        unwatch(fold);
         fold.queries.add(query);
         if (whole instanceof QueryPlan.Alarm alarm) {
             results.alarms.add(query, registered, alarm);
+            quietAlarms = quietAlarms == null && projection == null ? new QuietAlarms() : quietAlarms;
         }
+        watch(fold);
     }
 
     public void end(long queryId, long endsAt) {
@@ -177,13 +183,16 @@ public final class Shard {
     public void merge(long epochEnd, Bytes partial) {
         Invariants.check(epochEnd > closedThrough, "a partial comes before its windows close");
         long epochStart = lane.epochStart(epochEnd - 1);
+        if (epochEnd != mergedEpochEnd) {
+            endTick();
+        }
         // Windows that ended in the empty epochs since the last advance must not see these rows.
         closeThrough(epochStart);
         merging = true;
         mergedEpochEnd = epochEnd;
         QueryRun run = new QueryRun();
         for (ByteReader in = new ByteReader(partial); in.remaining() > 0; ) {
-            int count = run.read(in, queries, writer.tallies, epochStart);
+            int count = run.read(in, queries, writer.tallies, quietAlarms, epochStart);
             for (int i = 0; i < count; i++) {
                 merge(
                         run.entries[i].within(keys),
@@ -207,6 +216,7 @@ public final class Shard {
 
     /** The windows wait for {@link #takeWindows}. */
     public void advanceTo(long time) {
+        endTick();
         for (FoldState fold : unsettled) {
             fold.endEpoch(results, results.hasFixedLimits(mergedEpochEnd));
             fold.recount(room);
@@ -224,7 +234,7 @@ public final class Shard {
     }
 
     public long nextWindowEnd() {
-        if (results.hasWindows() || !unsettled.isEmpty()) {
+        if (results.hasWindows() || !unsettled.isEmpty() || (quietAlarms != null && quietAlarms.isHolding())) {
             return closedThrough;
         }
         return Math.min(
@@ -290,6 +300,30 @@ public final class Shard {
         results.alarms.restore(checkpoint.alarms(), checkpoint.time());
         closeThrough(checkpoint.time());
         writer.release();
+    }
+
+    private void endTick() {
+        if (quietAlarms != null) {
+            quietAlarms.endTick(this::mergeHeld);
+        }
+    }
+
+    private void watch(FoldState fold) {
+        if (quietAlarms != null) {
+            quietAlarms.watch(fold);
+        }
+    }
+
+    private void unwatch(FoldState fold) {
+        if (quietAlarms != null) {
+            quietAlarms.unwatch(fold, this::mergeHeld);
+        }
+    }
+
+    private void mergeHeld(PartialEntry entry) {
+        StandingQuery query = queries.get(entry.queryId());
+        long epochStart = lane.epochStart(mergedEpochEnd - 1);
+        merge(entry, query.fold, Math.max(epochStart, query.startsAt), epochStart);
     }
 
     private void merge(PartialEntry entry, FoldState fold, long time, long epochStart) {
@@ -379,7 +413,9 @@ public final class Shard {
             results.stops().stream().filter(stop -> stop.queryId() == query.id).forEach(endedStops::add);
         }
         release(query);
+        unwatch(query.fold);
         query.fold.queries.remove(query);
+        watch(query.fold);
         if (query.fold.queries.isEmpty()) {
             folds.remove(query.fold.identity);
         }

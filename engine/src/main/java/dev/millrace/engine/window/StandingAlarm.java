@@ -4,6 +4,7 @@ import dev.millrace.engine.alarm.Alarm;
 import dev.millrace.engine.alarm.KeyFilter;
 import dev.millrace.engine.alarm.Readings;
 import dev.millrace.sql.plan.AlarmRule;
+import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.QueryPlan;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,9 @@ final class StandingAlarm {
 
     /** It has timers, which records stop. */
     final boolean timesRecords;
+
+    /** Null unless it does nothing, while it keeps no key, with a record that fails this condition. */
+    final @Nullable Expr onlyWakesOn;
 
     /** The next result time at which it must be closed. {@link Alarms} sets both. */
     long timerEnd = Alarm.NEVER;
@@ -48,6 +52,12 @@ final class StandingAlarm {
                         || rule.raise().holdMs() > 0
                         || rule.clear().holdMs() > 0);
         AlarmRule.Measured measured = plan.rule().measured();
+        onlyWakesOn = plan.source() instanceof QueryPlan.Alert
+                        && plan.rule() instanceof AlarmRule.OnCondition rule
+                        && measured == null
+                        && filter == null
+                ? rule.raise().condition()
+                : null;
         stampColumn = measured == null ? OptionalInt.empty() : OptionalInt.of(measured.column());
     }
 }

@@ -6,9 +6,13 @@ import dev.millrace.engine.expression.Evaluator;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.Invariants;
+import dev.millrace.records.encoding.RowsReader;
+import dev.millrace.records.encoding.RowsWriter;
+import dev.millrace.records.encoding.TextPool;
 import dev.millrace.sql.plan.Expr;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -37,6 +41,7 @@ final class IndexRig implements MatchSink {
     private final PredicateIndex index = new PredicateIndex();
     private final RowEvaluator evaluator = new RowEvaluator();
     private final MatchWorkspace work = new MatchWorkspace(evaluator);
+    private final TextPool pool = new TextPool();
     private final Slots<Fold> folds = new Slots<>();
 
     IndexRig(String columns) {
@@ -52,6 +57,22 @@ final class IndexRig implements MatchSink {
     void remove(int slot) {
         index.remove(folds.get(slot).term);
         folds.remove(slot);
+    }
+
+    /** Takes the batch's first rows through their encoding, so that its texts have tags, from a pool that is too small for them. */
+    void tagTexts(int count) {
+        List<ColumnType> types = IntStream.range(0, batch.columnCount())
+                .mapToObj(column -> batch.column(column).type)
+                .toList();
+        RowsWriter writer = new RowsWriter(types);
+        batch.setRowCount(count);
+        writer.write(batch);
+        pool.limitTo(50_000);
+        RowsReader reader = new RowsReader(types, pool);
+        reader.reset(writer.finish().bytes());
+        boolean[] wanted = new boolean[types.size()];
+        Arrays.fill(wanted, true);
+        reader.next(batch, wanted);
     }
 
     /** Returns the work of the residuals and dimensions. */

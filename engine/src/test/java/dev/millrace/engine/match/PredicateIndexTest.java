@@ -42,6 +42,9 @@ class PredicateIndexTest {
             }
             int size = random.nextBoolean() ? ColumnBatch.MAX_ROWS : 1 + random.nextInt(200);
             filters.fill(rig.batch, size);
+            if (seed % 3 > 0) {
+                rig.tagTexts(size);
+            }
             for (int small = 0; small < 30; small++) {
                 rig.match(random.ints(1 + random.nextInt(12), 0, size)
                         .distinct()

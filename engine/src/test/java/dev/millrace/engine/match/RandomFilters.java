@@ -27,13 +27,27 @@ final class RandomFilters {
         (1L << 53) + 1,
         -(1L << 53) - 1,
         1L << 62,
+        1L << 61,
+        (1L << 61) + 1,
         3_037_000_500L,
         1L << 31,
         0,
         -1
     };
     private static final double[] ODD_DOUBLES = {
-        0, Double.MIN_VALUE, Double.MAX_VALUE, Double.MIN_NORMAL, 1e154, 1.4e154, 1e-200, 1e300, 0x1p53, 0x1p63, 0.5
+        0,
+        Double.MIN_VALUE,
+        Double.MAX_VALUE,
+        Double.MIN_NORMAL,
+        1e154,
+        1.4e154,
+        1e-200,
+        1e300,
+        0x1p300,
+        0x1p-300,
+        0x1p53,
+        0x1p63,
+        0.5
     };
     private static final String[] LETTERS = {
         "a", "a", "b", "b", "/", "B", "\0", "é", "\uFFFD", "\uD83D\uDE00", "\uD83D\uDE01"
@@ -100,7 +114,7 @@ final class RandomFilters {
                     + (random.nextInt(3) == 0 ? joint + condition(0) : "") + ")";
         }
         String not = pick("", "", "", " NOT");
-        return switch (random.nextInt(16)) {
+        return switch (random.nextInt(18)) {
             case 0 ->
                 pick(
                         "k = #",
@@ -120,6 +134,20 @@ final class RandomFilters {
             case 9 ->
                 pick("(x - ~) * (x - ^) + POWER(y - ~, 2)", "ABS(x - ~)", "~ * x + ~ * y", "x / y", "n / m")
                         + comparison() + "~";
+            case 16, 17 ->
+                pick(
+                                "x COMPARED ~ * y",
+                                "y * ~ COMPARED x * ~",
+                                "n COMPARED k * ~",
+                                "n * # COMPARED m",
+                                "ABS(x - y) COMPARED ~ * z",
+                                "SQRT(POWER((x - ~) * ~, 2) + POWER(y - ~, 2)) COMPARED ~",
+                                "ABS(x - ~) + ABS(COALESCE(y, ~) - ~) COMPARED ~",
+                                "ABS(x / ~ - 1) * 100 COMPARED ~",
+                                "ABS(n - #) COMPARED #",
+                                "FLOOR(x / ~) COMPARED #",
+                                "x * ~ + ~ COMPARED ~")
+                        .replace(" COMPARED ", comparison());
             case 10 -> pick("f", "NOT f", "TRUE", "FALSE", "x > y", "n <> m", "1 / 0 > #", "x > NULL", "x < -0.0");
             case 11 -> pick("k", "n", "x", "y") + comparison() + pick("#", "~");
             case 12 -> number(2) + comparison() + number(1);

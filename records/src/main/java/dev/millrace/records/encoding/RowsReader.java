@@ -7,7 +7,9 @@ import dev.millrace.records.Invariants;
 import dev.millrace.records.Limits;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes rows that {@link RowsWriter} wrote or {@link RowsChecker} passed. Reusable, and for one thread. The rows may be
@@ -24,7 +26,15 @@ public final class RowsReader {
 
     private int chunkWidth;
 
+    private final @Nullable TextPool pool;
+
     public RowsReader(List<ColumnType> types) {
+        this(types, null);
+    }
+
+    /** With a pool, texts get their {@link ColumnVector#tags}. */
+    public RowsReader(List<ColumnType> types, @Nullable TextPool pool) {
+        this.pool = pool;
         this.types = types.toArray(ColumnType[]::new);
     }
 
@@ -80,7 +90,7 @@ public final class RowsReader {
         int count = column.values().count();
         switch (into.type) {
             case DOUBLE -> DecimalScale.toDoubles(unpack(), count, column.scale(), into.doubles, at);
-            case VARCHAR -> decodeTexts(unpack(), count, into.texts, at);
+            case VARCHAR -> decodeTexts(unpack(), count, into, at);
             case BIGINT, INT, BOOLEAN, TIMESTAMP -> column.values().unpack(into.longs, at);
         }
         if (count < rows) {
@@ -97,14 +107,21 @@ public final class RowsReader {
         return integers;
     }
 
-    private void decodeTexts(long[] codes, int count, String[] into, int at) {
+    private void decodeTexts(long[] codes, int count, ColumnVector into, int at) {
         ByteReader entries = column.dictionaryEntries();
         String[] dictionary = new String[column.dictionarySize()];
-        for (int code = 0; code < dictionary.length; code++) {
-            dictionary[code] = entries.getText();
+        if (pool == null) {
+            Arrays.setAll(dictionary, code -> entries.getText());
+        } else {
+            long[] tags = new long[dictionary.length];
+            pool.decode(entries, dictionary, tags);
+            into.tags = into.tags.length > 0 ? into.tags : new long[into.texts.length];
+            for (int i = 0; i < count; i++) {
+                into.tags[at + i] = tags[(int) codes[i]];
+            }
         }
         for (int i = 0; i < count; i++) {
-            into[at + i] = dictionary[(int) codes[i]];
+            into.texts[at + i] = dictionary[(int) codes[i]];
         }
     }
 
@@ -117,6 +134,9 @@ public final class RowsReader {
                 vector.setNull(row);
             } else {
                 from--;
+            }
+            if (vector.tags.length > 0) {
+                vector.tags[row] = isNull ? TextPool.NO_TAG : vector.tags[from];
             }
             switch (vector.type) {
                 case DOUBLE -> vector.doubles[row] = isNull ? 0 : vector.doubles[from];

@@ -70,7 +70,7 @@ final class TextDictionary {
         return count++;
     }
 
-    private static int hashOf(byte[] text, int from, int to) {
+    static int hashOf(byte[] text, int from, int to) {
         long hash = SECRET + to - from;
         for (int at = from; at < to; at += Long.BYTES) {
             // The last word overlaps the one before it, so that it too is a single load.

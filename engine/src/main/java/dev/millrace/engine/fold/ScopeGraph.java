@@ -13,17 +13,19 @@ import dev.millrace.records.Limits;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Operator;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The folds of one stream and lane. */
-final class LaneGraph {
-    private final Lane lane;
+/** The folds that read the same rows of a stream. Those of all lanes share one index, so a row is looked up once. */
+final class ScopeGraph {
+    private record TemplateKey(Lane lane, Object shape) {}
+
     private final PredicateIndex index = new PredicateIndex();
     private final Slots<Template> templates = new Slots<>();
-    private final Map<Object, Template> templatesByKey = new HashMap<>();
+    private final Map<TemplateKey, Template> templatesByKey = new HashMap<>();
     private final Map<Family.Key, Family> families = new HashMap<>();
 
     /** How many folds have each {@linkplain #ladderKeyOf ladder key}. */
@@ -33,23 +35,20 @@ final class LaneGraph {
     private final int[] columnUses = new int[Limits.COLUMNS + 1];
 
     private int statesThatNeedOrder;
-    private int matchingCount;
-
-    LaneGraph(Lane lane) {
-        this.lane = lane;
-    }
+    private final Object2IntOpenHashMap<Lane> matchingCounts = new Object2IntOpenHashMap<>(0);
 
     SharedFold add(FoldIdentity identity, Expr filter, FoldShape shape) {
+        Lane lane = identity.example().lane();
         Object skeleton = StateForms.skeletonOf(shape);
         long ladderKey = skeleton instanceof FoldShape ? 0 : ladderKeyOf(filter, shape);
         // Folds that could be rungs of one ladder gain more from that than from a template that they share with other
         // constants.
         Object key = ladderKey != 0 && ladderUses.addTo(ladderKey, 1) > 0 ? shape : skeleton;
-        Template template = templatesByKey.get(key);
+        Template template = templatesByKey.get(new TemplateKey(lane, key));
         if (template == null) {
             template = new Template(templates.next(), lane, key, shape);
             templates.add(template);
-            templatesByKey.put(key, template);
+            templatesByKey.put(new TemplateKey(lane, key), template);
             countUses(shape, 1);
         }
         countUses(filter, 1);
@@ -85,7 +84,7 @@ final class LaneGraph {
         }
         if (template.folds.isEmpty()) {
             templates.remove(template.id);
-            templatesByKey.remove(template.key);
+            templatesByKey.remove(new TemplateKey(template.lane, template.key));
             countUses(template.shape, -1);
         }
     }
@@ -95,7 +94,7 @@ final class LaneGraph {
             putInIndex(fold, filter);
         }
         fold.isMatching = true;
-        matchingCount++;
+        matchingCounts.addTo(fold.template.lane, 1);
     }
 
     void suspend(SharedFold fold) {
@@ -109,11 +108,11 @@ final class LaneGraph {
         fold.template.takeOffLadder(fold.slot);
         fold.terms = null;
         fold.isMatching = false;
-        matchingCount--;
+        matchingCounts.addTo(fold.template.lane, -1);
     }
 
-    boolean isMatching() {
-        return matchingCount > 0;
+    boolean isMatchingIn(Lane lane) {
+        return matchingCounts.getInt(lane) > 0;
     }
 
     boolean isEmpty() {
@@ -130,11 +129,15 @@ final class LaneGraph {
         }
     }
 
-    void fold(RowBlock block, Destination into, FoldWorkspace work) {
+    /** The matches of the other lanes are dropped. */
+    void fold(RowBlock block, Map<Lane, Destination> into, FoldWorkspace work) {
         index.match(block.batch, block.rows, block.count, work.matching, new MatchSink() {
             @Override
             public void matched(int template, int[] rows, int[] slots, int count) {
-                into.add(templates.get(template), block, rows, slots, count);
+                Destination destination = into.get(templates.get(template).lane);
+                if (destination != null) {
+                    destination.add(templates.get(template), block, rows, slots, count);
+                }
             }
 
             @Override
@@ -149,7 +152,10 @@ final class LaneGraph {
 
             @Override
             public void faulted(int template, int slot, long faults) {
-                into.addFaults(templates.get(template), slot, block.acceptedAt, faults);
+                Destination destination = into.get(templates.get(template).lane);
+                if (destination != null) {
+                    destination.addFaults(templates.get(template), slot, block.acceptedAt, faults);
+                }
             }
 
             @Override
@@ -161,7 +167,8 @@ final class LaneGraph {
 
     private void putInIndex(SharedFold fold, Expr filter) {
         // An alert writes each of its rows anyway, so a ladder would save it nothing.
-        fold.terms = index.add(filter, fold.template.id, fold.slot, lane.hasWindows() && fold.template.isExact);
+        fold.terms = index.add(
+                filter, fold.template.id, fold.slot, fold.template.lane.hasWindows() && fold.template.isExact);
     }
 
     /** A hash of the shape and of the filter but for the constant of its one threshold, or 0 if it has not just one. It only guides. */

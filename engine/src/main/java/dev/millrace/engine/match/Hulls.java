@@ -1,0 +1,218 @@
+package dev.millrace.engine.match;
+
+import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
+import it.unimi.dsi.fastutil.ints.IntSortedSet;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Gives a term the box that its arithmetic implies, such as the square around a circle. Each bound is guessed, and then proved by
+ * interval arithmetic. On one dimension it is moved to the very key where the answer changes, so that no formula is left.
+ *
+ * <p>A box must not turn away a row that would fault, and nearly any sum can overflow. So the box is for <em>tame</em> rows, whose
+ * values are not absurdly large and have met no fault. A second term keeps the formula as it was, for <em>wild</em> rows alone.
+ */
+final class Hulls {
+    private static final int LONGEST_CONDITION = 256;
+
+    /** How many keys from a guess the true bound is sought. */
+    private static final long[] STEPS = {1, 16, 1L << 24, 1L << 44};
+
+    private enum Outcome {
+        NOTHING,
+        ROUGH,
+        EXACT
+    }
+
+    private final Dimensions dimensions;
+    private final Cell cell = new Cell();
+    private final Intervals intervals;
+
+    Hulls(Dimensions dimensions) {
+        this.dimensions = dimensions;
+        intervals = new Intervals(dimensions, cell);
+    }
+
+    /** Terms that stand for this one. No row is in the boxes of two of them. */
+    List<Draft> of(Draft term) {
+        if (term.formula.isEmpty()) {
+            return List.of(term);
+        }
+        long[] formula = term.formula.toLongArray();
+        Draft hull = new Draft();
+        IntSortedSet needTaming = new IntAVLTreeSet();
+        int[] tamed = null;
+        int at = 0;
+        for (; at < formula.length; at = Formulas.next(formula, at)) {
+            long[] condition = Arrays.copyOfRange(formula, at, Formulas.next(formula, at));
+            cell.reset(dimensions.limit());
+            boolean mayFault = mayFault(condition, false);
+            if (condition.length > LONGEST_CONDITION || (mayFault && mayFault(condition, true))) {
+                break;
+            }
+            int[] read = Formulas.dimensionsOf(condition);
+            Ratio ratio = Ratio.of(condition, dimensions);
+            for (int i = 0; (mayFault || ratio != null) && i < read.length; i++) {
+                needTaming.add(read[i]);
+            }
+            Outcome outcome = ratio == null ? bound(condition, read, hull) : Outcome.ROUGH;
+            if (ratio != null) {
+                needTaming.add(ratio.quotient().id);
+                hull.require(ratio.quotient().id, ratio.keys());
+            }
+            tamed = outcome == Outcome.NOTHING ? tamed : needTaming.toIntArray();
+            if (outcome != Outcome.EXACT) {
+                hull.formula.addElements(hull.formula.size(), condition);
+            }
+        }
+        hull.formula.addElements(hull.formula.size(), formula, at, formula.length - at);
+        return tamed == null ? List.of(term) : withWildRows(term, hull, tamed);
+    }
+
+    private List<Draft> withWildRows(Draft term, Draft hull, int[] tamed) {
+        Draft tame = new Draft().and(term);
+        tame.formula.clear();
+        tame.and(hull);
+        if (tamed.length == 0) {
+            return List.of(tame);
+        }
+        Dimension wildness = dimensions.acquireWildness(tamed);
+        if (wildness == null) {
+            return List.of(term);
+        }
+        if (Arrays.stream(tamed).allMatch(hull::constrains)) {
+            // That keeps it among the terms that have no arithmetic.
+            Arrays.stream(tamed).forEach(id -> tame.require(id, Keys.tame(dimensions.get(id).holdsDoubles)));
+        } else {
+            tame.require(wildness.id, Keys.point(0));
+        }
+        term.require(wildness.id, Keys.point(1));
+        return List.of(tame, term);
+    }
+
+    /** What it assumes holds until the next call. */
+    private boolean mayFault(long[] condition, boolean ofTameRows) {
+        intervals.assumeTame(ofTameRows);
+        return intervals.mayFault(condition);
+    }
+
+    private Outcome bound(long[] condition, int[] read, Draft into) {
+        if (Formulas.form(condition[0]) == Formulas.Form.MEMBER) {
+            into.require(read[0], Arrays.copyOfRange(condition, 2, condition.length));
+            return Outcome.EXACT;
+        }
+        HullGuess guess = new HullGuess(condition, true, read, intervals);
+        Outcome outcome = Outcome.NOTHING;
+        for (int i = 0; i < read.length; i++) {
+            Dimension dimension = dimensions.get(read[i]);
+            if (!dimension.holdsNumbers()) {
+                continue;
+            }
+            Axis axis = new Axis(condition, dimension, read.length == 1);
+            long[] keys = axis.between(guess.lows[i], guess.highs[i]);
+            if (read.length == 1 && Arrays.equals(keys, Keys.VALUES)) {
+                HullGuess gap = new HullGuess(condition, false, read, intervals);
+                keys = axis.outside(gap.lows[0], gap.highs[0]);
+            }
+            if (!Arrays.equals(keys, Keys.VALUES) && axis.judge(Keys.NULL, Keys.NULL) == Verdict.NEVER) {
+                into.require(dimension.id, keys);
+                outcome = read.length == 1 && axis.passesAll(keys) ? Outcome.EXACT : Outcome.ROUGH;
+            }
+        }
+        return outcome;
+    }
+
+    /** One condition along one dimension, whatever the others are. Its sets have every value that can pass. */
+    private final class Axis {
+        /** No value has this key. */
+        private static final long UNPROVED = Keys.NULL;
+
+        private final long[] condition;
+        private final Dimension dimension;
+        private final boolean seeksLastKey;
+
+        Axis(long[] condition, Dimension dimension, boolean seeksLastKey) {
+            this.condition = condition;
+            this.dimension = dimension;
+            this.seeksLastKey = seeksLastKey;
+        }
+
+        long[] between(double low, double high) {
+            long below = isUseful(low) ? lastThatFails(Keys.LOWEST, keyOf(low), 1) : UNPROVED;
+            long above = isUseful(high) ? lastThatFails(Keys.HIGHEST, keyOf(high), -1) : UNPROVED;
+            long first = below == UNPROVED ? Keys.LOWEST : below + 1;
+            long last = above == UNPROVED ? Keys.HIGHEST : above - 1;
+            return first <= last ? new long[] {first, last} : Keys.NONE;
+        }
+
+        long[] outside(double low, double high) {
+            if (!isUseful(low) || !isUseful(high) || low > high) {
+                return Keys.VALUES;
+            }
+            long middle = keyOf(low / 2 + high / 2);
+            long first = lastThatFails(middle, keyOf(low), -1);
+            long last = lastThatFails(middle, keyOf(high), 1);
+            return first == UNPROVED || last == UNPROVED ? Keys.VALUES : Keys.otherValues(new long[] {first, last});
+        }
+
+        boolean passesAll(long[] keys) {
+            for (int at = 0; at < keys.length; at += 2) {
+                if (judge(keys[at], keys[at + 1]) != Verdict.ALWAYS) {
+                    return false;
+                }
+            }
+            return true;
+        }
+
+        Verdict judge(long one, long other) {
+            int mark = cell.mark();
+            cell.narrow(dimension.id, Math.min(one, other), Math.max(one, other));
+            Verdict verdict = intervals.judge(condition);
+            cell.undoTo(mark);
+            return verdict;
+        }
+
+        /** A key near the guess, such that every key from the start to it is proved to fail. */
+        private long lastThatFails(long start, long guess, int direction) {
+            long fails = UNPROVED;
+            long mayPass = UNPROVED;
+            for (int step = 0; step < STEPS.length && fails == UNPROVED; step++) {
+                long key = direction > 0 ? Math.max(start, guess - STEPS[step]) : Math.min(start, guess + STEPS[step]);
+                if (judge(start, key) == Verdict.NEVER) {
+                    fails = key;
+                } else {
+                    mayPass = key;
+                }
+            }
+            if (fails == UNPROVED || !seeksLastKey) {
+                return fails;
+            }
+            for (int step = 0; step < STEPS.length && mayPass == UNPROVED; step++) {
+                long key = fails + direction * STEPS[step];
+                if (judge(start, key) == Verdict.NEVER) {
+                    fails = key;
+                } else {
+                    mayPass = key;
+                }
+            }
+            while (mayPass != UNPROVED && Math.abs(mayPass - fails) > 1) {
+                long key = fails + (mayPass - fails) / 2;
+                if (judge(start, key) == Verdict.NEVER) {
+                    fails = key;
+                } else {
+                    mayPass = key;
+                }
+            }
+            return fails;
+        }
+
+        /** A bound that rests on how large another tame value can be turns no real row away. */
+        private boolean isUseful(double bound) {
+            return Math.abs(bound) < (dimension.holdsDoubles ? 0x1p100 : 0x1p59);
+        }
+
+        private long keyOf(double number) {
+            return Keys.near(number, dimension.holdsDoubles);
+        }
+    }
+}
