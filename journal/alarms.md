@@ -58,7 +58,7 @@ slowing, but the noise is far above 5%.
 
 An understudy cannot rebuild an alarm's keys, so alarms were left out of the counting that moves queries to a heavy lane. That missed the other
 way in: a window alarm that was grouped like a heavy query was created there, moved back after its probation, and raised its keys again. The
-simulator found it in seed 33, after 150 seeds of an earlier workload had passed. For the same reason an alarm cannot be replaced.
+simulator found it in seed 33, after 150 seeds of an earlier workload had passed.
 
 ## Not done
 
@@ -66,3 +66,25 @@ simulator found it in seed 33, after 150 seeds of an earlier workload had passed
 - A costly alarm delays the alerts of its shard.
 - Each alarm with `EXPECTING` tests every row of its table at its start. That has not been timed.
 - The simulator has no alarm on measured time. Only `MeasuredAlarmTest` covers those.
+
+## Replacing an alarm
+
+A query is replaced by an understudy that gathers a whole window. No understudy can learn what an alarm raised last week.
+
+| Option | Verdict |
+|---|---|
+| A new registration that copies the keys from the old one | They must be in one shard at that instant. Either may have been split off, and a split can be dated in the past |
+| Read what is raised, and put it in the log | Keys change between the reading and the tick, and there can be millions |
+| **Keep the registration, and let a tick change its rule** | Built. It covers new thresholds and holds, and refuses anything that reads or gives other columns |
+
+The keys pass to the new rule through the checkpoint's own encoding. Holds are broken, since a timer that the old condition began would raise a key that the new one does not.
+The first form took effect at the end of the epoch, and so judged a reading that was sent after the acknowledgment by the old rule.
+
+## On real recordings
+
+`SampleAlarmsTest` runs these when `MILLRACE_SAMPLES` names a folder with the two files.
+
+| Recording | Rule | Gives |
+|---|---|---|
+| `lbnl-pmu-b90-sag.csv`: Open PMU Event Dataset, Lawrence Berkeley National Laboratory (Swenson, Vrettos, Mueller and Gehbauer) | Phase 3 `< 0.9 * 277 FOR 50 MILLISECONDS` | One raise, since the first flagged row, and a clear at the row after the last |
+| `uci-household-power.txt`: the first 15,922 rows of Individual Household Electric Power Consumption, UCI (Hebrail and Berard) | `RAISE WHEN v > 245` | 357 raises, and 104 with `CLEAR WHEN v < 243` |

@@ -51,6 +51,11 @@ public record RegisteredQuery(
                 id, streamId, schemaVersion, lane, other, startsAt, encodedPlan, takesOver, completeFrom);
     }
 
+    public RegisteredQuery withPlan(byte[] other) {
+        return new RegisteredQuery(
+                id, streamId, schemaVersion, lane, partition, startsAt, other, takesOver, completeFrom);
+    }
+
     /** Whether the two plans' columns mean the same. */
     public boolean readsSameRowsAs(RegisteredQuery other) {
         return streamId == other.streamId && schemaVersion == other.schemaVersion;

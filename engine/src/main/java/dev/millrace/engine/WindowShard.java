@@ -33,6 +33,12 @@ public interface WindowShard {
     void end(long queryId, long endsAt);
 
     /**
+     * In each result that closes after this time, the alarm follows the plan's rule, which has the same rows. Its raised keys
+     * stay, and its holds begin again. A checkpoint keeps no rule, so before a restore the alarm is added with the one in force.
+     */
+    void changeRule(long queryId, long time, byte[] encodedPlan);
+
+    /**
      * Frees the query at any moment, with the windows that it has not given yet, and reports no stop. Until its {@link #end}, entries that
      * name it still count for the other queries of its fold.
      */

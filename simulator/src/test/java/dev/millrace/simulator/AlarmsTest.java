@@ -9,13 +9,17 @@ import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.records.ResultValues;
+import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.simulator.fleet.Host;
 import dev.millrace.simulator.world.Machine;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class AlarmsTest {
     private static final String DEAD = "CREATE ALARM dead ON s PER id RAISE WHEN SILENT FOR 3 SECONDS";
@@ -83,6 +87,78 @@ final class AlarmsTest {
                 .noneMatch(problem -> problem.contains("holding back"));
     }
 
+    /** Each restart replays the log from a checkpoint, first from before the change and then from after it. */
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+            m PER id TIMED BY accepted_at; v
+            m PER id; v
+            TUMBLE(m, accepted_at, INTERVAL '1 s') PER id; MAX(v)
+            TUMBLE(m, ts, INTERVAL '1 s') PER id; MAX(v)""")
+    void aReplacedAlarmKeepsItsKeysAndItsHistory(String source, String value) {
+        sql("CREATE STREAM m (id INT, v INT, ts TIMESTAMP, WATERMARK FOR ts AS accepted_at - INTERVAL '2' SECOND)");
+        String alarm = "ALARM high ON " + source + " RAISE WHEN " + value;
+        sql("CREATE " + alarm + " > 10");
+        scene.world.runFor(3000);
+        measure(1, 20);
+        measure(2, 20);
+        sql("CREATE OR REPLACE " + alarm + " > 50 CLEAR WHEN " + value + " < 5");
+        measure(1, 7);
+        measure(3, 20);
+        stopAllFor(100);
+        scene.world.runFor(30_000);
+        measure(2, 1);
+        stopAllFor(100);
+        scene.world.runFor(8000);
+        measure(3, 30);
+        measure(4, 60);
+
+        follow(new Cursor("high", 0L));
+        scene.world.runFor(500);
+        follow(new Cursor("high", null, true));
+        scene.world.runFor(500);
+        assertThat(heard)
+                .containsExactly("1 raised", "2 raised", "2 cleared", "4 raised", "now 1 raised", "now 4 raised");
+        assertThat(sql("SHOW CREATE high").listing().rows().get(0).get(0))
+                .asString()
+                .startsWith("CREATE ALARM")
+                .contains("> 50");
+        assertThatThrownBy(() -> sql("CREATE OR REPLACE " + alarm.replace("PER id", "") + " > 50"))
+                .hasMessageContaining("DROP and CREATE");
+    }
+
+    @Test
+    void aHoldThatTheOldRuleBeganRaisesNothing() {
+        sql("CREATE ALARM high ON s PER id RAISE WHEN id > 1 FOR 2 SECONDS");
+        follow(new Cursor("high", 0L));
+        sendFor(100, 2);
+        sql("CREATE OR REPLACE ALARM high ON s PER id RAISE WHEN id > 2 FOR 2 SECONDS");
+        sendFor(3000, 3);
+        assertThat(heard).containsExactly("3 raised");
+    }
+
+    @Test
+    void aSilenceThatIsShortenedRaisesAtOnceAndOneThatIsLengthenedStillClears() {
+        String dead = "CREATE OR REPLACE ALARM dead ON s PER id RAISE WHEN SILENT FOR ";
+        sql(dead + "1 HOUR");
+        follow(new Cursor("dead", 0L));
+        sendFor(100, 1, 2);
+        sendFor(4000, 1);
+        sql(dead + "2 SECONDS");
+        sendFor(500, 1);
+        assertThat(heard).containsExactly("2 raised");
+
+        sql(dead + "1 HOUR");
+        sendFor(4000, 2);
+        assertThat(heard).containsExactly("2 raised", "2 cleared");
+    }
+
+    private void measure(int id, int value) {
+        long now = scene.await(scene.node(0).status()).time();
+        Bytes body = Bytes.of(("id,v,ts\n" + id + "," + value + "," + now).getBytes(StandardCharsets.UTF_8));
+        scene.await(scene.node(0).ingest("m", RecordFormat.CSV, body, null));
+        scene.world.runFor(3500);
+    }
+
     @Test
     void mistakesAreNamed() {
         sql(DEAD);
@@ -93,7 +169,7 @@ final class AlarmsTest {
         assertThatThrownBy(() -> scene.await(scene.node(1).raised(List.of("few"))))
                 .hasMessageContaining("not an alarm");
         assertThatThrownBy(() -> sql("CREATE OR REPLACE QUERY dead AS SELECT id FROM s"))
-                .hasMessageContaining("an alarm cannot be replaced");
+                .hasMessageContaining("an alarm can be replaced only by");
         assertThat(sql("DESCRIBE dead").listing().rows()).hasSize(4);
     }
 

@@ -140,6 +140,12 @@ public final class AuditLog {
             return new Deed(
                     query.isUnderstudy() ? "replace_query" : "drop_query",
                     query.name().written());
+        } else if (change instanceof Change.RuleReplaced rule) {
+            return new Deed(
+                    "replace_query",
+                    Objects.requireNonNull(view.catalog().query(rule.queryId()))
+                            .name()
+                            .written());
         } else if (change instanceof Change.ResultsPurged purged) {
             return new Deed(
                     "purge_query",

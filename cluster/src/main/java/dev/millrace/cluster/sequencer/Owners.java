@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 
 /** Which user each live query belongs to. One that was made without a token is the administrators' alone. Subqueries and derived streams are nobody's: they go only with their last reader. */
@@ -45,6 +46,9 @@ public final class Owners {
                     requireOwner(caller, created.query().name());
                 }
                 createdKeys.put(created.query().id(), created.query().name().key());
+            } else if (change instanceof Change.RuleReplaced rule) {
+                Optional.ofNullable(catalog.query(rule.queryId()))
+                        .ifPresent(alarm -> requireOwner(caller, alarm.name()));
             } else if (change instanceof Change.ResultsPurged purged) {
                 // A name's earlier lives may have been somebody else's.
                 QueryInfo life = Objects.requireNonNull(catalog.query(purged.queryId()));

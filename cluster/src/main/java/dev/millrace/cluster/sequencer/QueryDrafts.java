@@ -17,6 +17,7 @@ import dev.millrace.records.Limits;
 import dev.millrace.records.Name;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.Derivation;
+import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.ResultSchema;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -214,11 +215,9 @@ final class QueryDrafts {
         if (isSame(existing.newestDefinition(), create, stream) && !isStopped(existing.newestDefinition())) {
             return existing.newestDefinition().definition();
         }
-        if (existing.life().definition().registration().isAlarm()) {
-            throw Draft.refusal(
-                    ErrorCode.BAD_SQL,
-                    create.line(),
-                    "an alarm cannot be replaced, since its raised keys would vanish unseen; use DROP and CREATE");
+        RegisteredQuery registered = existing.life().definition().registration();
+        if (registered.isAlarm() || registered.withPlan(create.encodedPlan()).isAlarm()) {
+            return replaceRule(existing.life().definition(), create, stream);
         }
         checkUnread(create);
         end(existing.understudy());
@@ -234,6 +233,26 @@ final class QueryDrafts {
         touched.put(create.name().key(), new Standing(existing.life(), new Written<>(heir, create.text())));
         steps.accept(new Step(new Change.QueryCreated(heir), create.text()));
         return heir;
+    }
+
+    /** No understudy could rebuild an alarm's keys, so it keeps its registration. */
+    private QueryInfo replaceRule(QueryInfo alarm, Definition.OfQuery create, StreamInfo stream) {
+        RegisteredQuery registered = alarm.registration();
+        if (!(registered.wholePlan() instanceof QueryPlan.Alarm before
+                && registered.withPlan(create.encodedPlan()).wholePlan() instanceof QueryPlan.Alarm after
+                && before.hasSameRowsAs(after)
+                && registered.streamId() == stream.id()
+                && alarm.columnNames().equals(create.columnNames())
+                && alarm.retentionMs() == create.retentionMs())) {
+            throw Draft.refusal(
+                    ErrorCode.BAD_SQL,
+                    create.line(),
+                    "an alarm can be replaced only by one that differs in its conditions and hold times, and reads and gives the"
+                            + " same columns; to start afresh, use DROP and CREATE");
+        }
+        touched.put(create.name().key(), new Standing(new Written<>(alarm, create.text()), null));
+        steps.accept(new Step(new Change.RuleReplaced(alarm.id(), time, create.encodedPlan()), create.text()));
+        return alarm;
     }
 
     private boolean isStopped(Written<QueryInfo> query) {

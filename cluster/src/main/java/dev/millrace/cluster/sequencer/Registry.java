@@ -206,6 +206,8 @@ final class Registry {
         if (change instanceof Change.QueryCreated created) {
             addQuery(new QueryText(nextQueryId++, text));
             Invariants.check(created.query().id() == nextQueryId - 1, "queries are numbered in order");
+        } else if (change instanceof Change.RuleReplaced rule) {
+            queryTexts.put(rule.queryId(), new QueryText(rule.queryId(), text));
         } else if (change instanceof Change.QueryDropped dropped) {
             queryTexts.remove(dropped.queryId());
             successions.remove(dropped.queryId());

@@ -123,7 +123,7 @@ final class ShardRun {
         }
         for (QueryInfo query : map.queriesOf(shard)) {
             if (query.registration().startsAt() <= start.time() && start.time() < namedUntil(query)) {
-                windows.add(query.registration());
+                windows.add(ticks.view().catalog().replacedRules().asOf(query.registration(), start.time()));
                 tables.add(query.registration(), start.nextTickIndex() - 1);
             }
         }
@@ -345,6 +345,8 @@ final class ShardRun {
             } else if (change instanceof Change.QueryStopped stop && isOurs(stop.queryId(), stop.shard())) {
                 windows.stop(stop);
                 ended.add(stop.queryId());
+            } else if (change instanceof Change.RuleReplaced rule) {
+                windows.changeRule(rule);
             } else if (change instanceof Change.TimeSkipped skipped) {
                 windows.gap(skipped.gap());
             } else if (change instanceof Change.TimeBent bent) {

@@ -112,6 +112,10 @@ final class Windows {
         step(() -> shard.end(queryId, endsAt));
     }
 
+    void changeRule(Change.RuleReplaced rule) {
+        step(() -> shard.changeRule(rule.queryId(), rule.time(), rule.encodedPlan()));
+    }
+
     void shed(long queryId) {
         step(() -> shard.shed(queryId));
     }

@@ -45,6 +45,7 @@ public final class Catalog {
     private final Map<Integer, TableInfo> tables = new LinkedHashMap<>();
     private final Map<List<String>, WeakReference<List<String>>> columnLists = new WeakHashMap<>();
     private final Map<Long, Change.QueryStopped> stops = new TreeMap<>();
+    private final ReplacedRules replacedRules = new ReplacedRules();
     private int liveQueryCount;
     private long queryVersion;
     private long queryBytes;
@@ -113,7 +114,7 @@ public final class Catalog {
 
     /** About what a node spends on {@link #queries}, apart from their windows. */
     public long queryBytes() {
-        return queryBytes;
+        return queryBytes + replacedRules.bytes();
     }
 
     /** A live query's plan is also held as text, decoded and indexed, and it has entries in the sequencer, a graph and a shard. */
@@ -132,6 +133,10 @@ public final class Catalog {
     /** Changes whenever a query is created, replaced, moved, stopped or dropped. It is not the same on every node. */
     public long queryVersion() {
         return queryVersion;
+    }
+
+    public ReplacedRules replacedRules() {
+        return replacedRules;
     }
 
     public int liveQueryCount() {
@@ -257,6 +262,11 @@ public final class Catalog {
 
     void put(Change.QueryStopped stopped) {
         stops.put(stopped.queryId(), stopped);
+        queryVersion++;
+    }
+
+    void put(Change.RuleReplaced rule) {
+        replacedRules.add(rule);
         queryVersion++;
     }
 

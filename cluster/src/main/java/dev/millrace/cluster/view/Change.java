@@ -48,7 +48,8 @@ public sealed interface Change
                 Change.TailLost,
                 Change.StreamDerived,
                 Change.DerivedMoved,
-                Change.WindowsLost {
+                Change.WindowsLost,
+                Change.RuleReplaced {
     record StreamCreated(StreamInfo stream) implements Change {}
 
     record QueryCreated(QueryInfo query) implements Change {}
@@ -123,6 +124,9 @@ public sealed interface Change
 
     /** The voters went on without the end of their log. Any stream may have had records from this time until the tick's. */
     record TailLost(long since) implements Change {}
+
+    /** The alarm goes on with its keys under this plan. Its registration keeps the first, which has the same rows. */
+    record RuleReplaced(long queryId, long time, byte[] encodedPlan) implements Change {}
 
     /** No steady clock saw this stretch pass, so it is no part of the {@link RunningTime}. */
     record TimeUncounted(Gap skip) implements Change {}

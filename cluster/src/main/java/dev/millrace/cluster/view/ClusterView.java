@@ -257,6 +257,8 @@ public final class ClusterView {
         } else if (change instanceof Change.QueryStopped stopped) {
             catalog.put(stopped);
             shardMap.noteChange(stopped.time());
+        } else if (change instanceof Change.RuleReplaced rule) {
+            catalog.put(rule);
         } else if (change instanceof Change.FloorRaised raised) {
             shardMap.raiseFloor(raised.shard(), raised.time());
         } else if (change instanceof Change.QueryHandedOver handover) {
@@ -276,6 +278,7 @@ public final class ClusterView {
             forgetBeforeCut();
             shardMap.forgetRetired();
             purges.forgetOthers(catalog);
+            catalog.replacedRules().forgetBefore(cut.time(), catalog);
         } else if (change instanceof Change.QueriesExpired expired) {
             catalog.expire(expired.queryIds());
         } else if (change instanceof Change.ResultsPurged purged) {
@@ -368,6 +371,7 @@ public final class ClusterView {
         catalog.rememberedQueries().forEach(query -> changes.add(new Change.QueryCreated(query)));
         changes.add(catalog.expiredSnapshot());
         changes.addAll(catalog.stops());
+        changes.addAll(catalog.replacedRules().all());
         changes.addAll(purges.toChanges());
         changes.addAll(derived.toChanges());
         changes.add(catalog.forgotten().snapshot());

@@ -36,6 +36,9 @@ public interface Alarm {
     /** After a restore: every result through this time has been given. */
     default void resumeAt(long time) {}
 
+    /** Takes each key off hold, since another rule put it there. */
+    default void breakHolds() {}
+
     /** Called after a close. */
     void write(ByteWriter out);
 

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -144,6 +145,11 @@ abstract class ConditionAlarm implements Alarm {
         Changes closed = changes;
         changes = closed.next();
         return closed;
+    }
+
+    @Override
+    public final void breakHolds() {
+        Stream.concat(raising.stream(), clearing.stream()).toList().forEach(this::breakHold);
     }
 
     @Override

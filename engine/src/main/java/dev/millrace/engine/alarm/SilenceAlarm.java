@@ -55,6 +55,12 @@ public final class SilenceAlarm implements Alarm {
 
     private Changes changes;
 
+    /** Less than the hold only if an earlier rule raised keys sooner. */
+    private long shortestSilenceMs;
+
+    /** A rule that has just been shortened finds timers that are overdue. */
+    private long resumedAt = Long.MIN_VALUE;
+
     SilenceAlarm(
             AlarmRule.OnSilence rule,
             KeyFormat keys,
@@ -63,7 +69,7 @@ public final class SilenceAlarm implements Alarm {
             HoldClock clock,
             @Nullable KeyReviews reviews,
             long startsAt) {
-        holdMs = rule.holdMs();
+        holdMs = shortestSilenceMs = rule.holdMs();
         this.keys = keys;
         roster = rule.roster();
         this.judge = judge;
@@ -127,12 +133,13 @@ public final class SilenceAlarm implements Alarm {
     @Override
     public long nextEnd() {
         return Math.min(
-                timers.isEmpty() ? NEVER : clock.endThatPasses(firstDueAt()),
+                timers.isEmpty() ? NEVER : Math.max(resumedAt + 1, clock.endThatPasses(firstDueAt())),
                 reviews == null ? NEVER : reviews.nextEnd());
     }
 
     @Override
     public void resumeAt(long time) {
+        resumedAt = time;
         if (reviews != null) {
             reviews.passTime(time);
         }
@@ -193,6 +200,7 @@ public final class SilenceAlarm implements Alarm {
             if (raisedAfterMs == 0) {
                 setTimer(code, heard);
             } else {
+                shortestSilenceMs = Math.min(shortestSilenceMs, raisedAfterMs);
                 raised.add(code);
                 raised.add(heard + raisedAfterMs);
             }
@@ -212,7 +220,7 @@ public final class SilenceAlarm implements Alarm {
             }
         } else if (time < before) {
             heardAt.put(code, before);
-        } else if (time - before >= holdMs) {
+        } else if (time - before >= shortestSilenceMs) {
             endSilence(code, before, time);
         } else {
             return false;

@@ -159,6 +159,10 @@ final class MeasuredStream {
         }
     }
 
+    void changeRule(long queryId, QueryPlan.Alarm plan) {
+        inner.changeRule(queryId, plan);
+    }
+
     void moveWatermark(long time, long to) {
         moves.put(time, to);
     }

@@ -32,11 +32,13 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +47,8 @@ public final class TwoClockShard implements WindowShard {
     private static final int PARTS_OF_AN_OUTGROWTH = 8;
 
     private record Saved(List<MeasuredStream.Saved> streams) {}
+
+    private record NewRule(long queryId, long edge, QueryPlan.Alarm plan) {}
 
     private final Lane lane;
     private final Room room = new Room(this::makeRoom);
@@ -59,6 +63,7 @@ public final class TwoClockShard implements WindowShard {
     private final List<QueryStop> endedStops = new ArrayList<>();
 
     private final List<Outgrowth> outgrown = new ArrayList<>();
+    private final Queue<NewRule> newRules = new ArrayDeque<>();
     private long measuredThrough = Long.MIN_VALUE;
 
     /** The last checkpoint's size over the state's, so that the next need not be grown and copied. */
@@ -109,6 +114,12 @@ public final class TwoClockShard implements WindowShard {
     }
 
     @Override
+    public void changeRule(long queryId, long time, byte[] encodedPlan) {
+        QueryPlan plan = Codec.of(QueryPlan.class).decode(Bytes.of(encodedPlan));
+        newRules.add(new NewRule(queryId, lane.epochStart(time), (QueryPlan.Alarm) plan));
+    }
+
+    @Override
     public void shed(long queryId) {
         shed(LongSet.of(queryId));
     }
@@ -125,6 +136,7 @@ public final class TwoClockShard implements WindowShard {
 
     @Override
     public void markLoss(int streamId, Gap accepted) {
+        adoptRulesThrough(lane.epochStart(accepted.from()));
         onArrival.markLoss(streamId, accepted);
         advanceMeasured(lane.epochStart(accepted.from()));
         MeasuredStream stream = streams.get(streamId);
@@ -175,6 +187,7 @@ public final class TwoClockShard implements WindowShard {
 
     @Override
     public void merge(long epochEnd, Bytes partial) {
+        adoptRulesThrough(lane.epochStart(epochEnd - 1));
         if (streams.isEmpty()) {
             onArrival.merge(epochEnd, partial);
             return;
@@ -195,11 +208,14 @@ public final class TwoClockShard implements WindowShard {
 
     @Override
     public void prepare(long epochEnd) {
-        onArrival.prepare(epochEnd);
+        if (newRules.isEmpty()) {
+            onArrival.prepare(epochEnd);
+        }
     }
 
     @Override
     public ResultBlock advanceTo(long time) {
+        adoptRulesThrough(time);
         onArrival.advanceTo(time);
         advanceMeasured(time);
         room.clearOutput();
@@ -220,7 +236,7 @@ public final class TwoClockShard implements WindowShard {
         for (MeasuredStream stream : streams.values()) {
             due = Math.min(due, stream.hasWindows() ? measuredThrough : stream.nextDue());
         }
-        return due;
+        return newRules.isEmpty() ? due : Math.min(due, newRules.element().edge);
     }
 
     @Override
@@ -314,6 +330,23 @@ public final class TwoClockShard implements WindowShard {
             Optional.ofNullable(streams.get(saved.streamId())).ifPresent(stream -> stream.restore(saved));
         }
         onArrival.restore(in.getRaw(in.remaining()));
+    }
+
+    private void adoptRulesThrough(long time) {
+        while (!newRules.isEmpty() && newRules.element().edge <= time) {
+            NewRule rule = newRules.remove();
+            // The rule may be heard of after its epoch's first partials, which must stay unsettled.
+            if (rule.edge > onArrival.closedThrough()) {
+                onArrival.advanceTo(rule.edge);
+            }
+            advanceMeasured(rule.edge);
+            MeasuredStream stream = streamsByQuery.get(rule.queryId);
+            if (stream == null) {
+                onArrival.changeRule(rule.queryId, rule.plan);
+            } else {
+                stream.changeRule(rule.queryId, rule.plan);
+            }
+        }
     }
 
     private Holds holdsOf(int streamId) {

@@ -9,7 +9,6 @@ import dev.millrace.engine.alarm.Changes;
 import dev.millrace.engine.alarm.KeyFilter;
 import dev.millrace.engine.alarm.Outages;
 import dev.millrace.engine.alarm.Readings;
-import dev.millrace.engine.alarm.SilenceAlarm;
 import dev.millrace.engine.alarm.Surroundings;
 import dev.millrace.engine.alarm.WatermarkMoves;
 import dev.millrace.engine.time.Gap;
@@ -67,16 +66,34 @@ final class Alarms {
                 maker().readingsFor(plan),
                 filter,
                 plan,
-                registered.streamId());
+                registered);
         query.alarm = alarm;
         byId.put(query.id, alarm);
         if (plan.rule().measured() != null) {
             stream.alarms.add(alarm);
         }
         if (AlarmRule.Roster.of(plan) != null) {
-            rosters.add(alarm, (SilenceAlarm) alarm.keys);
+            rosters.add(alarm);
         }
         resetTimer(alarm);
+    }
+
+    /** The keys go over as they would through a checkpoint. */
+    void changeRule(long queryId, QueryPlan.Alarm plan, long closedThrough) {
+        StandingAlarm alarm = byId.get(queryId);
+        if (alarm == null) {
+            return;
+        }
+        Alarm keys = maker().make(plan, alarm.registered, alarm.filter, measuredOf(alarm.streamId).moves);
+        if (alarm.keys.keyCount() > 0) {
+            ByteWriter state = new ByteWriter();
+            alarm.keys.write(state);
+            keys.read(new ByteReader(state.view()));
+        }
+        keys.resumeAt(closedThrough);
+        keys.breakHolds();
+        alarm.follow(plan, keys);
+        noteState(alarm);
     }
 
     /** Frees the query's keys, if it is an alarm. */

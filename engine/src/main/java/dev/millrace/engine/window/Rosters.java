@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 final class Rosters {
     private static final class Follower {
         final StandingAlarm alarm;
-        final SilenceAlarm keys;
 
         @Nullable
         Table table;
@@ -29,9 +28,8 @@ final class Rosters {
         /** Whether it has had the rows that the table had at its start. */
         boolean loaded;
 
-        Follower(StandingAlarm alarm, SilenceAlarm keys) {
+        Follower(StandingAlarm alarm) {
             this.alarm = alarm;
-            this.keys = keys;
         }
     }
 
@@ -39,8 +37,8 @@ final class Rosters {
     private long through = Long.MIN_VALUE;
     private long nextEnd = Alarm.NEVER;
 
-    void add(StandingAlarm alarm, SilenceAlarm keys) {
-        followers.put(alarm.query.id, new Follower(alarm, keys));
+    void add(StandingAlarm alarm) {
+        followers.put(alarm.query.id, new Follower(alarm));
     }
 
     void remove(long queryId) {
@@ -96,7 +94,7 @@ final class Rosters {
     private static void show(Table table, ColumnBatch rows, List<Follower> readers, long end) {
         int[] keyColumns =
                 table.schema().key().stream().mapToInt(Integer::intValue).toArray();
-        readers.forEach(follower -> follower.keys.takeTableRows(rows, keyColumns, end));
+        readers.forEach(follower -> ((SilenceAlarm) follower.alarm.keys).takeTableRows(rows, keyColumns, end));
     }
 
     private void findNextEnd() {

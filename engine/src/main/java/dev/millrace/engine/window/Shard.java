@@ -133,6 +133,11 @@ public final class Shard {
         }
     }
 
+    /** For the results that have yet to close. It passes over an id that is not its own. */
+    public void changeRule(long queryId, QueryPlan.Alarm plan) {
+        results.alarms.changeRule(queryId, plan, closedThrough);
+    }
+
     public void gap(Gap gap) {
         results.gaps.add(gap);
         results.alarms.outages.add(gap);
@@ -227,6 +232,10 @@ public final class Shard {
         merging = false;
         results.gaps.passTime(time);
         writer.release();
+    }
+
+    public long closedThrough() {
+        return closedThrough;
     }
 
     public ResultBlock takeWindows() {

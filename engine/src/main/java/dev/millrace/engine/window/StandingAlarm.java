@@ -1,5 +1,6 @@
 package dev.millrace.engine.window;
 
+import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.alarm.Alarm;
 import dev.millrace.engine.alarm.KeyFilter;
 import dev.millrace.engine.alarm.Readings;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** An alarm as its shard follows it. */
 final class StandingAlarm {
     final StandingQuery query;
-    final Alarm keys;
+    final RegisteredQuery registered;
     final Readings readings;
     final @Nullable KeyFilter filter;
 
@@ -22,7 +23,9 @@ final class StandingAlarm {
     final int streamId;
 
     /** It has timers, which records stop. */
-    final boolean timesRecords;
+    boolean timesRecords;
+
+    Alarm keys;
 
     /** Null unless it does nothing, while it keeps no key, with a record that fails this condition. */
     final @Nullable Expr onlyWakesOn;
@@ -41,16 +44,13 @@ final class StandingAlarm {
             Readings readings,
             @Nullable KeyFilter filter,
             QueryPlan.Alarm plan,
-            int streamId) {
-        this.streamId = streamId;
+            RegisteredQuery registered) {
+        this.registered = registered;
+        streamId = registered.streamId();
         this.query = query;
-        this.keys = keys;
         this.readings = readings;
         this.filter = filter;
-        timesRecords = !(plan.source() instanceof QueryPlan.Windowed)
-                && (!(plan.rule() instanceof AlarmRule.OnCondition rule)
-                        || rule.raise().holdMs() > 0
-                        || rule.clear().holdMs() > 0);
+        follow(plan, keys);
         AlarmRule.Measured measured = plan.rule().measured();
         onlyWakesOn = plan.source() instanceof QueryPlan.Alert
                         && plan.rule() instanceof AlarmRule.OnCondition rule
@@ -59,5 +59,13 @@ final class StandingAlarm {
                 ? rule.raise().condition()
                 : null;
         stampColumn = measured == null ? OptionalInt.empty() : OptionalInt.of(measured.column());
+    }
+
+    void follow(QueryPlan.Alarm plan, Alarm newKeys) {
+        keys = newKeys;
+        timesRecords = !(plan.source() instanceof QueryPlan.Windowed)
+                && (!(plan.rule() instanceof AlarmRule.OnCondition rule)
+                        || rule.raise().holdMs() > 0
+                        || rule.clear().holdMs() > 0);
     }
 }

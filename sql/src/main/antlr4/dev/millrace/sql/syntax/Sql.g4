@@ -7,7 +7,7 @@ options { caseInsensitive = true; }
 statement
     : CREATE STREAM name '(' column (',' (watermark | column))* ')' settings? EOF # createStream
     | CREATE (OR REPLACE)? QUERY name before=settings? AS selects after=settings? EOF # createQuery
-    | CREATE ALARM name before=settings? alarm after=settings? EOF        # createAlarm
+    | CREATE (OR REPLACE)? ALARM name before=settings? alarm after=settings? EOF # createAlarm
     | DROP (QUERY | ALARM) name CASCADE? EOF                                       # dropQuery
     | PURGE (QUERY | ALARM) name EOF                                      # purgeQuery
     | DROP (STREAM | TABLE) name CASCADE? EOF                                       # dropStream

@@ -3,6 +3,7 @@ package dev.millrace.sql.plan;
 import dev.millrace.records.ColumnType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +81,16 @@ public sealed interface QueryPlan permits QueryPlan.Windowed, QueryPlan.Alert, Q
         public boolean givesReasons() {
             return outputs().size() > rule.keyCount()
                     && outputs().get(outputs().size() - 1).equals(REASON);
+        }
+
+        /** Whether the other differs only in its conditions, holds and reported expressions, so that it can go on with these keys. */
+        public boolean hasSameRowsAs(Alarm other) {
+            return source.equals(other.source)
+                    && rule.getClass().equals(other.rule.getClass())
+                    && rule.keyCount() == other.rule.keyCount()
+                    && Objects.equals(rule.measured(), other.rule.measured())
+                    && Objects.equals(AlarmRule.Roster.of(this), AlarmRule.Roster.of(other))
+                    && resultTypes().equals(other.resultTypes());
         }
 
         /** The key, whether it was raised or cleared, when, since when, what the rule reports, and perhaps a reason. */

@@ -30,6 +30,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
+import org.antlr.v4.runtime.tree.TerminalNode;
 import org.jspecify.annotations.Nullable;
 
 /** Plans one request's statements in order, each seeing the streams as earlier ones leave them. */
@@ -84,7 +85,7 @@ public final class RequestPlanner {
             return create(
                     Tokens.name(create.name()),
                     create,
-                    withoutOrReplace(create, text),
+                    withoutOrReplace(create, create.REPLACE(), create.QUERY(), text),
                     create.settings(),
                     create.REPLACE() != null,
                     layers -> layers.plan(create.selects()));
@@ -93,9 +94,9 @@ public final class RequestPlanner {
             return create(
                     Tokens.name(create.name()),
                     create,
-                    text,
+                    withoutOrReplace(create, create.REPLACE(), create.ALARM(), text),
                     create.settings(),
-                    false,
+                    create.REPLACE() != null,
                     layers -> layers.plan(create.alarm()));
         }
         checkCount(++queriesDropped, Limits.QUERIES, "queries", statement.start);
@@ -163,11 +164,12 @@ public final class RequestPlanner {
         return query;
     }
 
-    private static String withoutOrReplace(CreateQueryContext create, String text) {
-        return create.REPLACE() == null
+    private static String withoutOrReplace(
+            ParserRuleContext create, @Nullable TerminalNode replace, TerminalNode kind, String text) {
+        return replace == null
                 ? text
                 : create.start.getText() + " "
-                        + text.substring(create.QUERY().getSymbol().getStartIndex() - create.start.getStartIndex());
+                        + text.substring(kind.getSymbol().getStartIndex() - create.start.getStartIndex());
     }
 
     private Inquiry explain(SelectsContext selects) {
