@@ -62,7 +62,7 @@ final class PackedLongs {
         for (; width <= MAX_UNALIGNED_WIDTH / 4 && first < count - 3; first += 4) {
             long low = (values[first] - base) | (values[first + 1] - base) << width;
             long high = (values[first + 2] - base) | (values[first + 3] - base) << width;
-            word |= (low | high << 2 * width) << usedBits;
+            word |= (low | (high << (2 * width))) << usedBits;
             WORDS.set(into, position, word);
             usedBits += 4 * width;
             position += usedBits >>> 3;
