@@ -89,18 +89,18 @@ abstract class RegularScanner {
         int length = point;
         int decimals = 0;
         long packed = word;
-        if (type == ColumnType.DOUBLE && (byte) (word >>> Byte.SIZE * point) == ('.' ^ '0')) {
+        if (type == ColumnType.DOUBLE && (byte) (word >>> (Byte.SIZE * point)) == ('.' ^ '0')) {
             length = Words.before(marks & (marks - 1));
             decimals = length - point - 1;
-            long wholePart = (1L << Byte.SIZE * point) - 1;
-            packed = (word & wholePart) | (word >>> Byte.SIZE & ~wholePart);
+            long wholePart = (1L << (Byte.SIZE * point)) - 1;
+            packed = (word & wholePart) | ((word >>> Byte.SIZE) & ~wholePart);
         }
         // Most numbers end within this word, and have no sign.
         if (point == 0 || length == Long.BYTES) {
             return tryLongNumber(column);
         } else if (length == point + 1
                 || ((byte) word == 0 && point > 1)
-                || !endsValue((byte) (word >>> Byte.SIZE * length) ^ '0')) {
+                || !endsValue((byte) (word >>> (Byte.SIZE * length)) ^ '0')) {
             return false;
         }
         putNumber(column, valueOf(packed, point + decimals), decimals);
@@ -163,7 +163,7 @@ abstract class RegularScanner {
 
     /** The number that a word's first bytes make, each of them a digit's value. */
     private static long valueOf(long word, int count) {
-        long sums = word << Long.SIZE - Byte.SIZE * count;
+        long sums = word << (Long.SIZE - Byte.SIZE * count);
         sums = (sums * 10 + (sums >>> 8)) & 0x00FF00FF00FF00FFL;
         sums = (sums * 100 + (sums >>> 16)) & 0x0000FFFF0000FFFFL;
         return (sums * 10_000 + (sums >>> 32)) & 0xFFFFFFFFL;
