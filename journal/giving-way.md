@@ -41,8 +41,38 @@ one wait for it before the change was given up after 120 s. The one heavy query'
 Time off a core is the signal because it needs no report and no tick, and is small on an idle machine. Counting the queues that
 wait spares a few forks that keep up.
 
-## What stops the target
+## On 24 machines: bytes, not time
 
-The mark is 25 ms, and the flood still added 70 and 472 ms. Resting harder protects the others, and starves the forks. The work
-itself has to shrink: each of the forks reads every batch and sends its own partials. One pass for all the forks of a stream is the next
-thing to try. Neither `whale` nor the case of 24 machines was run after this change.
+On 24 four-core machines at 10M records a second (`--warmup 10 --seconds 70 --seed 11`), that rule was not enough. The background threads were
+already down to a quarter of a core, and a third of each machine was idle. Yet every second of the flood was late.
+
+| On a node | Alone | In the flood |
+|---|---|---|
+| Bytes sent | 5 to 16 MB/s | 30 to 90 MB/s |
+| Collections in 10 s, and the longest | 2 to 8, 59 ms | 20 to 70, 105 ms |
+| The compilers | 0.05 cores | 0.28 at the onset |
+
+One TCP stream between two of these machines carries about 60 MB/s, so the flood filled the links. The harm goes with the bytes that a fork makes, and
+time off a core does not measure those. Three things made bytes for nothing:
+
+- A backlog's reruns went to helpers, which fetched the batches. Forks drift apart, so the log crossed the network again for each. The holders now
+  share the backlog, and read it from their disks. Helpers had been added on a wrong guess: see `splitting-shards.md`.
+- A node forgot after 500 ms that a fork was behind, and went back to folding live batches for it. It now remembers for half of the lag.
+- Each replica that was behind went through its first epoch's batches on every tick, which was 5% of a core on the loop. The answer is now kept.
+
+| Option | Verdict |
+|---|---|
+| ZGC, with 6 GB touched at the start | On 8 machines the others' p99 was 3.9 s before any flood. Not pursued |
+| Rest by the wait for the loop | Not built. That wait was 1 to 3 ms in the flood and 0 to 2 ms beside a whale that must not be slowed |
+| Limit the bytes of reruns only | Not built. The onset is live work, and it is the worst second |
+| A fixed limit on bytes | Not built. A crowd on an idle cluster would never catch up |
+| **Rest for each byte allocated, by the square of the crowd and of how busy the loop is** | Below |
+
+Each factor spares one case: forks that make little, a few forks that keep up, and a cluster with nothing else to do.
+
+| Rule | Others' median: alone, in the flood | p99 | Refused |
+|---|---|---|---|
+| Time off a core | 116, 359 ms | 239, 667 ms | None |
+| Bytes, at 300 ns each | 107, 183 ms | 177, 435 ms | None |
+
+These runs did not wait for the flood to catch up, so its own windows were not checked.

@@ -46,13 +46,27 @@ None of these options but the last was built. They were ruled out by reading the
 - **The seeds miss one planted bug.** A replica that takes a partial before it knows of the folder's split passed 400 seeds. Only
   `InboxTest` catches it.
 
-## What stops the targets
+## Where the whale's second goes
 
-The figures are in `docs/heavy-queries.md`. Each is one run, on machines whose traffic passes through tunnels on their own cores.
+Each node logged when every partial, close, join and fetch of a fork happened. On 7 machines, partials had all arrived 130 ms after the
+second, and yet each second ended in 20 to 140 small reruns, from 230 ms on. All three replicas of every slice closed at the same instant, on two
+threads. Live batches waited behind those closes, and were dropped after 200 ms. So:
 
-- **The whale's delay.** Its shards show no lag, so most of its second is after the close: one node joins, renders and sends 2M rows.
-  That was not profiled. Why the other queries are 182 ms later, on 1.3 of 4 cores, is not known. The network is the first suspect.
-- **The flood.** `giving-way.md` has its profile, and what was tried.
+- A fork's replicas take turns, as a founding shard's do, but 250 ms apart. Each node first closes the third of its slices that subscribers follow.
+- The standbys are sent their partials only when their turn comes.
+- A live batch may wait for a whole epoch.
+
+With the first and last of those, on 24 machines, in ms after the second's end:
+
+| The last partial arrives | Every slice has closed | The last of 25 MB is fetched | The p99, as the storm counts it |
+|---|---|---|---|
+| 125 to 170 | 150 to 205 | 465 to 495 | 829, where it had been 1,173 |
+
+The 2M rows are 25 MB, and go to one subscriber over one connection. One TCP stream between these machines carried 56 to 63 MB/s in three plain
+downloads, and the fetch ran at about 80. So the transfer alone uses up the 300 ms. Only a faster link, or fewer bytes for a row, would change that.
+The others were 116 ms later at the p99. Their windows closed 30 ms later, behind 77 MB of the whale's partials, and the rest was not broken down.
+
+`giving-way.md` has the flood.
 
 ## What is not done
 
