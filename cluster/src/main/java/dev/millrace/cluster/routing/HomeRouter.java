@@ -2,8 +2,6 @@ package dev.millrace.cluster.routing;
 
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
-import java.util.function.IntFunction;
-import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,27 +13,66 @@ public final class HomeRouter implements Router {
     /** A delay up to this costs less than the partial that one more node would have to ship. */
     static final double QUICK_MS = 16;
 
-    private final IntFunction<Homes.Place> places;
-    private final ToDoubleFunction<Member> delayMs;
+    /** The period that {@link #QUICK_MS} goes with. A longer one means that nodes are slow, or that very many take records already. */
+    private static final double QUICK_PERIOD_MS = 10;
 
-    public HomeRouter(Context node) {
-        this(node.homes()::placeIn, member -> node.peers().expectedMs(member.address()));
+    /** What the rule knows of the nodes. */
+    interface Knowledge {
+        Homes.Place placeIn(int tag);
+
+        double delayMs(Member peer);
+
+        boolean hasLatelySpilledHere(Member peer);
+
+        double ownDelayMs();
+
+        long tickPeriodMs();
     }
 
-    HomeRouter(IntFunction<Homes.Place> places, ToDoubleFunction<Member> delayMs) {
-        this.places = places;
-        this.delayMs = delayMs;
+    private final Knowledge known;
+
+    public HomeRouter(Context node) {
+        this(new Knowledge() {
+            @Override
+            public Homes.Place placeIn(int tag) {
+                return node.homes().placeIn(tag);
+            }
+
+            @Override
+            public double delayMs(Member peer) {
+                return node.peers().expectedMs(peer.address());
+            }
+
+            @Override
+            public boolean hasLatelySpilledHere(Member peer) {
+                return node.peers().hasLatelySpilledHere(peer.address());
+            }
+
+            @Override
+            public double ownDelayMs() {
+                return node.ownDelayMs().getAsDouble();
+            }
+
+            @Override
+            public long tickPeriodMs() {
+                return node.ticks().view().topology().tickPeriodMs();
+            }
+        });
+    }
+
+    HomeRouter(Knowledge known) {
+        this.known = known;
     }
 
     @Override
     public @Nullable Member choose(Job job) {
-        if (job.ownDelayMs() <= QUICK_MS) {
+        if (job.ownDelayMs() <= quickMs()) {
             return null;
         }
         Member best = null;
         double bestMs = Double.POSITIVE_INFINITY;
-        for (Member child : places.apply(job.tag()).children()) {
-            double childMs = delayMs.applyAsDouble(child);
+        for (Member child : known.placeIn(job.tag()).children()) {
+            double childMs = known.delayMs(child);
             if (childMs < bestMs) {
                 best = child;
                 bestMs = childMs;
@@ -47,18 +84,35 @@ public final class HomeRouter implements Router {
     /** Nodes that are all busy would only trade requests, and pay for the hops. */
     @Override
     public boolean keepsTaker(Job job, double takerDelayMs) {
-        return takerDelayMs <= Math.max(QUICK_MS, job.ownDelayMs() / 3);
+        return takerDelayMs <= Math.max(quickMs(), job.ownDelayMs() / 3);
     }
 
+    /**
+     * Where all are slow, it is often because all are folding, so a home that is no slower than this node is the better one. Below a
+     * parent that has not spilled, the tree is not full, and most of the way can be gone at once.
+     */
     @Override
     public @Nullable Member betterHome(int tag) {
-        Member parent = places.apply(tag).parent();
-        return parent == null || delayMs.applyAsDouble(parent) > QUICK_MS ? null : parent;
+        Homes.Place place = known.placeIn(tag);
+        Member parent = place.parent();
+        Member ancestor = place.ancestor();
+        if (parent == null || ancestor == null) {
+            return null;
+        }
+        double mostMs = Math.max(quickMs(), known.ownDelayMs());
+        if (!known.hasLatelySpilledHere(parent) && known.delayMs(ancestor) <= mostMs) {
+            return ancestor;
+        }
+        return known.delayMs(parent) <= mostMs ? parent : null;
     }
 
     /** Near the top of a tree, one partial fewer is not worth a hop for every request. */
     @Override
     public boolean isHomeEnough(int tag) {
-        return places.apply(tag).rank() < ClusterView.COPIES;
+        return known.placeIn(tag).rank() < ClusterView.COPIES;
+    }
+
+    private double quickMs() {
+        return QUICK_MS * Math.max(1, known.tickPeriodMs() / QUICK_PERIOD_MS);
     }
 }

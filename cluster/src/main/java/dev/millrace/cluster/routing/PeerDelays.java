@@ -18,6 +18,7 @@ public final class PeerDelays {
     private static final int RESTS_PER_DELAY = 10;
 
     private static final long LONGEST_REST_MS = 2000;
+    private static final long SPILL_MEMORY_MS = 10_000;
     private static final double USUAL_FALL = 0.1;
     private static final double USUAL_RISE = 0.01;
 
@@ -67,6 +68,11 @@ public final class PeerDelays {
     /** Whether it has stopped answering, or is far slower than the others. */
     boolean isLate(String address) {
         return lateMs(address) > PeerHealth.SLACK_MS;
+    }
+
+    boolean hasLatelySpilledHere(String address) {
+        Peer peer = peers.get(address);
+        return peer != null && peer.restsUntilMs > clock.steadyMs() - SPILL_MEMORY_MS;
     }
 
     void onSpillFrom(String address, double delayMs) {

@@ -23,6 +23,10 @@ class HomeRouterTest {
     private final List<Member> children =
             Homes.placeIn(TAG, nodes, first.address()).children();
 
+    private final Set<Member> spillers = new HashSet<>();
+    private double ownDelayMs;
+    private long tickPeriodMs = 10;
+
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 24, 300})
     void spillsReachEveryNodeInFewStepsAndParentsLeadBack(int size) {
@@ -87,9 +91,62 @@ class HomeRouterTest {
         assertThat(child.betterHome(TAG)).isNull();
     }
 
+    @Test
+    void whereAllAreSlowProducersStillGather() {
+        delaysMs.put(first, 150.0);
+        ownDelayMs = 150;
+
+        assertThat(routerOf(children.get(0)).betterHome(TAG)).isEqualTo(first);
+    }
+
+    @Test
+    void aSlowPaceMakesNodesSlowerToSpill() {
+        tickPeriodMs = 50;
+
+        assertThat(routerOf(first).choose(job(70))).isNull();
+        assertThat(routerOf(first).choose(job(90))).isIn(children);
+    }
+
+    @Test
+    void aProducerFarDownLeapsUnlessTheTreeIsFullAboveIt() {
+        Member last = nodes.stream()
+                .filter(node -> Homes.placeIn(TAG, nodes, node.address()).rank() == nodes.size() - 1)
+                .findFirst()
+                .orElseThrow();
+        Member parent = Homes.placeIn(TAG, nodes, last.address()).parent();
+
+        assertThat(routerOf(last).betterHome(TAG)).isIn(children);
+        spillers.add(parent);
+        assertThat(routerOf(last).betterHome(TAG)).isEqualTo(parent);
+    }
+
     private Router routerOf(Member self) {
-        return new HomeRouter(
-                tag -> Homes.placeIn(tag, nodes, self.address()), peer -> delaysMs.getOrDefault(peer, 0.0));
+        return new HomeRouter(new HomeRouter.Knowledge() {
+            @Override
+            public Homes.Place placeIn(int tag) {
+                return Homes.placeIn(tag, nodes, self.address());
+            }
+
+            @Override
+            public double delayMs(Member peer) {
+                return delaysMs.getOrDefault(peer, 0.0);
+            }
+
+            @Override
+            public boolean hasLatelySpilledHere(Member peer) {
+                return spillers.contains(peer);
+            }
+
+            @Override
+            public double ownDelayMs() {
+                return ownDelayMs;
+            }
+
+            @Override
+            public long tickPeriodMs() {
+                return tickPeriodMs;
+            }
+        });
     }
 
     private static Router.Job job(double ownDelayMs) {
