@@ -12,8 +12,8 @@ import java.util.function.LongSupplier;
  * node, a few forks, and any number that make little, all run at nearly full speed.
  */
 public final class GivingWay implements FairScheduler.Pace {
-    /** For a whole crowd beside a loop that is always busy. Beside one that is 40% busy, a thread makes 20 MB a second. */
-    private static final double NANOS_PER_BYTE = 300;
+    /** For a whole crowd beside a loop that is always busy. Beside one that is 30% busy a thread makes 9 MB a second, and at 10%, 250. */
+    private static final double NANOS_PER_BYTE = 4000;
 
     /** So many wait whenever the slices of one query close a window. */
     private static final int FEW_PARTIES = 3;
@@ -45,7 +45,7 @@ public final class GivingWay implements FairScheduler.Pace {
         task.run();
         long bytes = allocatedBytes.getAsLong() - bytesBefore;
         double crowding = Math.min(1, (double) (partiesWaiting - FEW_PARTIES) / (CROWD - FEW_PARTIES));
-        double pressure = crowding * loopBusy.getAsDouble();
-        restForNanos.accept(Math.min((long) (bytes * NANOS_PER_BYTE * pressure * pressure), LONGEST_NANOS));
+        double pressure = crowding * crowding * Math.pow(loopBusy.getAsDouble(), 3);
+        restForNanos.accept(Math.min((long) (bytes * NANOS_PER_BYTE * pressure), LONGEST_NANOS));
     }
 }

@@ -11,8 +11,8 @@ class GivingWayTest {
 
     @Test
     void aCrowdOnABusyNodeRestsForItsBytes() {
-        assertThat(restMs(MB, 0.5, 1000)).isEqualTo(75);
-        assertThat(restMs(2 * MB, 0.5, 16)).isEqualTo(150);
+        assertThat(restMs(MB, 0.25, 1000)).isEqualTo(62);
+        assertThat(restMs(2 * MB, 0.25, 16)).isEqualTo(125);
     }
 
     @Test
