@@ -53,9 +53,8 @@ public record NodeConfig(
                 Boolean.parseBoolean(arguments.get(6)));
     }
 
-    NodeOptions toOptions() {
+    NodeOptions toOptions(long shardBudget) {
 
-        return new NodeOptions(
-                join.stream().map(Address::toString).toList(), rack, router, NodeOptions.DEFAULT_SHARD_BUDGET);
+        return new NodeOptions(join.stream().map(Address::toString).toList(), rack, router, shardBudget);
     }
 }

@@ -1,6 +1,7 @@
 package dev.millrace.server;
 
 import dev.millrace.cluster.Node;
+import dev.millrace.cluster.NodeOptions;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.storage.NewerFormatException;
 import dev.millrace.records.MillraceException;
@@ -47,8 +48,8 @@ public final class NodeProcess {
         int cores = Runtime.getRuntime().availableProcessors();
         long heapBytes = Runtime.getRuntime().maxMemory();
         long memoryBytes = Math.min(Long.getLong(PLANNED_MEMORY, heapBytes), heapBytes);
-        RunningNode.Means means =
-                new RunningNode.Means(new MemoryAccount(memoryBytes, heapBytes), cores, NodeProcess::halt);
+        RunningNode.Means means = new RunningNode.Means(
+                new MemoryAccount(memoryBytes, heapBytes), cores, NodeOptions.DEFAULT_SHARD_BUDGET, NodeProcess::halt);
         var unused = new RunningNode(config, identity, means, warm).node().thenAccept(node -> {
             Runtime.getRuntime().addShutdownHook(new Thread(() -> prepareToStop(node), "stop"));
             LOG.info(

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 /** A node on real threads, sockets and files. */
 public final class RunningNode implements AutoCloseable {
     /** What it may use of its process. Whatever escapes one of its tasks goes to {@code onFailure}. */
-    public record Means(MemoryAccount memory, int cores, Consumer<Throwable> onFailure) {}
+    public record Means(MemoryAccount memory, int cores, long shardBudget, Consumer<Throwable> onFailure) {}
 
     private final FileDisk disk;
     private final NettyLoop loop;
@@ -81,7 +81,7 @@ public final class RunningNode implements AutoCloseable {
                                 LockSupport::parkNanos)),
                 Pools.newPool("disk", cores == 1 ? 2 : 8, onFailure));
         loop.execute(() -> {
-            Node made = new Node(environment, config.toOptions());
+            Node made = new Node(environment, config.toOptions(means.shardBudget()));
             made.beReadyOnlyWhen(warm::isDone);
             http.serve(identity == null ? new OpenGate(made) : made.newTokenGate(identity.firstToken()));
             node.complete(made);

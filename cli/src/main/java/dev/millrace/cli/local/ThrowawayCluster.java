@@ -37,6 +37,9 @@ public final class ThrowawayCluster {
     private static final long MOST_BYTES_EACH = 128 << 20;
     private static final int HEAP_PARTS = 16;
 
+    /** So low that a light load splits shards. The first real split would otherwise run cold code on every loop. */
+    private static final long SHARD_BUDGET = 2000;
+
     private final List<RunningNode> nodes = new ArrayList<>();
     private final List<URI> urls = new ArrayList<>();
     private final CompletableFuture<Optional<Throwable>> outcome = new CompletableFuture<>();
@@ -104,7 +107,7 @@ public final class ThrowawayCluster {
                     new NodeConfig(
                             folder.resolve("node-" + nodes.size()), address, addresses, null, router, null, false),
                     identity,
-                    new RunningNode.Means(new MemoryAccount(bytes), cores, this::fail),
+                    new RunningNode.Means(new MemoryAccount(bytes), cores, SHARD_BUDGET, this::fail),
                     CompletableFuture.completedFuture(null)));
             urls.add(URI.create((identity == null ? "http://" : "https://") + address));
         }
