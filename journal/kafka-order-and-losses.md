@@ -79,3 +79,7 @@ Kafka removes a tombstone `delete.retention.ms` after compacting it, and leaves 
 | Go by the messages' timestamps | Producers set those, and the one that matters is gone |
 | Stop after any long absence | A quiet topic would stop it for nothing |
 | **Stop at a hole, if the table was last up to date longer ago than that** | Built. The time is a position of the table, noted ten times in a tombstone's life |
+
+## A broker's own fault
+
+Kafka 4.4.0 can leave a transaction hanging when it is killed and is back before its controller misses it. If that is in only one of the two topics, aborting it can lose or repeat that transaction's rows, so the connector stops and leaves it to an operator.

@@ -81,3 +81,10 @@ tenth query was compared with Python's `zoneinfo` and `math.fsum`, and none diff
 
 Adding gaps to ticks led seed 20 of the main simulation to an older fault: a cursor past the end of a query that expired during the
 subscription got a 410.
+
+## Corners
+
+- In a replay, belief starts with the first request's largest run of stamps within `max_jump` of each other, and a longer jump is judged by the median of each request's last 100 rows. Two wrong
+  clocks therefore move the watermark: one that is off by less than `max_jump`, and one that sends 100 rows with no right request between. Later rows are then late, and every reply says so.
+- Queries on measured time share window state only if one request created them, and never rejoin once they are split off. On the data, groups reach the shards every 200 ms.
+- A cursor that equals an old query's data watermark at the new one's start begins with the new one, and gets no `ends_at` line.

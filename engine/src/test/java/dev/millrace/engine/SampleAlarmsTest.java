@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Alarms on public recordings, which {@code docs/alarms.md} credits. They are skipped unless MILLRACE_SAMPLES names their folder. */
+/** Alarms on public recordings, which {@code journal/alarms.md} credits. They are skipped unless MILLRACE_SAMPLES names their folder. */
 class SampleAlarmsTest {
     @Test
     void findsTheSagThatThePhasorRecordingFlags() throws IOException {
