@@ -82,7 +82,7 @@ final class LabelledLog {
     /** The record is neither durable nor visible until {@link #commit}. */
     void append(Label label, Bytes content) {
         activeSpans += label.spans().size();
-        unsynced.add(new Entry(label, log.append(LABELS.encode(label), content)));
+        unsynced.add(new Entry(label, log.appendAtSync(LABELS.encode(label), content)));
     }
 
     void commit() {

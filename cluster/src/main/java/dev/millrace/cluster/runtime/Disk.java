@@ -41,6 +41,11 @@ public interface Disk {
 
         void append(Bytes... parts);
 
+        /** For bytes that will be synced next, and seldom read. It may take as long as the disk does. */
+        default void appendUncached(Bytes... parts) {
+            append(parts);
+        }
+
         /** Fewer bytes than asked for only where the file ends. */
         byte[] read(long position, int length);
 

@@ -4,6 +4,8 @@ import dev.millrace.cluster.runtime.Disk;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -32,6 +34,7 @@ public final class RecordLog implements AutoCloseable {
     /** Guarded by itself, so that no reader opens a file that is being deleted. */
     private final TreeSet<Integer> segments = new TreeSet<>();
 
+    private final List<Bytes> unwritten = new ArrayList<>();
     private Disk.File activeFile;
     private int activeSegment;
     private int activeBytes;
@@ -79,19 +82,36 @@ public final class RecordLog implements AutoCloseable {
 
     /** Appends the parts as one record, and gives its position. A segment must stay under 2 GiB. */
     public long append(Bytes... parts) {
+        long position = appendAtSync(parts);
+        activeFile.append(takeUnwritten());
+        return position;
+    }
+
+    /** As {@link #append}, but it cannot be read until the next sync, which writes all such records in one go. */
+    public long appendAtSync(Bytes... parts) {
         long position = position(activeSegment, activeBytes);
         RecordHeader header = new RecordHeader(Pieces.length(parts), syncedBytes, version, Pieces.checksum(parts));
         activeBytes = Math.addExact(activeBytes, RecordHeader.BYTES + header.length());
-        activeFile.append(Pieces.prepend(header.encode(position), parts));
+        unwritten.add(header.encode(position));
+        Collections.addAll(unwritten, parts);
         return position;
     }
 
     /** Makes every record durable. It costs nothing if they already are. */
     public void sync() {
+        if (!unwritten.isEmpty()) {
+            activeFile.appendUncached(takeUnwritten());
+        }
         if (syncedBytes < activeBytes) {
             activeFile.sync();
             syncedBytes = activeBytes;
         }
+    }
+
+    private Bytes[] takeUnwritten() {
+        Bytes[] parts = unwritten.toArray(Bytes[]::new);
+        unwritten.clear();
+        return parts;
     }
 
     /** Syncs the active segment, and starts the next. */

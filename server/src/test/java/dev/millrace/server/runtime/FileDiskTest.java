@@ -53,6 +53,27 @@ class FileDiskTest {
     }
 
     @Test
+    void runsThatPassTheCacheJoinUpWithThoseThatDoNot() throws IOException {
+        Random random = new Random(1);
+        byte[] all = new byte[8_000_000];
+        random.nextBytes(all);
+        Bytes bytes = Bytes.of(all);
+        int end = 0;
+        try (FileDisk disk = FileDisk.lock(folder);
+                Disk.File file = disk.open("log")) {
+            for (int length : new int[] {1 << 20, 7, 300_000, 5_000_001, 4095, 1 << 19, 400_000}) {
+                int first = random.nextInt(length);
+                file.appendUncached(bytes.slice(end, first), Bytes.EMPTY, bytes.slice(end + first, length - first));
+                end += length;
+                assertThat(file.size()).isEqualTo(end);
+                assertThat(Bytes.of(file.read(0, end))).isEqualTo(bytes.slice(0, end));
+            }
+            file.sync();
+        }
+        assertThat(Bytes.of(Files.readAllBytes(folder.resolve("log")))).isEqualTo(bytes.slice(0, end));
+    }
+
+    @Test
     void appendsAtTheCutAfterTruncating() throws IOException {
         try (FileDisk disk = FileDisk.lock(folder);
                 Disk.File file = disk.open("log")) {
