@@ -31,7 +31,7 @@ public final class Admission implements Ticks.Listener {
     private static final long USUAL_GAP_MS = 50;
 
     private static final long LONGEST_WAIT_MS = 1000;
-    private static final long CHECK_GAP_MS = 50;
+    private static final long CHECK_GAP_MS = 10;
 
     /** Small requests of high priority may have this much under way, whatever the credit and however late the shards are. */
     private static final long PROTECTED_BYTES = 256 << 10;
@@ -52,7 +52,7 @@ public final class Admission implements Ticks.Listener {
      * While requests use less of a core than this, they are not what keeps the CPU busy, and less and less of their wait for it is
      * held against them.
      */
-    private static final double BLAMED_SHARE_OF_CORE = 0.5;
+    private static final double BLAMED_SHARE_OF_CORE = 0.25;
 
     private static final double RATE_MEMORY_MS = 500;
     private static final double PEAK_MEMORY_MS = 30_000;
@@ -192,13 +192,9 @@ public final class Admission implements Ticks.Listener {
     private void refuseOverdue() {
         long nowMs = clock.steadyMs();
         for (Rank rank : ranks) {
-            long patienceMs = view.topology().tickPeriodMs()
-                    + (nowMs < rank.overloadedUntilMs ? OVERLOAD_PATIENCE_MS : PATIENCE_MS);
-            for (Waiter oldest = rank.line.oldest(); oldest != null; oldest = rank.line.oldest()) {
-                if (progressMs - oldest.arrivedAtProgressMs <= patienceMs
-                        && nowMs - oldest.arrivedAtMs < LONGEST_WAIT_MS) {
-                    break;
-                }
+            for (Waiter oldest = rank.line.oldest();
+                    oldest != null && isOverdue(oldest, rank, nowMs);
+                    oldest = rank.line.oldest()) {
                 rank.line.drop(oldest);
                 memory.giveBack(oldest.bytes);
                 rank.overloadedUntilMs = nowMs + OVERLOAD_LASTS_MS;
@@ -208,6 +204,14 @@ public final class Admission implements Ticks.Listener {
                 oldest.refuse.accept(refusal(rank, why, retryAfterMs()));
             }
         }
+    }
+
+    /** In an overload requests finish in clumps, and the gaps between those are no stalls. */
+    private boolean isOverdue(Waiter waiter, Rank rank, long nowMs) {
+        long periodMs = view.topology().tickPeriodMs();
+        return nowMs - waiter.arrivedAtMs
+                        >= (nowMs < rank.overloadedUntilMs ? periodMs + OVERLOAD_PATIENCE_MS : LONGEST_WAIT_MS)
+                || progressMs - waiter.arrivedAtProgressMs > periodMs + PATIENCE_MS;
     }
 
     private void checkLater() {

@@ -22,6 +22,9 @@ final class Credit {
 
     private static final double FIRST_FLOOR_MS = 500;
 
+    /** At an overload's onset a request can seem to be alone, and yet meet a queue. */
+    private static final double FLOOR_RISE = 1.1;
+
     /** Above 1, so that credit still grows quickly where disks or links are far away. */
     private static final double FLOOR_WEIGHT = 1.5;
 
@@ -30,6 +33,9 @@ final class Credit {
      * another process's, and taking fewer records would not shorten it.
      */
     private static final double CPU_WAIT_PER_CPU_MS = 3;
+
+    /** A full link or disk holds up the tick as it did the copy, at each hop of its way. */
+    private static final double QUEUES_MET = 4;
 
     private static final double DEEPEST_CUT = 0.1;
 
@@ -97,10 +103,11 @@ final class Credit {
         if (times.copyMs() < floorMs) {
             floorMs = times.copyMs();
         } else if (clusterIsSlack && loan.loadBytes() - loan.bytes() < LEAST_BYTES) {
-            floorMs += (times.copyMs() - floorMs) / 2;
+            floorMs = Math.min(times.copyMs(), FLOOR_RISE * floorMs + 1);
         }
         double load = (double) loan.loadBytes();
-        double explainedMs = times.copyMs() + paceMs + CPU_WAIT_PER_CPU_MS * times.cpuMs() * load / loan.bytes();
+        double queuesMs = QUEUES_MET * (times.copyMs() - floorMs);
+        double explainedMs = floorMs + queuesMs + paceMs + CPU_WAIT_PER_CPU_MS * times.cpuMs() * load / loan.bytes();
         double allowedMs = Math.max(targetMs(paceMs) + loan.bytes() / BYTES_PER_EXTRA_MS, FLOOR_WEIGHT * times.cpuMs());
         double spare = allowedMs / Math.max(1, Math.min(times.tookMs(), explainedMs));
         if (spare >= 1) {
