@@ -33,7 +33,7 @@ class QuietAlarmsTest {
 
         void take(long key, long value) {
             faults += value == 0 ? 1 : 0;
-            if (value != 0 && 1000 / value > level ? raised.add(key) : value > 500 && raised.remove(key)) {
+            if ((value != 0 && 1000 / value > level) ? raised.add(key) : value > 500 && raised.remove(key)) {
                 changes.add(key + (raised.contains(key) ? " raised" : " cleared"));
             }
         }
@@ -73,7 +73,8 @@ class QuietAlarmsTest {
                     .containsExactlyElementsOf(model.changes);
             assertThat(shard.arithmeticFaults().getOrDefault(id, 0L)).isEqualTo(model.faults);
         }
-        assertThat(models.stream().mapToInt(model -> model.changes.size()).sum()).isGreaterThan(100);
+        assertThat(models.stream().mapToInt(model -> model.changes.size()).sum())
+                .isGreaterThan(100);
     }
 
     private void addAlarm(long startsAt, Random random) {

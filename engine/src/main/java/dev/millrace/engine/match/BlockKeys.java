@@ -12,13 +12,15 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The keys and parts of one block's rows, by row. Each dimension is worked out when it is first needed. */
 final class BlockKeys {
+    static final int NULL_TEXT = -1;
+    private static final int UNKNOWN = -2;
+
     private final RowEvaluator evaluator;
     private final List<long[]> keyBuffers = new ArrayList<>();
-    private final List<BlockParts> partBuffers = new ArrayList<>();
+    private final List<int[]> partBuffers = new ArrayList<>();
     private final IntArrayList known = new IntArrayList();
     private final IntArrayList faults = new IntArrayList();
     private final RowEvaluator.FaultListener faultListener = (position, count) -> {
@@ -28,7 +30,7 @@ final class BlockKeys {
     private int usedKeyBuffers;
     private int usedPartBuffers;
     private long[][] keys = new long[0][];
-    private BlockParts[] parts = {};
+    private int[][] parts = {};
     private Dimensions dimensions = new Dimensions();
     private ColumnBatch batch = new ColumnBatch(List.of(), 0);
     private int[] blockRows = IntArrays.EMPTY_ARRAY;
@@ -65,7 +67,7 @@ final class BlockKeys {
         usedPartBuffers = 0;
         if (keys.length < ofIndex.limit()) {
             keys = new long[2 * ofIndex.limit()][];
-            parts = new BlockParts[keys.length];
+            parts = new int[keys.length][];
             works = new long[keys.length];
         }
         dimensions = ofIndex;
@@ -114,14 +116,22 @@ final class BlockKeys {
         return found != null ? found : findKeys(dimensions.get(dimension));
     }
 
-    /** Null for a NULL text. A text is searched only if some row that has it gets this far. */
-    int @Nullable [] parts(int dimension, int row) {
-        BlockParts found = parts[dimension];
-        found = found != null ? found : findParts(dimensions.get(dimension));
-        if (!found.has(row)) {
-            found.put(row, partsOf(dimensions.get(dimension), row));
+    /**
+     * Where the row's parts are listed in {@link #partLists}, or {@link #NULL_TEXT}. A text is searched only if some row that has it gets
+     * this far.
+     */
+    int parts(int dimension, int row) {
+        int[] lists = parts[dimension];
+        lists = lists != null ? lists : beginParts(dimensions.get(dimension));
+        if (lists[row] == UNKNOWN) {
+            lists[row] = partsOf(dimensions.get(dimension), row);
         }
-        return found.of(row);
+        return lists[row];
+    }
+
+    /** Each list is its length and then its rising ids. Valid until the next call of {@link #parts}. */
+    int[] partLists(int dimension) {
+        return dimensions.get(dimension).memo.parts().elements();
     }
 
     boolean isInside(long[] box, int row) {
@@ -138,8 +148,11 @@ final class BlockKeys {
         if (keys[dimension] != null || !dimensions.get(dimension).hasParts) {
             return Box.contains(box, at, keys(dimension)[row]);
         }
-        int[] ids = parts(dimension, row);
-        return ids != null && (Arrays.binarySearch(ids, Box.part(box, at)) >= 0) == Box.wantsPart(box, at);
+        int list = parts(dimension, row);
+        int[] lists = partLists(dimension);
+        return list != NULL_TEXT
+                && (Arrays.binarySearch(lists, list + 1, list + 1 + lists[list], Box.part(box, at)) >= 0)
+                        == Box.wantsPart(box, at);
     }
 
     private long[] findKeys(Dimension dimension) {
@@ -258,38 +271,46 @@ final class BlockKeys {
         }
     }
 
-    private BlockParts findParts(Dimension dimension) {
+    private int[] beginParts(Dimension dimension) {
         if (usedPartBuffers == partBuffers.size()) {
-            partBuffers.add(new BlockParts());
+            partBuffers.add(new int[ColumnBatch.MAX_ROWS]);
         }
-        BlockParts found = partBuffers.get(usedPartBuffers++);
-        found.clear();
-        dimension.memo.begin(tagsOf(dimension), blockRows, blockCount);
+        int[] lists = partBuffers.get(usedPartBuffers++);
+        long[] tags = dimension.uses == 0 ? LongArrays.EMPTY_ARRAY : tagsOf(dimension);
+        TextMemo memo = dimension.memo;
+        memo.begin(tags, blockRows, blockCount);
+        for (int i = 0; i < blockCount; i++) {
+            int row = blockRows[i];
+            lists[row] = tags.length > 0 && memo.has(tags[row]) ? (int) memo.keyOf(tags[row]) : UNKNOWN;
+        }
         known.add(dimension.id);
-        parts[dimension.id] = found;
-        return found;
+        parts[dimension.id] = lists;
+        return lists;
     }
 
-    private int @Nullable [] partsOf(Dimension dimension, int row) {
+    private int partsOf(Dimension dimension, int row) {
         if (dimension.uses == 0) {
-            return null;
+            return NULL_TEXT;
         }
         long[] tags = tagsOf(dimension);
         long tag = tags.length == 0 ? TextPool.NO_TAG : tags[row];
         if (dimension.memo.has(tag)) {
-            return dimension.memo.partsOf(tag);
+            return (int) dimension.memo.keyOf(tag);
         }
         newRows[0] = row;
         rows = newRows;
         count = 1;
         ColumnVector values = evaluate(dimension);
-        int[] ids = values.isNull(row) ? null : dimension.texts().partsOf(values.texts[row], evaluator.effort);
+        int list = values.isNull(row) ? NULL_TEXT : dimension.memo.parts().size();
+        if (list != NULL_TEXT) {
+            dimension.texts().listParts(values.texts[row], evaluator.effort, dimension.memo.parts());
+        }
         evaluator.release();
         charge(dimension);
-        if (ids != null && tag != TextPool.NO_TAG && !evaluator.effort.isSpent()) {
-            dimension.memo.put(tag, ids);
+        if (tag != TextPool.NO_TAG && !evaluator.effort.isSpent()) {
+            dimension.memo.put(tag, list);
         }
-        return ids;
+        return list;
     }
 
     private void charge(Dimension dimension) {

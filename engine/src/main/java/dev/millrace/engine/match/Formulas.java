@@ -86,9 +86,20 @@ final class Formulas {
         out.add(0);
         Form form = writeBody(expr, out);
         Operator operator = expr instanceof Expr.Call call ? call.operator() : Operator.AND;
-        out.set(
-                at,
-                (long) (out.size() - at) << Integer.SIZE | code(expr.type()) << 16 | code(operator) << 8 | code(form));
+        out.set(at, header(out.size() - at, expr.type(), operator, form));
+    }
+
+    /** Writes a condition that is TRUE for some keys, and of which nothing is known for others. */
+    static void writeSureWithin(Dimension dimension, long[] keys, LongArrayList out) {
+        int memberWords = 2 + keys.length;
+        out.add(header(memberWords + 2, ColumnType.BOOLEAN, Operator.OR, Form.CALL));
+        out.add(header(memberWords, ColumnType.BOOLEAN, Operator.OR, Form.MEMBER));
+        Box.append(dimension.id, keys, out);
+        out.add(header(1, ColumnType.BOOLEAN, Operator.OR, Form.UNKNOWN));
+    }
+
+    private static long header(int words, ColumnType type, Operator operator, Form form) {
+        return (long) words << Integer.SIZE | code(type) << 16 | code(operator) << 8 | code(form);
     }
 
     private Form writeBody(Expr expr, LongArrayList out) {

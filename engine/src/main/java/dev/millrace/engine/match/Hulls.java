@@ -18,6 +18,9 @@ final class Hulls {
     /** How many keys from a guess the true bound is sought. */
     private static final long[] STEPS = {1, 16, 1L << 24, 1L << 44};
 
+    /** One cut at its first key settles it, and the set of all other keys. */
+    static final long[] WILD = {1, Keys.HIGHEST};
+
     private enum Outcome {
         NOTHING,
         ROUGH,
@@ -61,7 +64,9 @@ final class Hulls {
                 hull.require(ratio.quotient().id, ratio.keys());
             }
             tamed = outcome == Outcome.NOTHING ? tamed : needTaming.toIntArray();
-            if (outcome != Outcome.EXACT) {
+            if (ratio != null && ratio.sureKeys().length > 0) {
+                Formulas.writeSureWithin(ratio.quotient(), ratio.sureKeys(), hull.formula);
+            } else if (outcome != Outcome.EXACT) {
                 hull.formula.addElements(hull.formula.size(), condition);
             }
         }
@@ -84,9 +89,9 @@ final class Hulls {
             // That keeps it among the terms that have no arithmetic.
             Arrays.stream(tamed).forEach(id -> tame.require(id, Keys.tame(dimensions.get(id).holdsDoubles)));
         } else {
-            tame.require(wildness.id, Keys.point(0));
+            tame.require(wildness.id, Keys.others(WILD));
         }
-        term.require(wildness.id, Keys.point(1));
+        term.require(wildness.id, WILD);
         return List.of(tame, term);
     }
 

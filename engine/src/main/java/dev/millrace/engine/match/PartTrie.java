@@ -79,8 +79,8 @@ final class PartTrie {
         }
     }
 
-    /** Rising. Some may be missing once the effort is spent. */
-    int[] partsOf(String text, Effort effort) {
+    /** As {@link TextIds#listParts}. Some may be missing once the effort is spent. */
+    void listParts(String text, Effort effort, IntArrayList into) {
         if (kind == Dimension.Kind.INSIDE) {
             for (int gram = 1; gram <= LONGEST_GRAM; gram++) {
                 if ((grams & (1 << gram)) != 0) {
@@ -90,16 +90,13 @@ final class PartTrie {
         } else {
             search(text, 0);
         }
-        if (found.isEmpty()) {
-            return IntArrays.EMPTY_ARRAY;
+        Arrays.sort(found.elements(), 0, found.size());
+        into.add(found.size());
+        for (int i = 0; i < found.size(); i++) {
+            into.add(found.getInt(i));
+            isFound[found.getInt(i)] = false;
         }
-        int[] ids = found.toIntArray();
         found.clear();
-        for (int i = 0; kind == Dimension.Kind.INSIDE && i < ids.length; i++) {
-            isFound[ids[i]] = false;
-        }
-        Arrays.sort(ids);
-        return ids;
     }
 
     private void searchEverywhere(String text, int gram, Effort effort) {
@@ -147,11 +144,23 @@ final class PartTrie {
     /** How much of a node's label the text has at this depth. */
     private int agreement(int node, String text, int start, int depth) {
         int most = Math.min(nodes[node + LABEL_LENGTH], text.length() - start - depth);
-        int agreed = 0;
-        while (agreed < most && nodes[node + LABEL + agreed] == charOf(text, start, depth + agreed)) {
-            agreed++;
+        int[] label = nodes;
+        int first = kind == Dimension.Kind.SUFFIX ? text.length() - 1 - depth : start + depth;
+        // A loop for each direction, so that the compiler can unroll it.
+        if (kind == Dimension.Kind.SUFFIX) {
+            for (int at = 0; at < most; at++) {
+                if (label[node + LABEL + at] != text.charAt(first - at)) {
+                    return at;
+                }
+            }
+        } else {
+            for (int at = 0; at < most; at++) {
+                if (label[node + LABEL + at] != text.charAt(first + at)) {
+                    return at;
+                }
+            }
         }
-        return agreed;
+        return most;
     }
 
     /** Where the place of a child is kept, or 0 if there is none. */

@@ -22,7 +22,7 @@ public final class PredicateIndex {
     private final Terms terms = new Terms();
     private final Residuals residuals = new Residuals();
     private final CellJudge judge = new CellJudge(terms, dimensions);
-    private final Tree tree = new Tree(terms, dimensions, judge);
+    final Tree tree = new Tree(terms, dimensions, judge);
     private final Splitter splitter = new Splitter(tree, terms, dimensions, judge);
 
     /** Returns what to {@link #remove} later. */

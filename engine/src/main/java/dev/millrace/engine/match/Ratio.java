@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
  * filters, whatever their factors. It faults unless {@code b} is positive.
  *
  * @param keys a tame row can pass only if its quotient is among these
+ * @param sureKeys and passes if it is among these, of which there may be none
  */
-record Ratio(Dimension quotient, long[] keys) {
+record Ratio(Dimension quotient, long[] keys, long[] sureKeys) {
     /** With factors and divisors of such sizes nothing that matters underflows, so each rounding is within 2^-53 of its value. */
     private static final double LARGEST_FACTOR = 0x1p100;
 
@@ -47,12 +48,18 @@ record Ratio(Dimension quotient, long[] keys) {
         Operator comparison = above.factor > 0 ? written : written.mirrored();
         double bound = below.factor / above.factor;
         double slack = SLACK * Math.abs(bound);
-        return quotient == null
-                ? null
-                : new Ratio(quotient, new long[] {
-                    comparison.holdsFor(-1) ? Keys.LOWEST : OrderedLongs.of(bound - slack),
-                    comparison.holdsFor(1) ? Keys.HIGHEST : OrderedLongs.of(bound + slack)
-                });
+        if (quotient == null) {
+            return null;
+        }
+        long[] sure = comparison == Operator.EQUAL ? Keys.NONE : keysOf(comparison, bound, -slack);
+        return new Ratio(quotient, keysOf(comparison, bound, slack), sure);
+    }
+
+    private static long[] keysOf(Operator comparison, double bound, double margin) {
+        return new long[] {
+            comparison.holdsFor(-1) ? Keys.LOWEST : OrderedLongs.of(bound - margin),
+            comparison.holdsFor(1) ? Keys.HIGHEST : OrderedLongs.of(bound + margin)
+        };
     }
 
     private static @Nullable Multiple multipleAt(long[] condition, int at, Dimensions dimensions) {

@@ -82,7 +82,7 @@ final class SplitChooser {
             Candidate candidate = entry.getValue();
             if (dimension.source.kind() == Dimension.Kind.WILDNESS) {
                 // One cut near the root puts the terms for wild rows out of the way of all others.
-                return new Split(dimension, false, 1, true, false);
+                return new Split(dimension, false, Hulls.WILD[0], true, false);
             }
             boolean isLookup = 2 * candidate.lookups > candidate.constraints;
             long cut = isLookup ? 0 : bestCut(candidate.ends, sample, block.keys(dimension.id));

@@ -1,6 +1,7 @@
 package dev.millrace.engine.match;
 
 import dev.millrace.engine.expression.Effort;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 
@@ -60,8 +61,8 @@ final class TextIds {
         return ids.getInt(text);
     }
 
-    /** The ids of the parts that a text has, rising. */
-    int[] partsOf(String text, Effort effort) {
-        return trie.partsOf(text, effort);
+    /** Adds how many parts a text has, and then their ids, rising. */
+    void listParts(String text, Effort effort, IntArrayList into) {
+        trie.listParts(text, effort, into);
     }
 }

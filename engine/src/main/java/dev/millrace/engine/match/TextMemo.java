@@ -1,15 +1,20 @@
 package dev.millrace.engine.match;
 
 import dev.millrace.records.encoding.TextPool;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
-/** What one dimension has made of recent texts, by their {@linkplain TextPool tags}: a key, or else parts. */
+/** What one dimension has made of recent texts, by their {@linkplain TextPool tags}: a key, or else where its parts are listed. */
 final class TextMemo {
+    /** Those of texts that have left are not freed, until there are so many that it starts again. */
+    private static final int PARTS_FOR_A_WORD = 8;
+
     /** For each place, a tag and then its key. */
     private long[] words = LongArrays.EMPTY_ARRAY;
 
-    private int[][] parts = {};
+    /** Lists of parts, each behind its length. A list is known by where that stands. Arrays of their own would cost the collector. */
+    private final IntArrayList parts = new IntArrayList();
 
     /** Only written, so that the compiler keeps the reads that warm the cache. */
     long warmed;
@@ -29,7 +34,9 @@ final class TextMemo {
 
     /** Call before a block's texts are looked up. */
     void begin(long[] tags, int[] rows, int count) {
-        if (isStale) {
+        if (isStale || parts.size() > PARTS_FOR_A_WORD * words.length) {
+            parts.clear();
+            parts.trim(PARTS_FOR_A_WORD * words.length);
             Arrays.fill(words, TextPool.NO_TAG);
             isStale = false;
         }
@@ -37,10 +44,6 @@ final class TextMemo {
         long read = 0;
         for (int i = 0; i < count && tags.length > 0 && words.length > 0; i++) {
             read += words[2 * TextPool.placeOf(tags[rows[i]]) & (words.length - 1)];
-        }
-        for (int i = 0; i < count && tags.length > 0 && parts.length > 0; i++) {
-            int[] found = parts[TextPool.placeOf(tags[rows[i]]) & (parts.length - 1)];
-            read += found == null ? 0 : found.length;
         }
         warmed = read;
     }
@@ -54,8 +57,9 @@ final class TextMemo {
         return words[2 * TextPool.placeOf(tag) + 1];
     }
 
-    int[] partsOf(long tag) {
-        return parts[TextPool.placeOf(tag)];
+    /** They last until the next block. */
+    IntArrayList parts() {
+        return parts;
     }
 
     void put(long tag, long key) {
@@ -65,13 +69,5 @@ final class TextMemo {
         }
         words[at] = tag;
         words[at + 1] = key;
-    }
-
-    void put(long tag, int[] found) {
-        put(tag, 0);
-        if (parts.length < words.length / 2) {
-            parts = Arrays.copyOf(parts, words.length / 2);
-        }
-        parts[TextPool.placeOf(tag)] = found;
     }
 }

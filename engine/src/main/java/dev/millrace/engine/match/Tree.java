@@ -178,6 +178,15 @@ final class Tree {
         }
     }
 
+    /** Of its deepest leaf. */
+    int depth() {
+        return IntStream.range(0, limit)
+                .filter(node -> leaves[node] != null)
+                .map(this::enterCell)
+                .max()
+                .orElse(0);
+    }
+
     /** Makes the judge's cell that of a node, and returns the node's depth. */
     int enterCell(int node) {
         cell.reset(dimensions.limit());

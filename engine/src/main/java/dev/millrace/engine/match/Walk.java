@@ -168,11 +168,12 @@ final class Walk {
     }
 
     private void followParts(int row, int node, int spareRoom) {
-        int[] parts = block.parts(tree.dimension(node), row);
-        if (parts != null) {
-            pending.makeRoom(parts.length + spareRoom);
-            for (int part : parts) {
-                pending.addIfAny(row, tree.table(node).get(part));
+        int list = block.parts(tree.dimension(node), row);
+        if (list != BlockKeys.NULL_TEXT) {
+            int[] lists = block.partLists(tree.dimension(node));
+            pending.makeRoom(lists[list] + spareRoom);
+            for (int i = 1; i <= lists[list]; i++) {
+                pending.addIfAny(row, tree.table(node).get(lists[list + i]));
             }
         }
     }

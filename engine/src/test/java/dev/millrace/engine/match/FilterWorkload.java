@@ -97,6 +97,10 @@ record FilterWorkload(
                 }),
                 gauges("ratios", (r, miss) -> "n <> 0 AND a / n > " + ((miss ? 60 : 51.5) + 8 * r.nextDouble())),
                 gauges("faulty-ratios", (r, miss) -> "a / n > " + ((miss ? 60 : 51.5) + 8 * r.nextDouble())),
+                gauges("wedges", (r, miss) -> {
+                    double factor = (miss ? 1.2 : 0.9) + r.nextDouble() / 5;
+                    return "a > b * " + factor + " AND a < b * " + (factor + 4e-5);
+                }),
                 gauges("multiples", (r, miss) -> "a > b * " + ((miss ? 1.14 : 1.09) + r.nextDouble() / 20)),
                 gauges(
                         "cases",

@@ -54,6 +54,10 @@ final class IndexRig implements MatchSink {
         return folds.add(new Fold(text, filter, index.add(filter, template, folds.next(), true)));
     }
 
+    int depth() {
+        return index.tree.depth();
+    }
+
     void remove(int slot) {
         index.remove(folds.get(slot).term);
         folds.remove(slot);

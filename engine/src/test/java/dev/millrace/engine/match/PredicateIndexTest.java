@@ -77,6 +77,7 @@ class PredicateIndexTest {
             work = rig.match(rows);
         }
         assertThat(work / rows.length).isLessThan(500);
+        assertThat(rig.depth()).as("the deepest leaf").isLessThan(60);
         rig.matchAndCheck(Arrays.copyOf(rows, 200));
     }
 
