@@ -9,6 +9,9 @@ import java.util.function.BooleanSupplier;
  * nor cold code can make a query look costly. A unit is about a nanosecond.
  */
 public final class Effort {
+    /** What making a text costs, beside its characters. */
+    static final long TEXT_VALUE_WORK = 20;
+
     private long work;
     private long chargedWork;
     private long tracedFrom = Long.MAX_VALUE;
@@ -80,7 +83,7 @@ public final class Effort {
 
     /** Counts new text, which is held until {@link #releaseText}. */
     void makeText(long chars) {
-        work += chars;
+        work += TEXT_VALUE_WORK + chars;
         textBytes += chars;
     }
 

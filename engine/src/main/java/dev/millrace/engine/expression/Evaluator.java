@@ -1,6 +1,7 @@
 package dev.millrace.engine.expression;
 
 import dev.millrace.records.ColumnBatch;
+import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Operator;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class Evaluator {
     private static final Set<Operator> READS_ALL_TEXT =
             EnumSet.of(Operator.LIKE, Operator.LOWER, Operator.UPPER, Operator.CONCAT, Operator.CAST);
+
+    /** A square is only a product. */
+    private static final long POWER_WORK = 60;
 
     private final Scratch scratch = new Scratch();
     private final Faults faults = new Faults();
@@ -121,7 +125,7 @@ public final class Evaluator {
     /** Counts what the expression would cost if every operand were needed. */
     private void estimate(Expr expr, ColumnBatch batch, int[] rows, int count) {
         if (expr instanceof Expr.Call call) {
-            effort.add(count);
+            effort.add(count * (1 + extraWorkOf(call)));
             for (Expr operand : call.operands()) {
                 if (operand instanceof Expr.Input input && READS_ALL_TEXT.contains(call.operator())) {
                     effort.read(batch.column(input.index()), rows, count);
@@ -129,6 +133,16 @@ public final class Evaluator {
                 estimate(operand, batch, rows, count);
             }
         }
+    }
+
+    /** For each row, beside its characters. Most operators take about a unit, but these make or parse a text. */
+    private static long extraWorkOf(Expr.Call call) {
+        return switch (call.operator()) {
+            case CAST ->
+                call.type() == ColumnType.VARCHAR || call.operands().get(0).type() == ColumnType.VARCHAR ? 80 : 0;
+            case LOWER, UPPER, CONCAT -> Effort.TEXT_VALUE_WORK;
+            default -> 0;
+        };
     }
 
     private int filterAny(List<Expr> alternatives, ColumnBatch batch, int[] rows, int count, int[] passed) {
@@ -207,6 +221,10 @@ public final class Evaluator {
             knownCount = Vectors.selectKnown(right, known, knownCount, known, result);
         }
         effort.read(left, known, knownCount);
+        effort.add(knownCount * extraWorkOf(call));
+        for (int i = 0; call.operator() == Operator.POWER && i < knownCount; i++) {
+            effort.add(right.doubles[known[i]] == 2 ? 0 : POWER_WORK);
+        }
         switch (call.operator()) {
             case NOT -> Vectors.invert(left, known, knownCount, result);
             case CAST -> casts.apply(left, known, knownCount, result);

@@ -21,10 +21,13 @@ public final class Like {
     /** About what {@link WildcardSearch} costs for each character of the text. */
     private static final int COMPARISONS_A_CHARACTER = 16;
 
+    /** The same in units of {@link Effort}. */
+    private static final int MOST_WORK_FOR_A_CHARACTER = 100;
+
     private final int[] symbols;
     private final int firstSegmentEnd;
     private final int lastSegmentStart;
-    private final boolean searchesWithWildcards;
+    private final int searchWorkForACharacter;
 
     public Like(String pattern, int escape) {
         symbols = symbols(pattern, escape);
@@ -35,10 +38,15 @@ public final class Like {
         }
         lastSegmentStart = start;
         boolean wildcards = false;
+        int longest = 0;
+        for (int from = firstSegmentEnd + 1; from < lastSegmentStart; from = segmentEnd(from) + 1) {
+            longest = Math.max(longest, segmentEnd(from) - from);
+        }
         for (int at = firstSegmentEnd; at < lastSegmentStart; at++) {
             wildcards |= symbols[at] == ANY_ONE;
         }
-        searchesWithWildcards = wildcards;
+        searchWorkForACharacter =
+                wildcards || longest > COMPARISONS_A_CHARACTER ? Math.min(longest, MOST_WORK_FOR_A_CHARACTER) : 0;
     }
 
     public static boolean matches(String text, String pattern, int escape) {
@@ -77,9 +85,9 @@ public final class Like {
         return at >= 0 && at <= tail;
     }
 
-    /** What {@link #matches} may cost besides one pass over the text. Only a search for {@code _} among other characters does. */
+    /** What {@link #matches} may cost besides one pass over the text. Only a search for a long part, or for {@code _} among other characters, does. */
     long searchWork(String text) {
-        return searchesWithWildcards ? (long) COMPARISONS_A_CHARACTER * text.length() : 0;
+        return (long) Math.min(searchWorkForACharacter, text.length()) * text.length();
     }
 
     private int segmentEnd(int from) {

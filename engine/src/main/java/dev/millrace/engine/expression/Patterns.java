@@ -5,6 +5,8 @@ import dev.millrace.sql.plan.Expr;
 
 /** LIKE as a loop over rows. A pattern is read once for each run of rows that have it. */
 public final class Patterns {
+    private static final long READING_WORK = 3;
+
     public static int escapeOf(Expr.Call like) {
         return like.operands().size() > 2
                 ? ((Expr.TextLiteral) like.operands().get(2)).value().codePointAt(0)
@@ -22,6 +24,7 @@ public final class Patterns {
             if (!pattern.equals(patterns.texts[row])) {
                 pattern = patterns.texts[row];
                 like = new Like(pattern, escape);
+                effort.add(READING_WORK * pattern.length());
             }
             effort.add(like.searchWork(texts.texts[row]));
             rows[passedCount] = row;

@@ -1,6 +1,7 @@
 package dev.millrace.engine.fold;
 
 import dev.millrace.engine.KeyRange;
+import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.ResultValues;
@@ -35,16 +36,20 @@ final class AlertTable extends FoldTable {
     void accumulate(RowBlock block, int[] rows, int[] entries, int count, FoldWorkspace work) {
         ColumnVector[] columns = evaluateColumns(block, rows, entries, count, work);
         ByteWriter values = work.item;
-        long room = work.effort.roomBytes();
+        long room = work.effort.isSpent() ? -1 : work.effort.roomBytes();
         long added = 0;
+        long size = 0;
         for (int i = 0; i < count; i++) {
-            if (i == 0 || (rows[i] != rows[i - 1] && added <= room)) {
+            boolean isNewRow = i == 0 || rows[i] != rows[i - 1];
+            if (isNewRow && added > room) {
+                size = ROW_BYTES + estimate(columns, rows[i]);
+            } else if (isNewRow) {
                 values.truncate(0);
                 for (int column = 0; column < columns.length && values.size() <= work.limits.bytes(); column++) {
                     ResultValues.write(columns[column], rows[i], values);
                 }
+                size = ROW_BYTES + values.size();
             }
-            int size = values.size() + ROW_BYTES;
             added += size;
             if (added <= room) {
                 bodies.get(entries[i]).putUnsigned(block.offsetOf(rows[i])).putBytes(values.view());
@@ -55,6 +60,14 @@ final class AlertTable extends FoldTable {
         rowBytes += added;
         work.effort.add(added);
         mayHold(rowBytes, work);
+    }
+
+    private static long estimate(ColumnVector[] columns, int row) {
+        long bytes = 0;
+        for (ColumnVector column : columns) {
+            bytes += column.type == ColumnType.VARCHAR && !column.isNull(row) ? column.texts[row].length() : Long.BYTES;
+        }
+        return bytes;
     }
 
     @Override

@@ -68,7 +68,7 @@ final class GroupTable extends FoldTable {
         int[] rowCells = work.cells;
         ColumnVector[] keyColumns = evaluateColumns(block, rows, entries, count, work);
         for (ColumnVector column : keyColumns) {
-            noteText(column, rows, count);
+            noteText(column, rows, count, work);
         }
         grouping.assign(keyColumns, rows, entries, count, rowCells, work);
         groupsOfRows = grouping.limit();
@@ -202,7 +202,7 @@ final class GroupTable extends FoldTable {
     private void accumulateState(int state, Arguments arguments, int[] rows, int count, FoldWorkspace work) {
         ColumnVector values = arguments.values();
         if (shape.states().get(state).kind() != StateKind.COUNT) {
-            noteText(values, rows, count);
+            noteText(values, rows, count, work);
         }
         if (values.mayHaveNulls) {
             Pairs known = work.known;
@@ -242,10 +242,11 @@ final class GroupTable extends FoldTable {
         return Math.min(textChars, longestText * textColumns * grouping.limit());
     }
 
-    private void noteText(ColumnVector values, int[] rows, int count) {
+    private void noteText(ColumnVector values, int[] rows, int count, FoldWorkspace work) {
         for (int i = 0; values.type == ColumnType.VARCHAR && i < count; i++) {
             int length = values.isNull(rows[i]) ? 0 : values.texts[rows[i]].length();
             textChars += length;
+            work.effort.add(length);
             longestText = Math.max(longestText, length);
         }
     }

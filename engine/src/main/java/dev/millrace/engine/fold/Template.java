@@ -53,8 +53,8 @@ final class Template {
         this.lane = lane;
         this.shape = shape;
         workOfMatch = MATCH_WORK
-                + (long) COLUMN_WORK * (shape.columns().size() + forms.evaluated.size())
-                + (long) MATCH_WORK * forms.gauges.size();
+                + (long) COLUMN_WORK * shape.columns().size()
+                + (long) MATCH_WORK * (forms.evaluated.size() + forms.gauges.size());
     }
 
     /** For the fold, and then the others of its family. */

@@ -12,6 +12,8 @@ import dev.millrace.records.ColumnVector;
 import dev.millrace.sql.plan.Aggregate;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.QueryPlan;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -34,13 +36,15 @@ final class GroupRows {
             List<Finisher> finishers = new ArrayList<>();
             plan.keys().forEach(key -> keyTypes.add(key.type()));
             fold.states().forEach(state -> states.add(state.kind()));
+            Object2IntMap<FoldShape.State> places = new Object2IntOpenHashMap<>();
+            fold.states().forEach(state -> places.put(state, places.size()));
             for (Aggregate aggregate : plan.aggregates()) {
                 if (aggregate.kind().keepsValues()) {
                     // The Rollup leaves its value there.
                     finishers.add(new Finisher(Aggregate.Kind.MAX, states.size(), aggregate.type()));
                     states.add(StateKind.NUMBER_MAX);
                 } else {
-                    int state = fold.states().indexOf(FoldShape.State.of(aggregate));
+                    int state = places.getInt(FoldShape.State.of(aggregate));
                     finishers.add(new Finisher(aggregate.kind(), state, aggregate.type()));
                 }
             }
