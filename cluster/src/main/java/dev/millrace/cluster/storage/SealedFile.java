@@ -1,9 +1,12 @@
 package dev.millrace.cluster.storage;
 
 import dev.millrace.cluster.runtime.Disk;
+import dev.millrace.records.Invariants;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +40,24 @@ public record SealedFile(Disk disk, String path, int version) {
             draft.sync();
         }
         disk.rename(draftPath(), path);
+    }
+
+    /**
+     * The same for content that is too large to keep. The source gives it to a sink piece by piece, and is asked twice, since the checksum
+     * goes first. Returns its length.
+     */
+    public long writeFrom(Consumer<Consumer<Bytes>> source) {
+        int checksum = pass(source, piece -> {});
+        long length;
+        try (Disk.File draft = disk.open(draftPath())) {
+            draft.truncate(0);
+            draft.append(new ByteWriter(Integer.BYTES).putInt(checksum).view());
+            Invariants.check(pass(source, draft::append) == checksum, "a file's source gives the same twice");
+            draft.sync();
+            length = draft.size() - HEADER_BYTES;
+        }
+        disk.rename(draftPath(), path);
+        return length;
     }
 
     /** Throws {@link NewerFormatException} if a later release wrote the file. */
@@ -78,6 +99,15 @@ public record SealedFile(Disk disk, String path, int version) {
         disk.list(folder).stream()
                 .filter(name -> name.endsWith(DRAFT))
                 .forEach(name -> disk.delete(folder + "/" + name));
+    }
+
+    /** Gives the sink all that the checksum covers, and returns that. */
+    private int pass(Consumer<Consumer<Bytes>> source, Consumer<Bytes> sink) {
+        CRC32C crc = new CRC32C();
+        Consumer<Bytes> checked = sink.andThen(piece -> crc.update(piece.array(), piece.offset(), piece.length()));
+        checked.accept(new ByteWriter(Integer.BYTES).putInt(version).view());
+        source.accept(checked);
+        return (int) crc.getValue();
     }
 
     private String draftPath() {

@@ -3,16 +3,15 @@ package dev.millrace.cluster.tables;
 import dev.millrace.cluster.runtime.Disk;
 import dev.millrace.cluster.storage.SealedFile;
 import dev.millrace.engine.table.Table;
+import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
-import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One table's copy on this disk. While the table does not change, only a small mark is rewritten. Calls block. */
 final class TableFiles {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
 
     /** A table as {@link Table#encode} gives it, and how far it is known to be right. */
     record SavedTable(Position through, Bytes table) {
@@ -36,7 +35,10 @@ final class TableFiles {
         if (bytes == null) {
             return null;
         }
-        SavedTable saved = SavedTable.CODEC.decode(bytes);
+        ByteReader in = new ByteReader(bytes);
+        Position through = Codec.of(Position.class).read(in);
+        in.getUnsigned();
+        SavedTable saved = new SavedTable(through, in.getRaw(in.remaining()));
         Bytes markBytes = mark.readIfIntact();
         Mark quiet = markBytes == null ? null : Codec.of(Mark.class).decode(markBytes);
         long tickIndex = saved.through().tickIndex();
@@ -47,14 +49,16 @@ final class TableFiles {
                 : saved;
     }
 
-    /** Writes a {@link SavedTable} without joining the table's parts, and gives their size. */
-    int write(Position through, List<Bytes> table) {
-        int bytes = Math.toIntExact(table.stream().mapToLong(Bytes::length).sum());
+    /** A second copy of a table might not fit in memory, so it is encoded as it is written. Gives its size. */
+    long write(Position through, Table table) {
         ByteWriter head = new ByteWriter();
         Codec.of(Position.class).write(through, head);
-        rows.write(Stream.concat(Stream.of(head.putUnsigned(bytes).view()), table.stream())
-                .toArray(Bytes[]::new));
-        return bytes;
+        // Release 0.1.0 had the table's length here.
+        head.putUnsigned(0);
+        return rows.writeFrom(sink -> {
+            sink.accept(head.view());
+            table.encode(sink);
+        });
     }
 
     void write(Mark quiet) {

@@ -134,7 +134,7 @@ final class TableReplica {
         } else if (through.tickIndex() < view.tickIndex()) {
             readTicks();
         }
-        saver.saveIfDue(table, through, view.cut().time());
+        saver.saveIfDue(table, through, view.cut().time(), !view.catalog().isLive(stream));
     }
 
     private void askPeers() {

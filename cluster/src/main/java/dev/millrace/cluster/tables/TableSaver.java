@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 final class TableSaver {
     private static final long GAP_MS = 5000;
 
-    /** A large table is written less often, so that saving it stays a small share of the work. */
-    private static final long BYTES_PER_GAP = 4 << 20;
+    /** A large table that keeps changing is written less often, so that saving it stays a small share of the work. */
+    private static final long BYTES_PER_GAP = 32 << 20;
 
     /** A table that never changes is still rewritten, since nothing else would find that its file had rotted. */
     private static final long REWRITE_AFTER_MS = 3_600_000;
@@ -20,9 +20,9 @@ final class TableSaver {
     private final Clock clock;
     private final TableFiles files;
     private final WorkQueue io;
-    private final WorkQueue encoder;
     private long savedThrough;
     private long dueAtMs = Long.MIN_VALUE;
+    private long rowsDueAtMs = Long.MIN_VALUE;
     private long rewriteAtMs = Long.MIN_VALUE;
     private long writtenTick;
     private boolean saving;
@@ -31,8 +31,7 @@ final class TableSaver {
     TableSaver(Environment environment, int tableId, long emptyThrough) {
         clock = environment.clock();
         files = new TableFiles(environment.disk(), tableId);
-        io = environment.newIoQueue();
-        encoder = environment.newBackgroundQueue();
+        io = environment.newBackgroundIoQueue();
         savedThrough = emptyThrough;
     }
 
@@ -53,36 +52,38 @@ final class TableSaver {
         rewriteAtMs = Long.MIN_VALUE;
     }
 
-    /** A copy that the log has been cut past is of no use, so then it does not wait for the usual gap. */
-    void saveIfDue(Table table, Position through, long cutTime) {
+    /**
+     * A copy that the log has been cut past is of no use, so then it does not wait for the usual gap. Nor does a dropped table wait long,
+     * since it keeps its memory until the cut has passed it.
+     */
+    void saveIfDue(Table table, Position through, long cutTime, boolean isDropped) {
         long nowMs = clock.steadyMs();
+        boolean isUnchanged = nowMs < rewriteAtMs;
         if (saving
                 || through.time() <= savedThrough
                 || through.time() < cutTime
-                || (nowMs < dueAtMs && savedThrough >= cutTime)) {
+                || (nowMs < (isUnchanged || isDropped ? dueAtMs : rowsDueAtMs) && savedThrough >= cutTime)) {
             return;
         }
         saving = true;
-        if (nowMs < rewriteAtMs) {
+        if (isUnchanged) {
             TableFiles.Mark mark = new TableFiles.Mark(writtenTick, through);
             io.run(() -> files.write(mark), () -> onSaved(through, 0));
         } else {
             rewriteAtMs = nowMs + REWRITE_AFTER_MS;
             writtenTick = through.tickIndex();
-            encoder.submit(
-                    table::encode,
-                    parts -> io.submit(() -> files.write(through, parts), bytes -> onSaved(through, bytes)));
+            io.submit(() -> files.write(through, table), bytes -> onSaved(through, bytes));
         }
     }
 
     void delete() {
-        // Behind any save that is under way.
-        encoder.run(() -> {}, () -> io.post(files::delete));
+        io.post(files::delete);
     }
 
-    private void onSaved(Position through, int bytes) {
+    private void onSaved(Position through, long bytes) {
         saving = false;
         savedThrough = through.time();
-        dueAtMs = clock.steadyMs() + GAP_MS * (1 + bytes / BYTES_PER_GAP);
+        dueAtMs = clock.steadyMs() + GAP_MS;
+        rowsDueAtMs = Math.max(rowsDueAtMs, dueAtMs + GAP_MS * (bytes / BYTES_PER_GAP));
     }
 }

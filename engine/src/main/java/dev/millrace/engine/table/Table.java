@@ -9,8 +9,6 @@ import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
@@ -126,35 +124,28 @@ public final class Table {
                 && endAt(time) - rowCountAt(time) > Math.max(LEAST_GARBAGE, versions.ends()[versions.newest()] / 3);
     }
 
-    /**
-     * The rows at the horizon and then each later change, in parts to be laid end to end. One buffer for a large table would
-     * need several times its size while it grew.
-     */
-    public List<Bytes> encode() {
-        List<Bytes> parts = new ArrayList<>();
+    /** Gives everything from the horizon on, in pieces that each last only until the next. It is the same each time. */
+    public void encode(Consumer<Bytes> sink) {
+        int rows = versions.ends()[versions.newest()] - garbage();
+        // Release 0.1.0 counted the changes where this zero is.
+        ByteWriter part = new ByteWriter().putUnsigned(rows).putSigned(horizon).putUnsigned(0);
         RowsWriter writer = new RowsWriter(schema.types());
-        ByteWriter part = new ByteWriter();
-        int[] changes = {0};
         forEachBlock((batch, since) -> {
             writer.write(batch);
             CHANGE.write(TableChange.of(since, writer.finish().bytes()), part);
-            changes[0]++;
             if (part.size() >= PART_BYTES) {
-                parts.add(Bytes.of(part.toArray()));
+                sink.accept(part.view());
                 part.truncate(0);
             }
         });
-        parts.add(part.view());
-        int rows = versions.ends()[versions.newest()] - garbage();
-        ByteWriter head = new ByteWriter().putUnsigned(rows).putSigned(horizon).putUnsigned(changes[0]);
-        parts.add(0, head.view());
-        return parts;
+        sink.accept(part.view());
     }
 
     public static Table decode(Schema schema, Bytes encoded) {
         ByteReader in = new ByteReader(encoded);
         Table table = withRoomFor((int) in.getUnsigned(), schema, in.getSigned());
-        for (int changes = in.getCount(); changes > 0; changes--) {
+        in.getUnsigned();
+        while (in.remaining() > 0) {
             table = table.with(CHANGE.read(in));
         }
         return table;

@@ -9,7 +9,7 @@ public final class Saved {
 
     public static Bytes bytesOf(Table table) {
         ByteWriter out = new ByteWriter();
-        table.encode().forEach(out::putRaw);
+        table.encode(out::putRaw);
         return out.view();
     }
 }
