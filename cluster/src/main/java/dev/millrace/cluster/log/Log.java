@@ -45,7 +45,7 @@ public final class Log {
         holdUps = new HoldUps(environment, ticks);
         intake = new Intake(environment, messenger, ticks, store, holdUps);
         auditor = new Auditor(environment, ticks, history, store, batches);
-        pages = new PageReader(ticks, history, batches, environment.memory().share(MemoryUse.LOG_READS));
+        pages = new PageReader(ticks, history, batches, environment.memory());
         ticks.addListener(new Ticks.Listener() {
             @Override
             public void onTick(Tick tick) {

@@ -1,6 +1,7 @@
 package dev.millrace.cluster.log;
 
 import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.StreamInfo;
@@ -22,7 +23,6 @@ final class PageReader {
     /** A node that is still filling its history gives up after this many pages of ticks, and another can answer. */
     private static final int MAX_SEARCH_STEPS = 64;
 
-    private static final int FEWEST_READS = 4;
     private static final long BUSY_RETRY_MS = 100;
 
     private final Ticks ticks;
@@ -30,24 +30,26 @@ final class PageReader {
     private final TickStore history;
     private final BatchSource source;
     private final MemoryAccount.Share memory;
-    private int reads;
 
-    PageReader(Ticks ticks, TickStore history, BatchSource source, MemoryAccount.Share memory) {
+    /** Whoever sends a page on charges it meanwhile, and gives it up if its reader is slow once the share is full. */
+    private final long mostBytes;
+
+    PageReader(Ticks ticks, TickStore history, BatchSource source, MemoryAccount account) {
         this.ticks = ticks;
         this.view = ticks.view();
         this.history = history;
         this.source = source;
-        this.memory = memory;
+        memory = account.share(MemoryUse.LOG_READS);
+        mostBytes = Math.max(4 * PAGE_BYTES, memory.limitBytes() + account.indivisiblePieceBytes());
     }
 
     void read(StreamInfo stream, long fromOffset, CompletableFuture<LogPage> reply) {
         if (fromOffset < 0) {
             reply.completeExceptionally(new MillraceException(ErrorCode.BAD_REQUEST, "an offset cannot be negative"));
-        } else if (reads >= FEWEST_READS && memory.usedBytes() + PAGE_BYTES > memory.limitBytes()) {
+        } else if (memory.usedBytes() + PAGE_BYTES > mostBytes) {
             reply.completeExceptionally(new MillraceException(
-                    ErrorCode.OVERLOADED, "this node is serving " + reads + " reads of the log", BUSY_RETRY_MS));
+                    ErrorCode.OVERLOADED, "this node is serving too many reads of the log", BUSY_RETRY_MS));
         } else {
-            reads++;
             memory.take(PAGE_BYTES);
             Read read = new Read(stream, fromOffset, reply);
             ticks.afterFreshTick(read::start, read::fail);
@@ -87,7 +89,6 @@ final class PageReader {
         }
 
         void fail(MillraceException error) {
-            reads--;
             memory.giveBack(PAGE_BYTES);
             reply.completeExceptionally(error);
         }
@@ -186,7 +187,7 @@ final class PageReader {
         }
 
         private void finish() {
-            reads--;
+            memory.giveBack(PAGE_BYTES);
             reply.complete(new LogPage(fetched, nextOffset, endOffset));
         }
     }

@@ -63,6 +63,10 @@ final class LineStream {
         return channel.eventLoop();
     }
 
+    void schedule(long delayMs, Runnable task) {
+        channel.eventLoop().schedule(task, delayMs, TimeUnit.MILLISECONDS);
+    }
+
     /** Runs {@code sent} once the socket has taken all of the text, or never if the connection closes first. */
     void send(Source source, Runnable sent) {
         waiting.add(new Sending(source, sent));

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.io.SerializedString;
 import dev.millrace.cluster.log.LogPage;
 import dev.millrace.engine.LoggedRows;
 import dev.millrace.records.ColumnBatch;
+import dev.millrace.records.ColumnType;
 import dev.millrace.records.Schema;
 import dev.millrace.records.Watermark;
 import dev.millrace.records.encoding.RowsReader;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Renders the records of log pages whose offsets are in a span. */
@@ -23,11 +25,12 @@ final class LogText implements LineStream.Source {
 
     private final SerializableString[] names;
     private final boolean[] allColumns;
-    private final RowsReader reader;
-    private final ColumnBatch columns;
-    private final long fromOffset;
+    private final List<ColumnType> types;
     private final long endOffset;
     private final @Nullable Watermark onlyLateBy;
+    private RowsReader reader;
+    private ColumnBatch columns;
+    private long fromOffset;
     private long rowsLeft;
 
     private Iterator<LoggedRows> batches = Collections.emptyIterator();
@@ -48,13 +51,19 @@ final class LogText implements LineStream.Source {
                 schema.columns().stream().map(column -> column.name().written()).toList());
         allColumns = new boolean[names.length];
         Arrays.fill(allColumns, true);
-        reader = new RowsReader(schema.types());
-        columns = new ColumnBatch(schema.types());
+        types = schema.types();
+        reader = new RowsReader(types);
+        columns = new ColumnBatch(types);
     }
 
     /** The previous page must have been written out. */
     void turnTo(LogPage page) {
         batches = page.batches().iterator();
+    }
+
+    /** Rises as it renders. */
+    long offset() {
+        return offset;
     }
 
     @Override
@@ -76,6 +85,16 @@ final class LogText implements LineStream.Source {
             return true;
         }
         return false;
+    }
+
+    /** Lets go of the rest of the page, and gives the offset that the next must begin at or before. */
+    long dropPage() {
+        batches = Collections.emptyIterator();
+        reader = new RowsReader(types);
+        columns = new ColumnBatch(types);
+        rowInColumns = 0;
+        fromOffset = Math.max(fromOffset, offset);
+        return fromOffset;
     }
 
     boolean isFull() {

@@ -63,7 +63,13 @@ final class StreamEndpoints {
         return Call.withoutBody(() -> LogSource.find(node, request.name())
                 .thenCompose(source -> node.read(source.stream(), from)
                         .thenApplyAsync(
-                                page -> new LogReply(node, source.stream(), source.onlyLate(), from, limit, page),
+                                page -> new LogReply(
+                                        node,
+                                        source,
+                                        from,
+                                        limit,
+                                        page,
+                                        request.site().limits().memory()),
                                 request.thread())));
     }
 

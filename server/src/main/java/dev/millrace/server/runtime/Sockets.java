@@ -34,7 +34,6 @@ import java.util.function.Consumer;
 public final class Sockets {
     private static final boolean EPOLL = Epoll.isAvailable();
     private static final int ACCEPT_BACKLOG = 4096;
-    private static final int ACCEPTS_PER_POLL = 256;
 
     /** Reads grow well past Netty's usual 64 KiB, which saves system calls on bulk data. */
     private static final AdaptiveRecvByteBufAllocator READ_SIZES =
@@ -73,7 +72,7 @@ public final class Sockets {
                 // Netty would accept 16 at each poll, so a newcomer behind a crowd would wait for many polls.
                 .option(
                         ChannelOption.RECVBUF_ALLOCATOR,
-                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_POLL))
+                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPT_BACKLOG))
                 .option(ChannelOption.AUTO_READ, false)
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childOption(ChannelOption.RECVBUF_ALLOCATOR, READ_SIZES)
