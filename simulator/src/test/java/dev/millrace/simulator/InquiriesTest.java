@@ -80,6 +80,21 @@ class InquiriesTest {
     }
 
     @Test
+    void aScriptReplaysOnItsOwnClusterThoughANewColumnHasMadeANameAmbiguous() {
+        String joined = "CREATE QUERY joined AS SELECT feeder FROM s JOIN meters USING (id)";
+        scene.sql(0, "CREATE TABLE meters (id BIGINT PRIMARY KEY, feeder INT);" + joined);
+        scene.sql(0, "ALTER STREAM s ADD COLUMN feeder INT");
+        String script = scriptOf(scene);
+        List<List<Object>> queries = rows("SHOW QUERIES");
+
+        scene.sql(1, script);
+
+        assertThat(scriptOf(scene)).isEqualTo(script);
+        assertThat(rows("SHOW QUERIES")).isEqualTo(queries);
+        assertThatThrownBy(() -> scene.sql(0, joined + " WHERE k = 1")).hasMessageContaining("more than one source");
+    }
+
+    @Test
     void aScriptOfManyPagesIsWhole() {
         scene.sql(
                 0,

@@ -22,7 +22,8 @@ public sealed interface Statement
                 Statement.AlterStream,
                 Statement.Ask,
                 Statement.PurgeQuery,
-                Statement.DropWithReaders {
+                Statement.DropWithReaders,
+                Statement.RepeatQuery {
 
     int line();
 
@@ -76,4 +77,10 @@ public sealed interface Statement
 
     /** A request that has one of these has nothing else. */
     record Ask(int line, Inquiry inquiry) implements Statement {}
+
+    /**
+     * A CREATE of a query that exists, which does not compile any more, as after a new column has made a name ambiguous. It changes nothing
+     * if it has that query's text, and is otherwise refused for its fault.
+     */
+    record RepeatQuery(Name name, int line, String text, String fault) implements Statement {}
 }

@@ -54,6 +54,8 @@ final class Definitions {
         } else if (statement instanceof Statement.WriteRows write) {
             return new Definition.OfRows(
                     write.name(), write.line(), checksumOf(write.schema()), write.rows(), write.kept());
+        } else if (statement instanceof Statement.RepeatQuery repeat) {
+            return new Definition.OfRepeat(repeat);
         } else if (statement instanceof Statement.PurgeQuery purge) {
             return new Definition.OfPurge(purge);
         } else if (statement instanceof Statement.DropWithReaders drop) {

@@ -4,6 +4,7 @@ import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.sequencer.DefinitionTexts;
+import dev.millrace.cluster.sequencer.Instalments;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.Definition;
@@ -125,11 +126,12 @@ public final class SqlRequests {
                     .toList();
             return () -> inquiries.answer(asked, request.reply());
         }
-        Submission.Definitions submission = asSubmission(request, Definitions.of(statements));
+        List<Definition> definitions = Definitions.of(statements);
+        Submission.Definitions submission = asSubmission(request, Instalments.of(definitions));
         Map<Integer, String> notices = noticesFor(statements);
         boolean addsRows = statements.stream()
                 .anyMatch(statement -> statement instanceof Statement.WriteRows write && write.addsRows());
-        return () -> submit(request, submission, addsRows, outcome -> {
+        return () -> submit(request, submission, definitions, addsRows, outcome -> {
             if (!viewIsFresh
                     && outcome instanceof Outcome.Refused refused
                     && refused.code().retryable()) {
@@ -150,13 +152,18 @@ public final class SqlRequests {
         }
     }
 
-    private void submit(Request request, Submission.Definitions submission, boolean addsRows, Consumer<Outcome> then) {
+    private void submit(
+            Request request,
+            Submission.Definitions submission,
+            List<Definition> definitions,
+            boolean addsRows,
+            Consumer<Outcome> then) {
         MillraceException refusal = addsRows ? tablesFull.get() : null;
         if (refusal != null) {
             then.accept(new Outcome.Refused(refusal.code(), refusal.getMessage()));
             return;
         }
-        long bytes = meter.bytesOf(submission.statements());
+        long bytes = meter.bytesOf(definitions);
         MillraceException noRoom = meter.reserve(bytes);
         if (noRoom != null) {
             refuseForGood(request, noRoom, true);

@@ -68,6 +68,8 @@ final class Draft {
             derived.create(stream, input -> queries.asRead(input, stream.line()));
         } else if (definition instanceof Definition.OfDropWithReaders drop) {
             results.add(dropQuery(drop.statement().name(), drop.statement().line(), true));
+        } else if (definition instanceof Definition.OfRepeat repeat) {
+            results.add(resultOf(queries.repeat(repeat.statement())));
         } else if (definition instanceof Definition.OfPurge purge) {
             results.add(new StatementResult(queries.purge(purge.statement()).written(), null, null));
         } else if (definition instanceof Definition.OfRefusal refusal) {

@@ -14,6 +14,7 @@ import dev.millrace.engine.Lane;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
+import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.Derivation;
@@ -110,6 +111,16 @@ final class QueryDrafts {
         touched.put(create.name().key(), new Standing(new Written<>(query, create.text()), null));
         steps.accept(new Step(new Change.QueryCreated(query), create.text()));
         return query;
+    }
+
+    QueryInfo repeat(Statement.RepeatQuery repeat) {
+        Standing existing = find(repeat.name());
+        if (existing == null
+                || !existing.isLive()
+                || !existing.newestDefinition().text().equals(repeat.text())) {
+            throw new MillraceException(ErrorCode.BAD_SQL, repeat.fault());
+        }
+        return existing.newestDefinition().definition();
     }
 
     QueryInfo drop(Name name, int line) {

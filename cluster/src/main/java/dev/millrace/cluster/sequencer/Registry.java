@@ -28,6 +28,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What only voters keep of the catalog: the text of each definition, and which lanes each stream feeds. */
 final class Registry {
@@ -77,6 +78,16 @@ final class Registry {
         }
         draft.steps().forEach(step -> enact(step.change(), step.text(), make));
         return new Outcome.Defined(draft.results());
+    }
+
+    /** Null if {@link #define} would apply them, for any caller who may define. They must only add things. */
+    Outcome.@Nullable Refused check(List<Definition> statements, long time) {
+        try {
+            statements.forEach(new Draft(view, this, time)::add);
+            return null;
+        } catch (MillraceException refusal) {
+            return new Outcome.Refused(refusal.code(), refusal.getMessage());
+        }
     }
 
     /** Registers an understudy for the query in its next shard, unless it has one or has been dropped meanwhile. */

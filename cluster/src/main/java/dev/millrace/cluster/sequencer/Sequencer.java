@@ -15,7 +15,6 @@ import dev.millrace.cluster.view.Topology;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -163,7 +162,9 @@ public final class Sequencer implements Root {
 
     /** A tick costs every node something, so between the idle ones there is one only for a submission. */
     private long untilNextTickMs(long agreedMs) {
-        long periodMs = waiting.isEmpty() ? Topology.IDLE_TICK_MS : state.view().tickPeriodMs();
+        long periodMs = waiting.isEmpty() && !state.instalments().areUnderWay()
+                ? Topology.IDLE_TICK_MS
+                : state.view().tickPeriodMs();
         return periodMs - Math.floorMod(agreedMs, periodMs);
     }
 
@@ -217,9 +218,11 @@ public final class Sequencer implements Root {
         }
         isFirstProposal = false;
         control.decide(raft, lastTime(), time, decisions);
-        Proposal proposal = new Proposal(time, List.copyOf(waiting.values()), decisions);
-        unapplied.put(time, new HashSet<>(waiting.keySet()));
-        waiting.clear();
+        Map<EnvelopeName, Envelope> due = new LinkedHashMap<>(waiting);
+        due.values().removeIf(envelope -> state.instalments().holdUp(envelope.submission()));
+        Proposal proposal = new Proposal(time, List.copyOf(due.values()), decisions);
+        unapplied.put(time, due.keySet());
+        waiting.keySet().removeAll(due.keySet());
         admissions.clear();
         raft.propose(Proposal.CODEC.encode(proposal));
         List<String> better = control.betterLeaders();

@@ -6,6 +6,7 @@ import dev.millrace.cluster.ticks.Envelope;
 import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
+import dev.millrace.cluster.view.Definition;
 import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.ShardMap;
@@ -40,11 +41,12 @@ public final class SequencerState {
             Registry.Saved registry,
             TickKeeper.Saved ticks,
             List<AuditEntry> audit,
-            List<RecentPoints.SavedBlock> points) {
+            List<RecentPoints.SavedBlock> points,
+            List<Instalments.Saved> instalments) {
         static final Codec<Saved> CODEC = Codec.of(Saved.class);
 
         /** A snapshot of release 0.1.0 ends before so many lists. */
-        private static final int LATER_LISTS = 1;
+        private static final int LATER_LISTS = 2;
 
         /** A zero reads as an empty list, and is left over where the snapshot has the list. */
         static Saved decode(Bytes snapshot) {
@@ -61,6 +63,7 @@ public final class SequencerState {
     private final Conditions conditions = new Conditions(points);
     private final Registry registry = new Registry(view);
     private final TickKeeper keeper = new TickKeeper();
+    private final Instalments instalments = new Instalments();
     private final AuditLog audit = new AuditLog();
     private final DerivedRule derived = new DerivedRule(view, registry, this::make);
     private final BatchJudge judge = new BatchJudge(view, registry, producers, conditions, derived);
@@ -82,6 +85,10 @@ public final class SequencerState {
         return registry.textOf(subject);
     }
 
+    Instalments instalments() {
+        return instalments;
+    }
+
     boolean isNew(Envelope envelope) {
         return origins.isNew(envelope);
     }
@@ -99,10 +106,15 @@ public final class SequencerState {
         List<Tick.Receipt> receipts = new ArrayList<>();
         List<Envelope> others = new ArrayList<>();
         Map<Integer, Long> nextOffsets = new HashMap<>();
+        boolean beginsInstalments = false;
         for (Envelope envelope : proposal.envelopes()) {
-            if (!origins.claim(envelope)) {
+            // Their senders go on sending those that must wait.
+            boolean waits = instalments.holdUp(envelope.submission())
+                    || (beginsInstalments && envelope.submission() instanceof Submission.Definitions);
+            if (waits || !origins.claim(envelope)) {
                 continue;
             }
+            beginsInstalments |= Instalments.areIn(envelope.submission());
             if (ifStillSynced(envelope.submission()) instanceof Submission.DurableBatch batch
                     && time <= batch.deadline()
                     && judge.outdated(batch) == null) {
@@ -128,7 +140,7 @@ public final class SequencerState {
         }
         registry.watermarks().move(time, this::make);
         derived.move(changes, lastTime);
-        others.forEach(envelope -> receipts.add(receipt(envelope, carryOut(ifStillSynced(envelope.submission())))));
+        carryOut(others, receipts);
         Lookalikes.splitOff(changes, view, this::split);
         proposal.decisions().forEach(this::carryOut);
         registry.finishMoves(this::make);
@@ -149,7 +161,8 @@ public final class SequencerState {
                 registry.snapshot(),
                 keeper.snapshot(),
                 audit.snapshot(),
-                points.snapshot());
+                points.snapshot(),
+                instalments.snapshot());
     }
 
     void restore(Saved saved) {
@@ -162,6 +175,7 @@ public final class SequencerState {
         keeper.restore(saved.ticks());
         audit.restore(saved.audit());
         points.restore(saved.points());
+        instalments.restore(saved.instalments());
     }
 
     private void noteOutOfStep(Decision.OutOfStep outOfStep, Gap span) {
@@ -184,9 +198,26 @@ public final class SequencerState {
                 : submission;
     }
 
+    private void carryOut(List<Envelope> envelopes, List<Tick.Receipt> receipts) {
+        for (Envelope envelope : envelopes) {
+            Outcome outcome = Instalments.areIn(envelope.submission())
+                    ? beginInstalments(envelope)
+                    : carryOut(ifStillSynced(envelope.submission()));
+            if (outcome != null) {
+                receipts.add(receipt(envelope, outcome));
+            }
+        }
+        instalments.goOn(
+                view.time(),
+                this::define,
+                (envelope, outcome) -> receipts.add(
+                        receipt(envelope, remembered((Submission.Definitions) envelope.submission(), outcome))));
+    }
+
     private Outcome carryOut(Submission submission) {
         if (submission instanceof Submission.Definitions definitions) {
-            return audited(definitions.caller(), () -> define(definitions));
+            Outcome earlier = earlierOutcomeOf(definitions);
+            return earlier != null ? earlier : remembered(definitions, define(definitions, definitions.statements()));
         } else if (submission instanceof Submission.SetStanding set) {
             return audited(set.caller(), () -> membership.setStanding(set));
         } else if (submission instanceof Submission.Drain drain) {
@@ -235,7 +266,28 @@ public final class SequencerState {
         return outcome;
     }
 
-    private Outcome define(Submission.Definitions request) {
+    private Outcome define(Submission.Definitions request, List<Definition> statements) {
+        return audited(request.caller(), () -> registry.define(request.caller(), statements, view.time(), this::make));
+    }
+
+    /** Null if the outcome is still to come. */
+    private @Nullable Outcome beginInstalments(Envelope envelope) {
+        Submission.Definitions request = (Submission.Definitions) envelope.submission();
+        Outcome earlier = earlierOutcomeOf(request);
+        if (earlier != null) {
+            return earlier;
+        }
+        List<Definition> statements = Instalments.allOf(request);
+        Outcome.Refused refused = registry.check(statements, view.time());
+        if (refused != null) {
+            return remembered(request, refused);
+        }
+        instalments.begin(envelope, statements);
+        return null;
+    }
+
+    /** Null unless its number decides. */
+    private @Nullable Outcome earlierOutcomeOf(Submission.Definitions request) {
         ProducerNumber number = request.number();
         if (number != null) {
             // What release 0.1.0 refused must be refused again when its log is replayed.
@@ -250,7 +302,11 @@ public final class SequencerState {
                 return refusal.refused();
             }
         }
-        Outcome outcome = registry.define(request.caller(), request.statements(), view.time(), this::make);
+        return null;
+    }
+
+    private Outcome remembered(Submission.Definitions request, Outcome outcome) {
+        ProducerNumber number = request.number();
 
         boolean toBePlannedAgain =
                 outcome instanceof Outcome.Refused refused && refused.code().retryable();

@@ -1,6 +1,7 @@
 package dev.millrace.cluster.ticks;
 
 import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.view.Definition;
 import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.Tick;
@@ -17,6 +18,8 @@ final class Submissions {
     private static final long LONGEST_RESEND_GAP_MS = 250;
     private static final int STATEMENTS_PER_EXTRA_MS = 20;
 
+    private static final int STATEMENTS_IN_AN_INSTALMENT = 500;
+
     /** A long script is given time for about this many tries. */
     private static final int TRIES = 16;
 
@@ -31,7 +34,9 @@ final class Submissions {
             this.submission = submission;
             this.then = then;
             int statements = submission instanceof Submission.Definitions many
-                    ? many.statements().size()
+                    ? many.statements().stream()
+                            .mapToInt(each -> each instanceof Definition.OfInstalment ? STATEMENTS_IN_AN_INSTALMENT : 1)
+                            .sum()
                     : 0;
             extraMs = statements / STATEMENTS_PER_EXTRA_MS;
             madeAtMs = nowMs;

@@ -21,7 +21,9 @@ public sealed interface Definition
                 Definition.OfRefusal,
                 Definition.OfPurge,
                 Definition.OfDerived,
-                Definition.OfDropWithReaders {
+                Definition.OfDropWithReaders,
+                Definition.OfInstalment,
+                Definition.OfRepeat {
     static int checksumOf(Schema schema) {
         return Codec.of(Schema.class).encode(schema).checksum();
     }
@@ -47,6 +49,8 @@ public sealed interface Definition
 
     record OfDrop(Statement.DropQuery statement) implements Definition {}
 
+    record OfRepeat(Statement.RepeatQuery statement) implements Definition {}
+
     record OfPurge(Statement.PurgeQuery statement) implements Definition {}
 
     record OfAlteration(Statement.AlterStream statement) implements Definition {}
@@ -57,6 +61,9 @@ public sealed interface Definition
     record OfJoin(int line, Name stream, Name table, int schemaChecksum) implements Definition {}
 
     record OfRows(Name table, int line, int schemaChecksum, Bytes rows, int[] kept) implements Definition {}
+
+    /** Some of a long request's statements, which all come like this. They stay encoded on their way, since loops pass them on. */
+    record OfInstalment(Bytes encoded) implements Definition {}
 
     /** Stands for numbered statements that did not compile against the catalog, so that every copy gets one reply. */
     record OfRefusal(Outcome.Refused refused) implements Definition {}

@@ -29,7 +29,9 @@ import dev.millrace.sql.plan.QueryPlan;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SequencerStateTest {
@@ -75,6 +77,40 @@ class SequencerStateTest {
         assertThat(lives).extracting(QueryInfo::isDropped).containsExactly(true, false);
         assertThat(lives.get(1).startsAt()).isEqualTo(lives.get(0).endsAt());
         assertRefused(define(query("r", "one"), drop("r"), query("r", "one")), ErrorCode.BAD_SQL);
+    }
+
+    @Test
+    void aLongRequestIsCheckedWholeAndThenAppliedOverSeveralTicksThroughARestore() {
+        List<Definition> many =
+                IntStream.range(0, 2000).mapToObj(n -> query("m" + n, "text")).toList();
+        define(query("q", "one"));
+        assertRefused(
+                submit(inInstalments(Stream.concat(many.stream(), Stream.of(query("q", "two")))
+                        .toList())),
+                ErrorCode.NAME_IN_USE);
+        assertThat(state.view().catalog().liveQueryCount()).isOne();
+
+        Submission request = inInstalments(many);
+        Envelope rival = envelope(definitions(query("m1999", "other")));
+        assertThat(state.apply(proposal(envelope(request), rival)).receipts()).isEmpty();
+        assertThat(state.view().catalog().liveQueryCount()).isBetween(2, 1000);
+        assertThat(define(drop("q"))).isInstanceOf(Outcome.Defined.class);
+        state.restore(SequencerState.Saved.decode(SequencerState.Saved.CODEC.encode(state.snapshot())));
+
+        List<Tick.Receipt> receipts = List.of();
+        while (receipts.isEmpty()) {
+            receipts = state.apply(proposal(rival)).receipts();
+        }
+        Outcome outcome = receipts.get(0).outcome();
+        assertThat(((Outcome.Defined) outcome).results()).hasSize(2000);
+        assertThat(state.view().catalog().liveQueryCount()).isEqualTo(2000);
+        assertRefused(state.apply(proposal(rival)).receipts().get(0).outcome(), ErrorCode.NAME_IN_USE);
+        assertThat(submit(request)).isEqualTo(outcome);
+    }
+
+    private Submission inInstalments(List<Definition> statements) {
+        return new Submission.Definitions(
+                Caller.ANYONE, Instalments.of(statements), new ProducerNumber("p", envelopesMade), 9);
     }
 
     @Test

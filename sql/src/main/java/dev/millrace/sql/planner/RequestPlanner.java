@@ -1,7 +1,9 @@
 package dev.millrace.sql.planner;
 
 import dev.millrace.records.Column;
+import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
+import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
 import dev.millrace.sql.Inquiry;
@@ -158,8 +160,19 @@ public final class RequestPlanner {
             Function<Layers, Layers.Planned> body) {
         long retentionMs = new Settings(settings, List.of(Settings.RETENTION)).retentionMs();
         budget.startStatement();
-        Statement.CreateQuery query = body.apply(new Layers(streams, name, this::resultsOf, retentionMs, budget))
-                .as(name, statement.start.getLine(), text, retentionMs, replaces);
+        Statement.CreateQuery query;
+        try {
+            query = body.apply(new Layers(streams, name, this::resultsOf, retentionMs, budget))
+                    .as(name, statement.start.getLine(), text, retentionMs, replaces);
+        } catch (MillraceException fault) {
+            if (replaces
+                    || fault.code() != ErrorCode.BAD_SQL
+                    || existingQueries.apply(name) == null
+                    || resultsOf(name) == null) {
+                throw fault;
+            }
+            return new Statement.RepeatQuery(name, statement.start.getLine(), text, String.valueOf(fault.getMessage()));
+        }
         resultsByKey.put(name.key(), () -> ResultSchema.of(query.plan(), query.columnNames()));
         return query;
     }

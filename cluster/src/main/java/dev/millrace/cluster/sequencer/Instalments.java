@@ -1,0 +1,158 @@
+package dev.millrace.cluster.sequencer;
+
+import dev.millrace.cluster.ticks.Envelope;
+import dev.millrace.cluster.view.Catalog;
+import dev.millrace.cluster.view.Definition;
+import dev.millrace.cluster.view.Outcome;
+import dev.millrace.cluster.view.StatementResult;
+import dev.millrace.cluster.view.Submission;
+import dev.millrace.records.wire.Codec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request that creates too many queries for one tick, since every stage would stand still while it learnt them. It is checked whole,
+ * and then applied an instalment at a time. Whatever could make the rest fail waits meanwhile, so it is still applied all or none.
+ */
+public final class Instalments {
+    /** As {@link Catalog#bytesOfLive} counts: some 500 short queries. */
+    private static final long INSTALMENT_BYTES = 1_500_000;
+
+    private static final long GAP_MS = 20;
+
+    /** @param streamKeys of the streams and tables that it names */
+    record Saved(
+            Envelope envelope, List<String> streamKeys, int applied, long appliedAt, List<StatementResult> results) {}
+
+    private record Statements(List<Definition> all) {
+        static final Codec<Statements> CODEC = Codec.of(Statements.class);
+    }
+
+    private final Set<String> streamKeys = new TreeSet<>();
+    private final List<StatementResult> results = new ArrayList<>();
+    private @Nullable Envelope envelope;
+    private int applied;
+    private long appliedAt;
+
+    /** The statements as they are to be submitted. A request that drops, replaces or writes anything stays whole, and so takes effect at once. */
+    public static List<Definition> of(List<Definition> statements) {
+        if (!statements.stream().allMatch(statement -> streamKeyOf(statement) != null)) {
+            return statements;
+        }
+        List<Definition> instalments = new ArrayList<>();
+        long bytes = 0;
+        for (int from = 0, to = 1; to <= statements.size(); to++) {
+            bytes += statements.get(to - 1) instanceof Definition.OfQuery query
+                    ? Catalog.bytesOfLive(query.encodedPlan())
+                    : 0;
+            if (bytes >= INSTALMENT_BYTES || (to == statements.size() && from > 0)) {
+                instalments.add(new Definition.OfInstalment(
+                        Statements.CODEC.encode(new Statements(statements.subList(from, to)))));
+                from = to;
+                bytes = 0;
+            }
+        }
+        return instalments.size() > 1 ? instalments : statements;
+    }
+
+    static boolean areIn(Submission submission) {
+        return submission instanceof Submission.Definitions request
+                && request.statements().stream().anyMatch(Definition.OfInstalment.class::isInstance);
+    }
+
+    static List<Definition> allOf(Submission.Definitions request) {
+        return request.statements().stream()
+                .flatMap(instalment -> open(instalment).stream())
+                .toList();
+    }
+
+    boolean areUnderWay() {
+        return envelope != null;
+    }
+
+    /** Queries can be dropped and rows written at any time, and so can streams be dropped that the request does not name. */
+    boolean holdUp(Submission submission) {
+        return areUnderWay()
+                && submission instanceof Submission.Definitions request
+                && !request.statements().stream()
+                        .allMatch(statement -> statement instanceof Definition.OfDrop
+                                || statement instanceof Definition.OfPurge
+                                || statement instanceof Definition.OfRows
+                                || (statement instanceof Definition.OfStreamDrop drop
+                                        && !streamKeys.contains(
+                                                drop.statement().name().key())));
+    }
+
+    /** The statements are {@link #allOf} it, and have been checked. */
+    void begin(Envelope request, List<Definition> statements) {
+        envelope = request;
+        statements.forEach(statement -> streamKeys.add(streamKeyOf(statement)));
+    }
+
+    /** Applies the next one if it is due, and after the last gives the request's outcome. */
+    void goOn(
+            long time,
+            BiFunction<Submission.Definitions, List<Definition>, Outcome> apply,
+            BiConsumer<Envelope, Outcome> done) {
+        if (envelope == null || time < appliedAt + GAP_MS) {
+            return;
+        }
+        Submission.Definitions request = (Submission.Definitions) envelope.submission();
+        Outcome outcome = apply.apply(request, open(request.statements().get(applied++)));
+        appliedAt = time;
+        if (outcome instanceof Outcome.Defined defined) {
+            results.addAll(defined.results());
+            if (applied < request.statements().size()) {
+                return;
+            }
+            outcome = new Outcome.Defined(List.copyOf(results));
+        }
+        done.accept(envelope, outcome);
+        restore(List.of());
+    }
+
+    /** One or none. */
+    List<Saved> snapshot() {
+        return envelope == null
+                ? List.of()
+                : List.of(new Saved(envelope, List.copyOf(streamKeys), applied, appliedAt, List.copyOf(results)));
+    }
+
+    void restore(List<Saved> saved) {
+        envelope = null;
+        applied = 0;
+        appliedAt = 0;
+        streamKeys.clear();
+        results.clear();
+        for (Saved underWay : saved) {
+            envelope = underWay.envelope();
+            applied = underWay.applied();
+            appliedAt = underWay.appliedAt();
+            streamKeys.addAll(underWay.streamKeys());
+            results.addAll(underWay.results());
+        }
+    }
+
+    private static List<Definition> open(Definition instalment) {
+        return Statements.CODEC
+                .decode(((Definition.OfInstalment) instalment).encoded())
+                .all();
+    }
+
+    /** Null for a statement that does not only add something. */
+    private static @Nullable String streamKeyOf(Definition statement) {
+        if (statement instanceof Definition.OfQuery query) {
+            return query.replaces() ? null : query.stream().key();
+        } else if (statement instanceof Definition.OfStream stream) {
+            return stream.statement().name().key();
+        } else if (statement instanceof Definition.OfAlteration alteration) {
+            return alteration.statement().name().key();
+        }
+        return statement instanceof Definition.OfJoin join ? join.table().key() : null;
+    }
+}
