@@ -7,8 +7,9 @@ import java.util.function.BooleanSupplier;
  *
  * @param bytes what the folds that a batch goes to may hold between them. Finishing one may take as much again
  * @param boundsWork whether it gives up on queries that cost far too much for each row
+ * @param rows how many are about to be folded, all told. The more there are, the less each may cost
  * @param cancelled asked often, on the graph's thread
  */
-public record FoldLimits(long bytes, boolean boundsWork, BooleanSupplier cancelled) {
-    public static final FoldLimits NONE = new FoldLimits(Long.MAX_VALUE / 4, false, () -> false);
+public record FoldLimits(long bytes, boolean boundsWork, long rows, BooleanSupplier cancelled) {
+    public static final FoldLimits NONE = new FoldLimits(Long.MAX_VALUE / 4, false, 0, () -> false);
 }

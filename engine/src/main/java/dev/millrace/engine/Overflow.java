@@ -7,8 +7,9 @@ import java.util.List;
  *
  * @param rowsRead how far the batch had got, or 0 if the fold was being finished
  * @param loads the folds to blame, costliest first. If there are none, trying again is enough
+ * @param next the other folds that would soon be to blame for their work, costliest first
  */
-public record Overflow(Cause cause, long rowsRead, List<Load> loads) {
+public record Overflow(Cause cause, long rowsRead, List<Load> loads, List<Load> next) {
     public enum Cause {
         BYTES,
         WORK,

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A fold that would pass its limits is given up early, and names the queries to blame. */
@@ -25,7 +26,7 @@ class FoldLimitsTest {
     private final List<RegisteredQuery> queries = new ArrayList<>();
 
     FoldLimitsTest() {
-        graph.limitTo(new FoldLimits(LIMIT, true, () -> false));
+        graph.limitTo(new FoldLimits(LIMIT, true, 0, () -> false));
     }
 
     @Test
@@ -35,6 +36,25 @@ class FoldLimitsTest {
         assertThat(overflow.cause()).isEqualTo(Overflow.Cause.BYTES);
         assertThat(overflow.rowsRead()).isLessThan(5000);
         assertThat(blamed(overflow)).hasSize(100);
+    }
+
+    @Test
+    void oneOverflowNamesTheCostlyFoldsWhoseTurnNeverCameAndNoCheapOne() {
+        graph.limitTo(new FoldLimits(LIMIT, true, 400_000, () -> false));
+        List<Long> costly = IntStream.range(0, 200)
+                .mapToObj(i ->
+                        add("SELECT CAST(x + k" + " * x".repeat(i % 20) + " AS VARCHAR) AS c FROM s WHERE CAST(k + " + i
+                                + " AS VARCHAR) <> t" + " || t".repeat(i / 20)))
+                .toList();
+        long cheap = add("SELECT x FROM s WHERE k = 1");
+        Overflow overflow = overflowOf(Lane.ALERTS, meters(5000));
+
+        List<Long> named = Stream.concat(overflow.loads().stream(), overflow.next().stream())
+                .map(load -> load.queryIds()[0])
+                .toList();
+        assertThat(overflow.loads()).hasSizeLessThan(100);
+        assertThat(named).containsAll(costly);
+        assertThat(overflow.next()).noneMatch(load -> load.queryIds()[0] == cheap);
     }
 
     @Test
@@ -110,7 +130,7 @@ class FoldLimitsTest {
     @Test
     void aPassGoesInStepsAndCanBeCancelled() {
         boolean[] cancelled = {false};
-        graph.limitTo(new FoldLimits(LIMIT, false, () -> cancelled[0]));
+        graph.limitTo(new FoldLimits(LIMIT, false, 0, () -> cancelled[0]));
         add("SELECT SUM(x)" + SECOND + "GROUP BY window_end");
         MegaGraph.Fold fold = graph.open(Lane.WHOLE_SECONDS, NOW + 1000);
         MegaGraph.Pass pass = graph.begin(meters(50_000), Tables.NONE, List.of(fold));

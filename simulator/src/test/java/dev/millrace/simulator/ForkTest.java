@@ -228,7 +228,7 @@ class ForkTest {
         Scene scene = new Scene(Shape.ofNodes(3).withHeap(4 << 20), COUNT);
         scene.sql(
                 0,
-                IntStream.range(0, 12)
+                IntStream.range(0, 24)
                         .mapToObj(n -> "CREATE ALARM a" + n + " ON s PER id RAISE WHEN id > " + n + " FOR 1 HOUR")
                         .collect(Collectors.joining(";")));
         scene.subscribe(1);

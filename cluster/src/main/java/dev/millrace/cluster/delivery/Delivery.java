@@ -55,7 +55,7 @@ public final class Delivery {
 
     /** Call it when this node is, or becomes, a replica of the shard. It keeps what the disk has. */
     public ShardResults open(ShardId shard) {
-        ResultStore store = new ResultStore(shard, host, diskQueue(shard.toString()));
+        ResultStore store = new ResultStore(shard, host, diskQueue(shard.toString(), shard.isForked()));
         HostedShard hosted = new HostedShard(shard, store, publisher, ticks.view(), environment.timings());
         publisher.add(shard, hosted);
         return hosted;
@@ -70,7 +70,7 @@ public final class Delivery {
                     .collect(Collectors.toSet());
             names.stream()
                     .filter(name -> !wanted.contains(name))
-                    .forEach(name -> ResultStore.delete(name, environment, diskQueue(name)));
+                    .forEach(name -> ResultStore.delete(name, environment, diskQueue(name, true)));
         });
         survey();
     }
@@ -104,7 +104,8 @@ public final class Delivery {
         }
     }
 
-    private WorkQueue diskQueue(String shardName) {
-        return diskQueues.computeIfAbsent(shardName, name -> environment.newIoQueue());
+    private WorkQueue diskQueue(String shardName, boolean inBackground) {
+        return diskQueues.computeIfAbsent(
+                shardName, name -> inBackground ? environment.newBackgroundIoQueue() : environment.newIoQueue());
     }
 }

@@ -209,7 +209,7 @@ final class Subscriptions implements Ticks.Listener {
 
     private boolean isOverdrawn() {
         return memory.usedBytes()
-                > memory.limitBytes() + 2 * environment.memory().indivisiblePieceBytes();
+                > memory.limitBytes() + 4 * environment.memory().indivisiblePieceBytes();
     }
 
     private static void shed(OpenSubscription subscription) {

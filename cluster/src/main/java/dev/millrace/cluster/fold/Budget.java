@@ -7,30 +7,39 @@ import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.ShardMap;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.engine.FoldLimits;
+import dev.millrace.engine.Lane;
 import dev.millrace.engine.Overflow;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The limits of one {@link FoldLine}'s tasks, and what follows when one passes them. The sequencer is asked to split the culprits off.
- * Where that cannot help, the epoch's next rerun gets more room, and only one that overflows even then has a query stopped.
+ * Where that cannot help, the batch's next rerun gets more {@link Leeway}, and only one that overflows even then has a query stopped.
  */
 final class Budget {
+    /** What the batches of one second are allowed. It only ever widens. */
+    private enum Leeway {
+        USUAL,
+        /** All that a piece may take which cannot be split. */
+        ALL_ROOM,
+        /** Nobody can be split off or stopped. A fork is bounded only by a frame, and each founding shard is rerun by itself. */
+        UNAVOIDABLE
+    }
+
     /** Finishing may take twice this, which must still fit in a frame. */
     private static final long MOST_BYTES = 120 << 20;
 
     private static final int PIECES_FOR_FOUNDING_SHARDS = 4;
     private static final int PIECES_FOR_A_FORK = 2;
-
-    /** Queries that only take CPU can share a fork, so one overflow makes no more than this many of each shard. */
-    private static final int MOST_FORKS_FOR_WORK = 4;
 
     private final Ticks ticks;
     private final ShardMap map;
@@ -39,14 +48,10 @@ final class Budget {
     private final int queryCount;
     private final BooleanSupplier cancelled;
 
-    /** Batches that were accepted before these times get all the room there is, or any amount of work. */
-    private long roomyUntil = Long.MIN_VALUE;
+    /** By the end of the second. Every lane's epochs lie within one. */
+    private final TreeMap<Long, Leeway> granted = new TreeMap<>();
 
-    private long patientUntil;
-
-    /** Those before this time overflowed for queries that can no longer be split off or stopped, so only a frame bounds them. */
-    private long unavoidableUntil = Long.MIN_VALUE;
-
+    private Leeway least;
     private int unanswered;
 
     private Budget(Ticks ticks, MemoryAccount memory, boolean forked, int queryCount, BooleanSupplier cancelled) {
@@ -56,7 +61,7 @@ final class Budget {
         this.queryCount = queryCount;
         this.cancelled = cancelled;
         map = ticks.view().shardMap();
-        patientUntil = forked ? Long.MAX_VALUE : Long.MIN_VALUE;
+        least = queryCount == 1 ? Leeway.ALL_ROOM : Leeway.USUAL;
     }
 
     static Budget ofFoundingShards(Ticks ticks, MemoryAccount memory) {
@@ -71,9 +76,7 @@ final class Budget {
 
     /** A fork's work has no limit, since it gets only its share of the CPU. */
     static Budget ofForks(Ticks ticks, MemoryAccount memory, int queryCount, BooleanSupplier cancelled) {
-        Budget budget = new Budget(ticks, memory, true, queryCount, cancelled);
-        budget.roomyUntil = queryCount == 1 ? Long.MAX_VALUE : Long.MIN_VALUE;
-        return budget;
+        return new Budget(ticks, memory, true, queryCount, cancelled);
     }
 
     /** A rerun would only overflow again. */
@@ -83,66 +86,77 @@ final class Budget {
 
     /** For one fork. */
     long nextLimitBytes() {
-        return roomyUntil == Long.MIN_VALUE ? PIECES_FOR_A_FORK * memory.pieceBytes() : mostBytes();
+        return least == Leeway.USUAL && granted.isEmpty() ? PIECES_FOR_A_FORK * memory.pieceBytes() : mostBytes();
+    }
+
+    boolean isUnavoidable(long acceptedAt) {
+        return leewayAt(acceptedAt) == Leeway.UNAVOIDABLE;
     }
 
     FoldTask.Orders ordersFor(@Nullable FoldJob job, Scope scope, long closedThrough) {
-        long acceptedAt = job == null ? closedThrough - 1 : job.first().acceptedAt();
+        Leeway leeway = leewayAt(job == null ? closedThrough - 1 : job.first().acceptedAt());
         long pieces = forked ? (long) PIECES_FOR_A_FORK * scope.slices().size() : PIECES_FOR_FOUNDING_SHARDS;
         long usualBytes = Math.min(pieces * memory.pieceBytes(), mostBytes());
-        boolean roomy = acceptedAt < roomyUntil;
+        long bytes =
+                leeway == Leeway.USUAL ? usualBytes : leeway == Leeway.UNAVOIDABLE && forked ? MOST_BYTES : mostBytes();
         return new FoldTask.Orders(
                 scope,
                 job != null && job.spare(),
                 closedThrough,
                 map.changedAt(),
-                new FoldLimits(
-                        acceptedAt < unavoidableUntil ? MOST_BYTES : roomy ? mostBytes() : usualBytes,
-                        acceptedAt >= patientUntil,
-                        cancelled),
+                new FoldLimits(bytes, !forked, job == null ? 0 : job.rows(), cancelled),
                 usualBytes / 2,
-                roomy && forked && scope.slices().size() == 1 ? mostBytes() / 4 : 0);
+                leeway != Leeway.USUAL && forked && scope.slices().size() == 1 ? mostBytes() / 4 : 0);
     }
 
     void onOutgrown(FoldTask.Outgrew outgrew, FoldTask.Orders orders) {
-        List<Overflow.Load> loads = outgrew.overflow().loads();
-        if (!forked && loads.isEmpty()) {
-            // The rows went to queries that have left, and nobody can be named for them.
-            letThrough(outgrew.acceptedAt() + 1);
-        }
-        if (awaitsSplit() || loads.isEmpty()) {
+        Overflow overflow = outgrew.overflow();
+        if (awaitsSplit() || overflow.cause() == Overflow.Cause.CANCELLED) {
             return;
         }
-        boolean ofWork = outgrew.overflow().cause() == Overflow.Cause.WORK
-                && orders.limits().boundsWork();
         boolean hadAllRoom = orders.limits().bytes() >= mostBytes();
-        List<Submission.Outgrown> requests = ofWork ? forWork(outgrew, orders) : forBytes(outgrew, orders);
-        boolean isOneFold = loads.get(0).queryIds().length >= queryCount;
-        List<Submission.Outgrown> helpful = requests.stream()
-                .filter(request -> !isOneFold && map.canShed(request.shard(), request.epochEnd()))
-                .toList();
-        long epochEnd =
-                requests.stream().mapToLong(Submission.Outgrown::epochEnd).max().orElseThrow();
-        if (!helpful.isEmpty()) {
-            helpful.forEach(request -> submit(request, orders));
-        } else if (!ofWork && !hadAllRoom) {
-            roomyUntil = Math.max(roomyUntil, isOneFold ? Long.MAX_VALUE : epochEnd);
+        if (overflow.loads().isEmpty()) {
+            grant(hadAllRoom ? Leeway.UNAVOIDABLE : Leeway.ALL_ROOM, outgrew, orders);
+            return;
+        }
+        List<Overflow.Load> culprits =
+                overflow.cause() == Overflow.Cause.WORK ? overflow.loads() : largest(outgrew, orders);
+        List<Submission.Outgrown> requests = requestsFor(culprits, outgrew, orders);
+        boolean isOneFold = culprits.get(0).queryIds().length >= queryCount;
+        if (!isOneFold && requests.stream().anyMatch(this::canShed)) {
+            requestsFor(withNext(culprits, overflow), outgrew, orders).stream()
+                    .filter(this::canShed)
+                    .forEach(request -> submit(request, outgrew, orders));
+        } else if (overflow.cause() == Overflow.Cause.BYTES && !hadAllRoom) {
+            least = isOneFold ? Leeway.ALL_ROOM : least;
+            grant(Leeway.ALL_ROOM, outgrew, orders);
         } else if (requests.stream().allMatch(request -> request.epochEnd() <= map.floorOf(request.shard()))) {
             // Some replica has closed this epoch, so it can be done.
-            letThrough(epochEnd);
+            grant(Leeway.UNAVOIDABLE, outgrew, orders);
         } else if (orders.scope().slices().size() == 1) {
-            // Slices that overflow together are not at their limit, since each is rerun alone.
-            requests.forEach(request -> submit(request.asAtLimit(), orders));
+            requests.forEach(request -> submit(request.asAtLimit(), outgrew, orders));
         }
     }
 
-    private void letThrough(long until) {
-        patientUntil = Math.max(patientUntil, until);
-        unavoidableUntil = Math.max(unavoidableUntil, until);
+    private boolean canShed(Submission.Outgrown request) {
+        return map.canShed(request.shard(), request.epochEnd());
+    }
+
+    private Leeway leewayAt(long acceptedAt) {
+        return granted.isEmpty() ? least : granted.getOrDefault(Lane.WHOLE_SECONDS.epochEnd(acceptedAt), least);
+    }
+
+    /** Slices that overflow together are not at their limit, since each is rerun alone. */
+    private void grant(Leeway leeway, FoldTask.Outgrew outgrew, FoldTask.Orders orders) {
+        granted.headMap(ticks.view().cut().time()).clear();
+        granted.merge(
+                Lane.WHOLE_SECONDS.epochEnd(outgrew.acceptedAt()),
+                orders.scope().slices().size() == 1 ? leeway : Leeway.ALL_ROOM,
+                BinaryOperator.maxBy(Comparator.<Leeway>naturalOrder()));
     }
 
     /** The costliest folds go, as large as they would have become, until the rest would half fill the budget. */
-    private List<Submission.Outgrown> forBytes(FoldTask.Outgrew outgrew, FoldTask.Orders orders) {
+    private static List<Overflow.Load> largest(FoldTask.Outgrew outgrew, FoldTask.Orders orders) {
         List<Overflow.Load> loads = outgrew.overflow().loads();
         int count = loads.size();
         for (double rest = 0; count > 1; count--) {
@@ -151,68 +165,44 @@ final class Budget {
                 break;
             }
         }
-        return requestsFor(
-                loads.subList(0, count),
-                outgrew,
-                orders,
-                memory.pieceBytes(),
-                own -> own.stream()
-                        .limit(Submission.Outgrown.MOST_LOADS)
-                        .map(load -> new Submission.Load(load.queryIds(), (long) (load.amount() * outgrew.growth())))
-                        .toList());
+        return loads.subList(0, count);
     }
 
-    private List<Submission.Outgrown> forWork(FoldTask.Outgrew outgrew, FoldTask.Orders orders) {
-        return requestsFor(outgrew.overflow().loads(), outgrew, orders, 1, own -> {
-            int forks = Math.min(own.size(), MOST_FORKS_FOR_WORK);
-            return IntStream.range(0, forks)
-                    .mapToObj(fork -> together(own.subList(fork * own.size() / forks, (fork + 1) * own.size() / forks)))
-                    .toList();
-        });
+    private static Collection<Overflow.Load> withNext(List<Overflow.Load> culprits, Overflow overflow) {
+        Map<Long, Overflow.Load> byFirstQuery = new LinkedHashMap<>();
+        Stream.concat(culprits.stream(), overflow.next().stream())
+                .forEach(load -> byFirstQuery.putIfAbsent(load.queryIds()[0], load));
+        return byFirstQuery.values();
     }
 
     private List<Submission.Outgrown> requestsFor(
-            List<Overflow.Load> culprits,
-            FoldTask.Outgrew outgrew,
-            FoldTask.Orders orders,
-            long forEachFork,
-            Function<List<Overflow.Load>, List<Submission.Load>> describe) {
-        Map<ShardId, List<Overflow.Load>> byShard = new LinkedHashMap<>();
+            Collection<Overflow.Load> culprits, FoldTask.Outgrew outgrew, FoldTask.Orders orders) {
+        Map<ShardId, List<Submission.Load>> byShard = new LinkedHashMap<>();
         for (Overflow.Load load : culprits) {
             ShardId shard = new ShardId(load.lane(), orders.scope().partitions().get(load.partition()));
-            byShard.computeIfAbsent(shard, absent -> new ArrayList<>()).add(load);
+            byShard.computeIfAbsent(shard, absent -> new ArrayList<>())
+                    .add(new Submission.Load(load.queryIds(), (long) (load.amount() * outgrew.growth())));
         }
         List<Submission.Outgrown> requests = new ArrayList<>();
-        byShard.forEach((shard, own) -> requests.add(new Submission.Outgrown(
+        byShard.forEach((shard, loads) -> requests.add(new Submission.Outgrown(
                 shard,
                 shard.lane().epochEnd(outgrew.acceptedAt()),
-                forEachFork,
+                memory.pieceBytes(),
                 0,
                 false,
-                describe.apply(own),
+                loads,
                 outgrew.keyBounds())));
         return requests;
     }
 
-    private static Submission.Load together(List<Overflow.Load> loads) {
-        return new Submission.Load(
-                loads.stream()
-                        .flatMapToLong(load -> Arrays.stream(load.queryIds()))
-                        .sorted()
-                        .toArray(),
-                loads.stream().mapToLong(Overflow.Load::amount).sum());
-    }
-
-    /** If nothing comes of it, the epoch is tried with more room, and then with more patience. */
-    private void submit(Submission.Outgrown request, FoldTask.Orders orders) {
+    /** If nothing comes of it, the batch is tried with more room. Founding shards must not wait for a later answer even then. */
+    private void submit(Submission.Outgrown request, FoldTask.Outgrew outgrew, FoldTask.Orders orders) {
         unanswered++;
-        ticks.submit(request, outcome -> {
+        ticks.submit(request.condensed(), outcome -> {
             unanswered--;
             if (map.changedAt() == orders.mapChangedAt()) {
-                roomyUntil = Math.max(roomyUntil, request.epochEnd());
-                if (orders.limits().bytes() >= mostBytes()) {
-                    patientUntil = Math.max(patientUntil, request.epochEnd());
-                }
+                boolean isLastResort = !forked && orders.limits().bytes() >= mostBytes();
+                grant(isLastResort ? Leeway.UNAVOIDABLE : Leeway.ALL_ROOM, outgrew, orders);
             }
         });
     }

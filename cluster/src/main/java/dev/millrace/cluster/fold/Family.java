@@ -72,7 +72,8 @@ final class Family {
     void offer(List<LoadedBatch> batches) {
         ShardId first = shards.get(0);
         Lane lane = first.lane();
-        if ((lane.epochStart(batches.get(0).ref().acceptedAt()) >= foldsUntil && !lane.isHeavy())
+        if (!first.isForked()
+                || (lane.epochStart(batches.get(0).ref().acceptedAt()) >= foldsUntil && !lane.isHeavy())
                 || nowMs() < behindUntilMs
                 || line.queue.liveWaitMs() >= Math.max(LONGEST_WAIT_MS, lane.epochEnd(0) - lane.epochStart(0))) {
             return;

@@ -29,6 +29,10 @@ record FoldJob(
         return batches.get(batches.size() - 1).ref().tickIndex();
     }
 
+    long rows() {
+        return work() - ROWS_PER_JOB;
+    }
+
     /** In rows. */
     long work() {
         return workOf(batches);

@@ -10,6 +10,7 @@ import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.engine.MegaGraph;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -29,7 +30,7 @@ public final class FoldStage {
     private static final int CHANGES_A_TICK = 128;
 
     /** Ticks without batches are far apart, and whatever a worker has not learnt by then holds up its first batch. */
-    private static final int CHANGES_AN_EMPTY_TICK = 4096;
+    private static final int CHANGES_AN_EMPTY_TICK = 2048;
 
     /** With jobs in hand, a worker need not stand idle until the loop has heard of the last. */
     private static final int MOST_JOBS_IN_HAND = 8;
@@ -39,6 +40,7 @@ public final class FoldStage {
 
     private final Environment environment;
     private final ClusterView view;
+    private final Budget budget;
     private final FoldLine line;
     private final ForkFolds forks;
     private final WorkerDemand demand;
@@ -49,7 +51,8 @@ public final class FoldStage {
         this.environment = environment;
         view = ticks.view();
         FoldContext node = new FoldContext(environment, ticks, tables);
-        line = new FoldLine(node, Scope.FOUNDING, Budget.ofFoundingShards(ticks, environment.memory()), output);
+        budget = Budget.ofFoundingShards(ticks, environment.memory());
+        line = new FoldLine(node, Scope.FOUNDING, budget, output);
         forks = new ForkFolds(node, output);
         demand = new WorkerDemand(environment.clock());
         workerCount = Math.max(
@@ -74,10 +77,26 @@ public final class FoldStage {
     /**
      * Folds batches of one epoch, in order of tick, into spare partials for a fork, or for all the founding shards of a lane. Some or
      * all may be left out, if they overflow or this node lacks what they need.
+     *
+     * @param partitions those that wait for it, which may be all that it serves
      */
-    public void foldAgain(ShardId shard, List<LoadedBatch> batches, Consumer<LanePartial> output, Runnable done) {
+    public void foldAgain(
+            ShardId shard,
+            Collection<Integer> partitions,
+            List<LoadedBatch> batches,
+            Consumer<LanePartial> output,
+            Runnable done) {
         if (shard.isForked()) {
             forks.foldAgain(shard, batches, output, done);
+        } else if (batches.stream()
+                .anyMatch(batch -> budget.isUnavoidable(batch.ref().acceptedAt()))) {
+            forks.foldApart(
+                    partitions.stream()
+                            .map(each -> new ShardId(shard.lane(), each))
+                            .toList(),
+                    batches,
+                    output,
+                    done);
         } else {
             line.addSpare(batches, Scope.FOUNDING.in(TickBatch.bitOf(shard.lane())), output, done);
             startJobs();
@@ -117,7 +136,7 @@ public final class FoldStage {
     /** Call before any of the tick's batches is given to this stage, and {@link #run} after the last. */
     public void learn(Tick tick) {
         if (!tick.changes().isEmpty() && !workers.isEmpty()) {
-            List<Consumer<MegaGraph>> changes = FoundingQueries.after(tick, view);
+            List<Backlog.Update> changes = FoundingQueries.after(tick, view);
             workers.forEach(worker -> worker.changeSoon(changes));
         }
         int most = tick.batches().isEmpty() ? CHANGES_AN_EMPTY_TICK : CHANGES_A_TICK;

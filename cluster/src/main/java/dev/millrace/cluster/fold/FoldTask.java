@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,7 +84,8 @@ final class FoldTask {
                 pass = begin(bench, inputs.get(next));
             }
             boolean ended = pass.advance(work - (before - began));
-            into.forEach(partial -> partial.work += graph.work() - before);
+            long spent = graph.work() - before;
+            into.forEach(partial -> partial.work += spent);
             if (ended) {
                 pass = null;
                 end(bench, inputs.get(next));
@@ -99,6 +101,10 @@ final class FoldTask {
             bytes += input.rows() == null ? 0 : input.rows().rows().length();
         }
         return bytes;
+    }
+
+    IntStream streamIds() {
+        return inputs.stream().mapToInt(input -> input.ref().batch().streamId());
     }
 
     void forEachEpochEnd(LongConsumer action) {

@@ -6,11 +6,9 @@ import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.engine.MegaGraph;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 
 /** A {@link Workbench}, with the queue that alone may touch it, as the loop sees them. */
 final class FoldWorker {
@@ -21,7 +19,7 @@ final class FoldWorker {
 
     private final WorkQueue queue;
     private final Workbench bench;
-    private final ArrayDeque<Consumer<MegaGraph>> backlog = new ArrayDeque<>();
+    private final Backlog backlog = new Backlog();
     private final LongSupplier cpuNanos;
     private final MemoryAccount.Share.Holding holding;
 
@@ -49,23 +47,17 @@ final class FoldWorker {
     }
 
     void change(Consumer<MegaGraph> change) {
-        changeSoon(List.of(change));
-        catchUp(Integer.MAX_VALUE);
+        apply(List.of(change));
     }
 
-    /** They wait for {@link #catchUp}, or at the latest for the next step. */
-    void changeSoon(List<Consumer<MegaGraph>> changes) {
-        backlog.addAll(changes);
+    /** They wait for {@link #catchUp}, or at the latest for the next step on their stream. */
+    void changeSoon(List<Backlog.Update> updates) {
+        updates.forEach(backlog::add);
     }
 
-    /** Makes at most so many of the changes that wait. */
+    /** Makes about so many of the changes that wait. */
     void catchUp(int most) {
-        if (!backlog.isEmpty()) {
-            List<Consumer<MegaGraph>> changes = Stream.generate(backlog::remove)
-                    .limit(Math.min(most, backlog.size()))
-                    .toList();
-            queue.post(() -> changes.forEach(change -> change.accept(bench.graph)));
-        }
+        apply(backlog.take(most));
     }
 
     boolean hasPartialsEndingBy(long time) {
@@ -82,7 +74,7 @@ final class FoldWorker {
 
     /** A task that is not done after a step must have the worker to itself. */
     void step(FoldTask task, long work, Consumer<Step> then) {
-        catchUp(Integer.MAX_VALUE);
+        apply(backlog.takeFor(task.streamIds()));
         long inputBytes = task.inputBytes();
         bytesInHand += inputBytes;
         queue.submit(
@@ -102,6 +94,12 @@ final class FoldWorker {
                     holding.resize(retired ? 0 : workspaceBytes + step.heldBytes());
                     then.accept(step);
                 });
+    }
+
+    private void apply(List<Consumer<MegaGraph>> changes) {
+        if (!changes.isEmpty()) {
+            queue.post(() -> changes.forEach(change -> change.accept(bench.graph)));
+        }
     }
 
     private long heldBytes(FoldTask task) {

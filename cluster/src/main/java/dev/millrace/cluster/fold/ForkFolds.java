@@ -40,6 +40,9 @@ final class ForkFolds {
     /** The first goes on whatever memory there is, or they could all wait for each other. */
     private final Set<Family> underWay = new LinkedHashSet<>();
 
+    /** Founding shards that have families too, for reruns alone, with the time of the last batch that needed one. */
+    private final Map<ShardId, Long> apart = new HashMap<>();
+
     private boolean stale = true;
 
     ForkFolds(FoldContext node, Consumer<LanePartial> output) {
@@ -53,6 +56,7 @@ final class ForkFolds {
         if (tick.changes().stream().anyMatch(change -> change instanceof Change.RulesChanged)) {
             onViewReplaced();
         }
+        stale |= apart.values().removeIf(acceptedAt -> acceptedAt < view.cut().time());
         stale |= tick.changes().stream().anyMatch(this::mayChangeFamilies);
         if (!families.isEmpty()) {
             regroup();
@@ -94,6 +98,20 @@ final class ForkFolds {
             enlist(family);
             stepThoseWithRoom();
         }
+    }
+
+    /** Reruns batches for founding shards one after the other, each with its own queries alone, when a lane's are too much for one partial. */
+    void foldApart(List<ShardId> shards, List<LoadedBatch> batches, Consumer<LanePartial> to, Runnable done) {
+        if (shards.isEmpty()) {
+            done.run();
+            return;
+        }
+        apart.merge(shards.get(0), batches.get(batches.size() - 1).ref().acceptedAt(), Math::max);
+        stale = true;
+        // A family that is replaced ends its jobs in the middle of a regrouping.
+        Runnable rest = () ->
+                node.environment().loop().execute(() -> foldApart(shards.subList(1, shards.size()), batches, to, done));
+        foldAgain(shards.get(0), batches, to, rest);
     }
 
     ShardId servedAs(ShardId shard) {
@@ -198,7 +216,7 @@ final class ForkFolds {
         List<Kinship> kinships = new ArrayList<>();
         Map<List<Family.Tenure>, Kinship> newest = new HashMap<>();
         List<ShardId> inOrderOfKey = view.shards().stream()
-                .filter(ShardId::isForked)
+                .filter(shard -> shard.isForked() || apart.containsKey(shard))
                 .sorted(Comparator.comparing(shard -> map.keysOf(shard).from(), KeyRange::compare))
                 .toList();
         for (ShardId shard : inOrderOfKey) {

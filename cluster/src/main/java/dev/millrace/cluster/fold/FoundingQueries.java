@@ -36,13 +36,14 @@ final class FoundingQueries {
     }
 
     /** The view has taken the tick. To a graph, a split or a stop is a drop that is dated in the past. */
-    static List<Consumer<MegaGraph>> after(Tick tick, ClusterView view) {
-        List<Consumer<MegaGraph>> steps = new ArrayList<>();
+    static List<Backlog.Update> after(Tick tick, ClusterView view) {
+        List<Backlog.Update> updates = new ArrayList<>();
         for (Change change : tick.changes()) {
             Map<Long, Long> ends = new LinkedHashMap<>(0);
             if (change instanceof Change.QueryCreated created
                     && !created.query().shard().isForked()) {
-                steps.add(graph -> graph.add(created.query().registration()));
+                RegisteredQuery query = created.query().registration();
+                updates.add(new Backlog.Update(query.streamId(), graph -> graph.add(query)));
             } else if (change instanceof Change.QueryDropped dropped) {
                 ends.put(dropped.queryId(), dropped.endsAt());
             } else if (change instanceof Change.QueryStopped stopped) {
@@ -52,15 +53,19 @@ final class FoundingQueries {
                     && !split.child().parent().isForked()) {
                 Arrays.stream(split.child().queryIds()).forEach(id -> noteEnd(id, view, ends));
             } else if (change instanceof Change.RulesChanged changed) {
-                steps.add(graph -> graph.changeRulesAt(changed.time()));
+                updates.add(new Backlog.Update(Backlog.EVERY_STREAM, graph -> graph.changeRulesAt(changed.time())));
             } else if (change instanceof Change.Cut cut) {
-                steps.add(graph -> graph.forgetEndedBy(cut.time()));
+                updates.add(new Backlog.Update(Backlog.EVERY_STREAM, graph -> graph.forgetEndedBy(cut.time())));
             }
-            if (!ends.isEmpty()) {
-                steps.add(graph -> ends.forEach(graph::end));
-            }
+            ends.forEach((id, end) -> {
+                QueryInfo query = view.catalog().query(id);
+                int streamId = query == null
+                        ? Backlog.EVERY_STREAM
+                        : query.registration().streamId();
+                updates.add(new Backlog.Update(streamId, graph -> graph.end(id, end)));
+            });
         }
-        return steps;
+        return updates;
     }
 
     private static void noteEnd(long queryId, ClusterView view, Map<Long, Long> ends) {

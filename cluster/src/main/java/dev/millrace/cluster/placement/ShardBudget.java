@@ -28,7 +28,7 @@ public record ShardBudget(long work, long roomBytes) {
 
     /** What a shard may hold if it cannot be split. The rest of the heap must have room for the copies that its checkpoint takes. */
     public long indivisibleStateBytes() {
-        return Math.min(MOST_INDIVISIBLE_STATE_BYTES, roomBytes / 4);
+        return Math.min(MOST_INDIVISIBLE_STATE_BYTES, roomBytes / 8);
     }
 
     /** Forks wait from here on, which leaves the rest to the founding shards. */

@@ -106,7 +106,7 @@ public final class SplitRule {
 
     /** None if the parent could only be copied. */
     private List<Child> divide(List<Part> leaving) {
-        int room = ShardMap.MOST_FORKS - map.forks().size();
+        int room = map.spareForks(parent);
         List<Child> slices = leaving.size() == 1 && request.loads().size() == 1
                 ? slices(leaving.get(0).queries(), room)
                 : List.of();

@@ -67,6 +67,14 @@ public final class RerunService {
             this.served = served;
             this.batches = batches;
         }
+
+        List<Integer> partitions() {
+            return askers.values().stream()
+                    .flatMap(Set::stream)
+                    .distinct()
+                    .sorted()
+                    .toList();
+        }
     }
 
     /** A finished partial, which is null if there was no room to keep it. */
@@ -243,7 +251,7 @@ public final class RerunService {
                     forksLoading -= ofFork;
                     loaded.forEach(batch -> gone.remove(batch.ref().key()));
                     rowsRun += BatchRef.rowsIn(run.batches);
-                    stage.foldAgain(run.served, loaded, partial -> deliver(run, partial), done);
+                    stage.foldAgain(run.served, run.partitions(), loaded, partial -> deliver(run, partial), done);
                 },
                 (batch, fetched) -> {
                     forksLoading -= ofFork;

@@ -12,6 +12,7 @@ import java.util.random.RandomGenerator;
  * @param cpu runs computation on {@code cpuCount} threads
  * @param background computation too, shared equally among its queues, with a small share of a CPU that others want
  * @param io runs calls to the disk, several at once
+ * @param backgroundIo the same on only some of those threads, so that the logs never wait for one
  */
 public record Environment(
         String address,
@@ -25,6 +26,7 @@ public record Environment(
         int cpuCount,
         FairScheduler background,
         Executor io,
+        FairScheduler backgroundIo,
         DiskAccount diskAccount,
         Timings timings) {
     /** With a new account of the disk, and new timings. */
@@ -52,6 +54,7 @@ public record Environment(
                 cpuCount,
                 background,
                 io,
+                new FairScheduler(io, cpuCount == 1 ? 1 : 3, clock),
                 new DiskAccount(disk, memory),
                 new Timings(clock));
     }
@@ -62,6 +65,10 @@ public record Environment(
 
     public WorkQueue newBackgroundQueue() {
         return new WorkQueue(background.newParty(), loop, timings, Timings.Queue.BACKGROUND);
+    }
+
+    public WorkQueue newBackgroundIoQueue() {
+        return new WorkQueue(backgroundIo.newParty(), loop, timings, Timings.Queue.BACKGROUND);
     }
 
     public WorkQueue newIoQueue() {

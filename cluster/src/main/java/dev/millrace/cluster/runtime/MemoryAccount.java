@@ -17,7 +17,8 @@ public final class MemoryAccount {
     /** It must fit in a frame. */
     private static final long LARGEST_INDIVISIBLE_PIECE_BYTES = 192 << 20;
 
-    private static final int INDIVISIBLE_PIECES_IN_HEAP = 20;
+    /** On its way from a batch to a subscriber it is copied up to ten times, and each copy needs a free stretch of the heap. */
+    private static final int INDIVISIBLE_PIECES_IN_HEAP = 40;
 
     private final Map<MemoryUse, Share> shares = new EnumMap<>(MemoryUse.class);
     private final AtomicLong stateBytes = new AtomicLong();

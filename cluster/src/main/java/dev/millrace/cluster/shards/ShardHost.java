@@ -52,6 +52,7 @@ public final class ShardHost implements Ticks.Listener {
     private final RerunRequests reruns;
     private final ShardContext context;
     private final WorkQueue checkpointIo;
+    private final WorkQueue forksCheckpointIo;
     private final Map<ShardId, Replica> replicas = new TreeMap<>(
             Comparator.comparing(ShardId::isForked).thenComparing(ShardId::lane).thenComparingInt(ShardId::partition));
     private final CatchUp catchUp = new CatchUp();
@@ -73,6 +74,7 @@ public final class ShardHost implements Ticks.Listener {
         this.delivery = delivery;
         reruns = new RerunRequests(messenger, environment.clock(), ticks.view(), log.batches(), ownFoldsMs);
         checkpointIo = environment.newIoQueue();
+        forksCheckpointIo = environment.newBackgroundIoQueue();
         CheckpointTransfer transfer = new CheckpointTransfer(
                 transfers, this::freshCheckpoint, new ParentCheckpoints(environment.loop(), this::fileOf));
         MemoryAccount memory = environment.memory();
@@ -194,6 +196,6 @@ public final class ShardHost implements Ticks.Listener {
     }
 
     private CheckpointFile fileOf(ShardId shard) {
-        return new CheckpointFile(environment.disk(), checkpointIo, shard);
+        return new CheckpointFile(environment.disk(), shard.isForked() ? forksCheckpointIo : checkpointIo, shard);
     }
 }

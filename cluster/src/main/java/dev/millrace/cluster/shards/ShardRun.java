@@ -386,7 +386,9 @@ final class ShardRun {
         if (alarmBytes > 0 && waitsForRoom(alarmBytes)) {
             return false;
         }
-        long pause = Math.min(departures.nextEdge(), farthestStep(emptyUntil));
+        // Only what lies behind the floor is known to fit, so no step goes past it from there.
+        long floor = map.floorOf(shard) > advancedTo ? map.floorOf(shard) : Long.MAX_VALUE;
+        long pause = Math.min(Math.min(departures.nextEdge(), floor), farthestStep(emptyUntil));
         if (pause <= emptyUntil) {
             return advanceIfLater(pause);
         }

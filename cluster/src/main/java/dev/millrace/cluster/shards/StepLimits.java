@@ -89,7 +89,7 @@ final class StepLimits {
         ShardBudget budget = context.budget();
         return new Limits(
                 budget.indivisibleStateBytes(),
-                isFinal ? budget.indivisibleStateBytes() : budget.stateBytes(),
+                isFinal ? budget.indivisibleStateBytes() : shard.isForked() ? budget.stateBytes() : memory.pieceBytes(),
                 isFinal ? memory.indivisiblePieceBytes() : memory.pieceBytes(),
                 isFinal,
                 !shard.isForked());
@@ -135,7 +135,6 @@ final class StepLimits {
         long pieceBytes = context.environment().memory().pieceBytes();
         long stateBytes = context.budget().stateBytes();
         List<Submission.Load> loads = folds.stream()
-                .limit(Submission.Outgrown.MOST_LOADS)
                 .map(Outgrowth::cost)
                 .map(fold -> new Submission.Load(
                         fold.queryIds(),
@@ -152,7 +151,8 @@ final class StepLimits {
         asking = true;
         context.ticks()
                 .submit(
-                        new Submission.Outgrown(shard, epochEnd, pieceBytes, 0, lapse.atLimit(), loads, bounds),
+                        new Submission.Outgrown(shard, epochEnd, pieceBytes, 0, lapse.atLimit(), loads, bounds)
+                                .condensed(),
                         outcome -> {
                             asking = false;
                             askAt = context.view().time() + ASK_GAP_MS;

@@ -14,6 +14,9 @@ final class RecentTicks {
     /** Enough to bridge the gap between two pushes to an idle child, however large the ticks are. */
     private static final int ALWAYS_KEPT = 64;
 
+    /** Every shard is about to read them. */
+    private static final int ALWAYS_DECODED = 4;
+
     private static final int NEVER_MORE_THAN = 4096;
 
     /** A decoded tick takes about this many times the room of its bytes. */
@@ -36,6 +39,7 @@ final class RecentTicks {
     private long firstDecoded = 1;
     private final MemoryAccount.Share.Holding held;
     private long bytes;
+    private long decodedBytes;
 
     RecentTicks(MemoryAccount.Share memory) {
         budgetBytes = memory.limitBytes() / DECODED_RATIO;
@@ -44,24 +48,36 @@ final class RecentTicks {
 
     void add(Tick tick, Bytes encoded) {
         while (next - first >= NEVER_MORE_THAN || (next - first >= ALWAYS_KEPT && bytes > budgetBytes)) {
+            if (firstDecoded == first) {
+                dropOldestDecoded();
+            }
             bytes -= weightOf(ring[slot(first)].encoded());
             ring[slot(first++)] = null;
         }
-        for (firstDecoded = Math.max(firstDecoded, first);
-                firstDecoded < next && tick(firstDecoded).time() < tick.time() - KEPT_DECODED_MS;
-                firstDecoded++) {
-            ring[slot(firstDecoded)] = new Entry(null, ring[slot(firstDecoded)].encoded());
+        while (firstDecoded < next
+                && (tick(firstDecoded).time() < tick.time() - KEPT_DECODED_MS
+                        || (next - firstDecoded >= ALWAYS_DECODED && decodedBytes > budgetBytes))) {
+            dropOldestDecoded();
         }
         ring[slot(next++)] = new Entry(tick, encoded);
         bytes += weightOf(encoded);
-        held.resize(bytes * DECODED_RATIO);
+        decodedBytes += weightOf(encoded);
+        held.resize(bytes + decodedBytes * (DECODED_RATIO - 1));
+    }
+
+    private void dropOldestDecoded() {
+        Bytes encoded = ring[slot(firstDecoded)].encoded();
+        decodedBytes -= weightOf(encoded);
+        ring[slot(firstDecoded++)] = new Entry(null, encoded);
     }
 
     void restartAt(long nextIndex) {
         Arrays.fill(ring, null);
         first = nextIndex;
         next = nextIndex;
+        firstDecoded = nextIndex;
         bytes = 0;
+        decodedBytes = 0;
     }
 
     boolean has(long index) {

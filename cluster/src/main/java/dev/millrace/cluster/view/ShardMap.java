@@ -23,11 +23,14 @@ import org.jspecify.annotations.Nullable;
  * always start from what is on the parent's disks.
  */
 public final class ShardMap {
-    /** A cluster has at most this many forks that are not retired. */
+    /** Forks split no further once the cluster has this many that are not retired. */
     public static final int MOST_FORKS = 2048;
 
     private static final Comparator<Stay> BY_KEY =
             Comparator.comparing(stay -> stay.keys().from(), KeyRange::compare);
+    /** A founding shard that could shed nothing would hold up all its queries. */
+    private static final int MORE_FORKS_FOR_BYSTANDERS = 512;
+
     private static final int LEAST_SLICES = 8;
     private static final int SLICES_PER_NODE = 2;
     private static final int MORE_SLICES_AT_LIMIT = 4;
@@ -208,7 +211,12 @@ public final class ShardMap {
 
     /** An epoch at or before the floor has been closed by some replica, so it is known to fit. */
     public boolean canSplit(ShardId shard, long epochEnd) {
-        return epochEnd > floorOf(shard) && forks().size() < MOST_FORKS;
+        return epochEnd > floorOf(shard) && spareForks(shard) > 0;
+    }
+
+    /** How many more forks the shard may make. */
+    public int spareForks(ShardId parent) {
+        return MOST_FORKS + (parent.isForked() ? 0 : MORE_FORKS_FOR_BYSTANDERS) - forks().size();
     }
 
     /**

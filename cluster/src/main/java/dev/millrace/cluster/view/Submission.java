@@ -3,7 +3,9 @@ package dev.millrace.cluster.view;
 import dev.millrace.engine.time.StampSummary;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.wire.Bytes;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What a node asks the sequencer to put in a tick. Stored by position, so new kinds go last. */
@@ -100,11 +102,30 @@ public sealed interface Submission
             List<Load> loads,
             List<Bytes> keyBounds)
             implements Submission {
+        private static final int MOST_FORKS_AT_ONCE = 4;
+
         public static final int MOST_LOADS = 4096;
 
         /** One that stops no query. */
         public Outgrown(ShardId shard, long epochEnd, long budget, List<Load> loads, List<Bytes> keyBounds) {
             this(shard, epochEnd, budget, budget / 2, false, loads, keyBounds);
+        }
+
+        /**
+         * As it should be sent. Making forks holds up every loop, so a founding shard, whose other queries wait meanwhile, sheds its
+         * loads into a few. Those split further by themselves.
+         */
+        public Outgrown condensed() {
+            if (shard.isForked() || atLimit) {
+                List<Load> costliest = loads.subList(0, Math.min(loads.size(), MOST_LOADS));
+                return new Outgrown(shard, epochEnd, budget, mayStay, atLimit, costliest, keyBounds);
+            }
+            int forks = Math.min(loads.size(), MOST_FORKS_AT_ONCE);
+            List<Load> groups = IntStream.range(0, forks)
+                    .mapToObj(fork -> Load.together(
+                            loads.subList(fork * loads.size() / forks, (fork + 1) * loads.size() / forks)))
+                    .toList();
+            return new Outgrown(shard, epochEnd, 1, mayStay, false, groups, keyBounds);
         }
 
         public Outgrown asAtLimit() {
@@ -113,5 +134,14 @@ public sealed interface Submission
     }
 
     /** What a fold's queries would take together, in the unit of the budget. */
-    record Load(long[] queryIds, long amount) {}
+    record Load(long[] queryIds, long amount) {
+        static Load together(List<Load> loads) {
+            return new Load(
+                    loads.stream()
+                            .flatMapToLong(load -> Arrays.stream(load.queryIds))
+                            .sorted()
+                            .toArray(),
+                    loads.stream().mapToLong(Load::amount).sum());
+        }
+    }
 }

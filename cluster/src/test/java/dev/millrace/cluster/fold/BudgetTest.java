@@ -7,7 +7,6 @@ import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.ShardId;
-import dev.millrace.engine.FoldLimits;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.Overflow;
 import java.lang.reflect.Proxy;
@@ -28,37 +27,35 @@ class BudgetTest {
     private final Budget budget = Budget.ofFoundingShards(ticks, memory);
 
     @Test
-    void aBatchThatOverflowsForNoQueryIsLetThrough() {
-        overflow(List.of());
-
-        assertOnlyItsOwnTimeIsLetThrough();
+    void aBatchThatOverflowsForNoQueryGetsAllTheRoomAndIsThenFoldedApart() {
+        assertLeewayWidensFor(List.of());
     }
 
     @Test
-    void aBatchThatOverflowsForAShardThatHasClosedItsEpochIsLetThrough() {
+    void soIsOneThatOverflowsForAShardThatHasClosedItsEpoch() {
         view.apply(new Change.FloorRaised(new ShardId(Lane.WHOLE_SECONDS, 3), 20_000));
-        List<Overflow.Load> loads = List.of(new Overflow.Load(Lane.WHOLE_SECONDS, 3, new long[] {7}, 1 << 30));
 
+        assertLeewayWidensFor(List.of(new Overflow.Load(Lane.WHOLE_SECONDS, 3, new long[] {7}, 1 << 30)));
+    }
+
+    private void assertLeewayWidensFor(List<Overflow.Load> loads) {
         overflow(loads);
         assertThat(ordersAt(ACCEPTED_AT).limits().bytes()).isEqualTo(memory.indivisiblePieceBytes());
-        overflow(loads);
+        assertThat(budget.isUnavoidable(ACCEPTED_AT)).isFalse();
 
-        assertOnlyItsOwnTimeIsLetThrough();
+        overflow(loads);
+        assertThat(budget.isUnavoidable(ACCEPTED_AT)).isTrue();
+        for (long other : List.of(ACCEPTED_AT - 1000, ACCEPTED_AT + 1000)) {
+            assertThat(budget.isUnavoidable(other)).isFalse();
+            assertThat(ordersAt(other).limits().bytes()).isLessThan(memory.indivisiblePieceBytes());
+        }
     }
 
     private void overflow(List<Overflow.Load> loads) {
         budget.onOutgrown(
-                new FoldTask.Outgrew(new Overflow(Overflow.Cause.BYTES, 1, loads), ACCEPTED_AT, 1, List.of()),
+                new FoldTask.Outgrew(
+                        new Overflow(Overflow.Cause.BYTES, 1, loads, List.of()), ACCEPTED_AT, 1, List.of()),
                 ordersAt(ACCEPTED_AT));
-    }
-
-    private void assertOnlyItsOwnTimeIsLetThrough() {
-        FoldLimits again = ordersAt(ACCEPTED_AT).limits();
-        assertThat(again.bytes()).isGreaterThan(memory.indivisiblePieceBytes());
-        assertThat(again.boundsWork()).isFalse();
-        FoldLimits later = ordersAt(ACCEPTED_AT + 1000).limits();
-        assertThat(later.bytes()).isLessThan(memory.indivisiblePieceBytes());
-        assertThat(later.boundsWork()).isTrue();
     }
 
     private FoldTask.Orders ordersAt(long acceptedAt) {

@@ -83,7 +83,7 @@ class FoldTaskTest {
                             new LoggedRows(0, SCHEMA, SECOND + tick, 0, rows, new int[0]),
                             Tables.NONE));
         }
-        assertThat(summary()).contains("WHOLE_SECONDS [1, 2, 3, 4, 5]");
+        assertThat(summary()).contains("WHOLE_SECONDS [1, 2, 3, 4]");
     }
 
     @Test
@@ -115,7 +115,7 @@ class FoldTaskTest {
 
     /** In the shortest steps that there are. */
     private FoldTask run(boolean spare, long closedThrough, FoldTask.Input... inputs) {
-        FoldLimits limits = new FoldLimits(LIMIT, true, () -> false);
+        FoldLimits limits = new FoldLimits(LIMIT, true, 0, () -> false);
         FoldTask task = new FoldTask(
                 List.of(inputs),
                 new FoldTask.Orders(Scope.FOUNDING, spare, closedThrough, 0, limits, LIMIT / 2, 0),

@@ -118,6 +118,7 @@ class MessengerTest {
                 null,
                 loop,
                 null,
+                null,
                 null));
         messenger.on(Note.class, (from, note) -> heard.add(from + " to " + address + ": " + note.text()));
         messenger.answer(Question.class, Note.class, (from, question, reply) -> replies.add(reply));

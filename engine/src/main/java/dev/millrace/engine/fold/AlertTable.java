@@ -48,7 +48,7 @@ final class AlertTable extends FoldTable {
                 for (int column = 0; column < columns.length && values.size() <= work.limits.bytes(); column++) {
                     ResultValues.write(columns[column], rows[i], values);
                 }
-                size = ROW_BYTES + values.size();
+                size = (long) ROW_BYTES + values.size();
             }
             added += size;
             if (added <= room) {

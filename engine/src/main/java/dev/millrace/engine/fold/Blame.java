@@ -19,15 +19,6 @@ final class Blame {
         }
     }
 
-    /** Charges each fold at least what it has there, where that is this much or more. */
-    void raiseTo(Blame other, long least) {
-        other.amounts.forEach((fold, amount) -> {
-            if (amount >= least) {
-                amounts.mergeLong(fold, amount, Math::max);
-            }
-        });
-    }
-
     /** The costliest folds, first to last: as many as must go for the rest to cost no more than this. */
     List<Share> beyond(long tolerated) {
         // The first of a family has done the others' work, and the next would if it went.
@@ -44,6 +35,10 @@ final class Blame {
             rest += shares.get(count - 1).amount();
         }
         return shares.subList(0, count);
+    }
+
+    long total() {
+        return amounts.values().longStream().sum();
     }
 
     void clear() {

@@ -11,6 +11,7 @@ import dev.millrace.engine.sharing.FoldIdentity;
 import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.engine.table.Tables;
 import dev.millrace.engine.time.RuleChange;
+import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.QueryPlan;
@@ -28,10 +29,19 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link MegaGraph}. */
 public final class MergedPlans implements MegaGraph {
+    private static final int SAMPLE_GAP = 64;
+
+    /** As {@link LoggedRows#skipped}: all of a block's rows but one in each gap. */
+    private static final int[] UNSAMPLED_ROWS = IntStream.range(0, ColumnBatch.MAX_ROWS / SAMPLE_GAP)
+            .flatMap(gap -> IntStream.of(gap * SAMPLE_GAP + 1, (gap + 1) * SAMPLE_GAP))
+            .toArray();
+
     private final int partitions;
     private final RuleChange rules = new RuleChange();
     private final RowBlocks blocks = new RowBlocks(rules);
@@ -146,7 +156,12 @@ public final class MergedPlans implements MegaGraph {
             open.add((OpenFold) fold);
             bytes += fold.bytes();
         }
-        return begin(batch, tables, open, bytes, rowsRead -> giveUp(open, batch.acceptedAt(), rowsRead));
+        return begin(
+                batch,
+                tables,
+                open,
+                bytes,
+                rowsRead -> giveUp(open, batch.acceptedAt(), rowsRead, () -> survey(batch, tables, open)));
     }
 
     @Override
@@ -195,27 +210,57 @@ public final class MergedPlans implements MegaGraph {
         return partialSizes.computeIfAbsent(lane, absent -> new int[partitions]);
     }
 
-    /** Ends folds whose effort is spent, and finds who is to blame. */
-    void giveUp(List<OpenFold> open, long acceptedAt, long rowsRead) {
-        Overflow overflow;
-        if (work.limits.cancelled().getAsBoolean()) {
-            overflow = new Overflow(Overflow.Cause.CANCELLED, rowsRead, List.of());
-        } else if (rowsRead == 0 || work.effort.roomBytes() < 0) {
+    /** Ends folds whose effort is spent, and finds who is to blame. {@code costly} names more, and spoils the scratch space. */
+    void giveUp(List<OpenFold> open, long acceptedAt, long rowsRead, Supplier<List<Blame.Share>> costly) {
+        Overflow.Cause cause = Overflow.Cause.CANCELLED;
+        List<Blame.Share> blamed = List.of();
+        boolean cancelled = work.limits.cancelled().getAsBoolean();
+        if (!cancelled && (rowsRead == 0 || work.effort.roomBytes() < 0)) {
             Blame bytes = new Blame();
             open.forEach(fold -> fold.blameBytes(bytes));
-            // Those that had yet to take their rows, and would have read as much text as that, would be the next round.
-            bytes.raiseTo(work.workBlame, rowsRead == 0 ? Long.MAX_VALUE : work.limits.bytes() / 4);
-            overflow = new Overflow(Overflow.Cause.BYTES, rowsRead, loadsOf(bytes.beyond(0), acceptedAt));
-        } else {
-            long tolerated = Math.max(work.allowance.earnedInDebt() / 2, WorkAllowance.BURST / 16);
-            overflow =
-                    new Overflow(Overflow.Cause.WORK, rowsRead, loadsOf(work.workBlame.beyond(tolerated), acceptedAt));
+            cause = Overflow.Cause.BYTES;
+            blamed = bytes.beyond(0);
+        } else if (!cancelled) {
+            cause = Overflow.Cause.WORK;
+            blamed = work.workBlame.beyond(Math.max(work.allowance.earnedInDebt() / 2, WorkAllowance.BURST / 16));
         }
+        List<Blame.Share> next = work.limits.boundsWork() && !cancelled ? costly.get() : List.of();
+        Overflow overflow = new Overflow(cause, rowsRead, loadsOf(blamed, acceptedAt), loadsOf(next, acceptedAt));
         open.forEach(fold -> fold.giveUp(overflow));
         work.allowance.forgive();
         work.workBlame.clear();
         work.shrink();
         blocks.clear();
+    }
+
+    /**
+     * An overflow shows only the folds whose turn came before it, and each further round would hold up their lane again. So a few rows
+     * are taken through all of them, to find those without which the batch would be light work.
+     */
+    private List<Blame.Share> survey(LoggedRows batch, Tables tables, List<OpenFold> open) {
+        LoggedRows sample = new LoggedRows(
+                batch.streamId(),
+                batch.schema(),
+                batch.acceptedAt(),
+                0,
+                batch.rows(),
+                UNSAMPLED_ROWS,
+                batch.watermark());
+        List<OpenFold> scratch = open.stream()
+                .map(fold -> (OpenFold) open(fold.lane(), fold.lane().epochEnd(batch.acceptedAt())))
+                .toList();
+        work.effort.begin(0, work.limits.bytes(), work.limits.cancelled());
+        work.allowance.withdraw();
+        work.workBlame.clear();
+        for (StreamGraph version : versionsFor(batch)) {
+            work.rowsRead = 0;
+            var unused = version.begin(sample, tables, scratch, work).getAsBoolean();
+        }
+        work.forgetText();
+        long rows = Math.max(work.rowsRead, work.limits.rows());
+        long tolerated =
+                WorkAllowance.comfortableFor(rows) * (1 + (work.rowsRead - 1) / SAMPLE_GAP) / Math.max(1, rows);
+        return work.workBlame.total() > tolerated ? work.workBlame.beyond(tolerated) : List.of();
     }
 
     /** A fold whose queries all began after the rows is not to blame. It is left out of the index until then. */
@@ -244,7 +289,11 @@ public final class MergedPlans implements MegaGraph {
         indexAt(batch.acceptedAt());
         lastBatchBytes = batch.rows().length();
         work.effort.begin(bytes, work.limits.bytes(), work.limits.cancelled());
-        work.allowance.onBatch(batch.acceptedAt());
+        work.allowance.onBatch(batch.acceptedAt(), work.limits.rows());
+        return new BatchPass(batch, tables, into, versionsFor(batch), work, onSpent);
+    }
+
+    private List<StreamGraph> versionsFor(LoggedRows batch) {
         List<StreamGraph> versions = new ArrayList<>(1);
         // Any query on a later version started after the batch.
         for (int version = 0; version <= batch.schema().version(); version++) {
@@ -253,7 +302,7 @@ public final class MergedPlans implements MegaGraph {
                 versions.add(stream);
             }
         }
-        return new BatchPass(batch, tables, into, versions, work, onSpent);
+        return versions;
     }
 
     /** A query that has ended costs later rows nothing, and is still there for earlier rows that are run again. */

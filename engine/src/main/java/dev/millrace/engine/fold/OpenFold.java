@@ -113,7 +113,7 @@ final class OpenFold implements MegaGraph.Fold, Destination {
         List<Bytes> pieces = new ArrayList<>();
         tablesBySlice.forEach(tables -> pieces.addAll(drain(tables)));
         if (work.effort.isSpent()) {
-            graph.giveUp(List.of(this), acceptedAt, 0);
+            graph.giveUp(List.of(this), acceptedAt, 0, List::of);
             return List.of();
         }
         long rangeRoomBytes = work.limits.bytes();

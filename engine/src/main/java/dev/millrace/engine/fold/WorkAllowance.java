@@ -7,18 +7,18 @@ import dev.millrace.engine.expression.Effort;
  * few rows, and no rate of cheap ones is too much.
  */
 final class WorkAllowance {
-    /** What can be saved up, and also the debt at which the graph gives up. */
+    /** What can be saved up. The graph gives up at a debt of half as much. */
     static final long BURST = 50_000_000;
 
     private static final long FOR_A_ROW = 4000;
     private static final long FOR_A_MILLISECOND = 250_000;
 
     /** However many rows it has, since every other query of its lane waits for the batch. */
-    private static final long MOST_FOR_A_BATCH = 300_000_000;
+    private static final long MOST_FOR_A_BATCH = 150_000_000;
 
     private final Effort effort;
     private long allowedWork = BURST;
-    private long leftForBatch;
+    private long forARow;
     private long lastAcceptedAt;
     private long earnedInDebt;
 
@@ -26,22 +26,32 @@ final class WorkAllowance {
         this.effort = effort;
     }
 
-    void onBatch(long acceptedAt) {
+    /** What so many rows may cost and leave plenty of room for what a sample of them does not show. */
+    static long comfortableFor(long rows) {
+        return Math.max(BURST / 4, Math.min(rows * FOR_A_ROW / 2, MOST_FOR_A_BATCH / 3));
+    }
+
+    /** The batch's allowance is spread over all its rows, so that one which would pass it is given up early. */
+    void onBatch(long acceptedAt, long rows) {
         earn(Math.max(0, Math.min(acceptedAt - lastAcceptedAt, 1000)) * FOR_A_MILLISECOND);
         lastAcceptedAt = acceptedAt;
-        leftForBatch = MOST_FOR_A_BATCH;
+        forARow = forEachOf(rows);
     }
 
     void onRows(int count) {
-        long earned = Math.min(leftForBatch, count * FOR_A_ROW);
-        leftForBatch -= earned;
-        earn(earned);
+        earn(count * forARow);
+    }
+
+    /** Until it is forgiven, all work is a debt, and so is traced to the folds that cause it. */
+    void withdraw() {
+        allowedWork = effort.work() - 1;
+        forARow = 0;
     }
 
     /** Has the effort keep to the allowance, or else wipes out any debt. */
     void enforce(boolean enforced) {
         if (enforced) {
-            effort.limitWork(allowedWork, allowedWork + BURST);
+            effort.limitWork(allowedWork, allowedWork + BURST / 2);
         } else {
             forgive();
             effort.limitWork(Long.MAX_VALUE, Long.MAX_VALUE);
@@ -60,6 +70,10 @@ final class WorkAllowance {
     void forgive() {
         allowedWork = effort.work() + BURST;
         earnedInDebt = 0;
+    }
+
+    private static long forEachOf(long rows) {
+        return Math.min(FOR_A_ROW, MOST_FOR_A_BATCH / Math.max(1, rows));
     }
 
     private void earn(long units) {

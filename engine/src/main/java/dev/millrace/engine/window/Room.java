@@ -13,6 +13,9 @@ import java.util.function.ToLongFunction;
  * merges of an entry or closes of a window. So no step adds more than one of those before something is given up.
  */
 public final class Room {
+    /** An alarm takes at least this many times as long over a row as writing it would. */
+    private static final int READING_WEIGHT = 4;
+
     private final Runnable onFull;
     private long mostStateBytes = Long.MAX_VALUE;
     private long mostOutputBytes = Long.MAX_VALUE;
@@ -70,9 +73,10 @@ public final class Room {
         if (!countsReadings) {
             return true;
         }
-        alarms.forEach(alarm -> readings.addTo(alarm.query.id, bytesEach));
-        outputBytes += bytesEach * alarms.size();
-        return bytesEach * alarms.size() <= mostOutputBytes;
+        long weight = READING_WEIGHT * bytesEach;
+        alarms.forEach(alarm -> readings.addTo(alarm.query.id, weight));
+        outputBytes += weight * alarms.size();
+        return weight * alarms.size() <= mostOutputBytes;
     }
 
     public void check() {

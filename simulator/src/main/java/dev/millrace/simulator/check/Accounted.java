@@ -47,8 +47,8 @@ public final class Accounted {
         long pieceBytes = memory.indivisiblePieceBytes();
         return switch (share.use()) {
             case FOLDS -> PIECES_AT_WORK * pieceBytes + SCRATCH_BYTES;
-            // One shard may take a quarter of the windows' room in a step.
-            case WINDOWS -> PIECES_AT_WORK * pieceBytes + share.limitBytes() / 4;
+            // One shard may take an eighth of the windows' room in a step.
+            case WINDOWS -> PIECES_AT_WORK * pieceBytes + share.limitBytes() / 8;
             case INBOXES, RESULTS, SUBSCRIBERS -> PIECES_AT_WORK * pieceBytes;
             // Each read sets aside room for the largest page, which is more than a small heap.
             case LOG_READS -> Long.MAX_VALUE;
