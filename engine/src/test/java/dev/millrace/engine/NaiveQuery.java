@@ -11,6 +11,7 @@ import dev.millrace.sql.plan.Aggregate;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.Ranking;
+import dev.millrace.sql.plan.Timing;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -87,10 +88,10 @@ final class NaiveQuery {
 
     List<Window> windowsThrough(long time) {
         long slide = plan instanceof QueryPlan.Windowed windowed ? windowed.slideMs() : 1;
-        long size = plan instanceof QueryPlan.Windowed windowed ? windowed.sizeMs() : 1;
+
         Set<Long> ends = new TreeSet<>();
         for (long seen : matches.stream().map(Match::time).distinct().toList()) {
-            for (long end = (seen / slide + 1) * slide; end - size <= seen; end += slide) {
+            for (long end = (seen / slide + 1) * slide; startOf(end) <= seen; end += slide) {
                 ends.add(end);
             }
         }
@@ -100,12 +101,12 @@ final class NaiveQuery {
                 break;
             }
             List<Match> inside = matches.stream()
-                    .filter(match -> end - size <= match.time && match.time < end)
+                    .filter(match -> startOf(end) <= match.time && match.time < end)
                     .toList();
             List<List<Object>> rows = plan instanceof QueryPlan.Windowed windowed
                     ? groupRows(windowed, end, inside)
                     : inside.stream().map(Match::arguments).toList();
-            if (rows.size() > limits.rows() || holdsTooMuch(inside, end - size, slide)) {
+            if (rows.size() > limits.rows() || holdsTooMuch(inside, startOf(end), slide)) {
                 stoppedAt = end;
                 break;
             } else if (!rows.isEmpty()) {
@@ -134,7 +135,12 @@ final class NaiveQuery {
         return group;
     }
 
-    private static List<List<Object>> groupRows(QueryPlan.Windowed plan, long end, List<Match> inside) {
+    private long startOf(long end) {
+        long size = plan instanceof QueryPlan.Windowed windowed ? windowed.sizeMs() : 1;
+        return Timing.of(plan).isCumulative() ? (end - 1) / size * size : end - size;
+    }
+
+    private List<List<Object>> groupRows(QueryPlan.Windowed plan, long end, List<Match> inside) {
         Map<List<Object>, List<Match>> groups = new TreeMap<>(NaiveQuery::compareKeys);
         inside.forEach(match ->
                 groups.computeIfAbsent(match.keys, keys -> new ArrayList<>()).add(match));
@@ -143,15 +149,19 @@ final class NaiveQuery {
         plan.aggregates().forEach(aggregate -> types.add(aggregate.type()));
         List<ColumnBatch> rows = new ArrayList<>();
         groups.forEach((keys, members) -> {
-            List<Object> values = new ArrayList<>(List.of(end - plan.sizeMs(), end));
+            List<Object> values = new ArrayList<>(List.of(startOf(end), end));
             values.addAll(keys);
             for (int i = 0; i < plan.aggregates().size(); i++) {
                 int index = i;
-                List<Object> arguments = members.stream()
-                        .sorted(Comparator.comparingLong(Match::stamp))
-                        .map(match -> match.arguments.get(index))
-                        .filter(Objects::nonNull)
-                        .toList();
+                Aggregate.Ordered ordered =
+                        Aggregate.Ordered.of(plan.aggregates().get(i).argument());
+                List<Object> arguments = ordered != null
+                        ? inOrder(members, index, ordered.isFalling())
+                        : members.stream()
+                                .sorted(Comparator.comparingLong(Match::stamp))
+                                .map(match -> match.arguments.get(index))
+                                .filter(Objects::nonNull)
+                                .toList();
                 values.add(NaiveAggregates.of(plan.aggregates().get(i), arguments));
             }
             ColumnBatch groupRow = rowOf(types, values);
@@ -164,6 +174,17 @@ final class NaiveQuery {
                 .sorted(orderOf(ranking))
                 .limit(ranking.limit())
                 .map(row -> evaluate(plan.outputs(), row))
+                .toList();
+    }
+
+    /** Each of these arguments is a value and what it goes by. Ties stay in order of offset. */
+    private static List<Object> inOrder(List<Match> members, int index, boolean falling) {
+        Comparator<List<?>> rising = Comparator.comparing(pair -> pair.get(1), NaiveAggregates::compare);
+        return members.stream()
+                .<List<?>>map(match -> (List<?>) match.arguments.get(index))
+                .filter(pair -> pair.stream().allMatch(Objects::nonNull))
+                .sorted(falling ? rising.reversed() : rising)
+                .<Object>map(pair -> pair.get(0))
                 .toList();
     }
 
@@ -188,6 +209,10 @@ final class NaiveQuery {
     }
 
     private static Object evaluate(Expr expr, ColumnBatch row) {
+        Aggregate.Ordered ordered = Aggregate.Ordered.of(expr);
+        if (ordered != null) {
+            return evaluate(List.of(ordered.value(), ordered.by()), row);
+        }
         ByteWriter out = new ByteWriter(16);
         ResultValues.write(EVALUATOR.evaluate(expr, row, FIRST_ROW, 1), 0, out);
         EVALUATOR.release();

@@ -55,6 +55,7 @@ final class RandomQueries {
         long[] window = WINDOWS[random.nextInt(WINDOWS.length)];
         return "SELECT window_start" + fold[1].replaceAll("@(\\w)", " AS $1") + fold[2]
                 + TestStream.hop(window[0], window[1])
+                        .replace("HOP", window[1] % window[0] == 0 ? pick("HOP", "HOP", "CUMULATE") : "HOP")
                 + "WHERE " + fold[0] + " GROUP BY window_start, window_end" + fold[1].replaceAll("@\\w", "")
                 + pick("", "", "", " HAVING COUNT(*) > " + small(), " HAVING SUM(x) < " + small()) + ranking();
     }
@@ -89,7 +90,10 @@ final class RandomQueries {
             String numeric = pick("SUM", "AVG", "MIN", "MAX") + pick("(x)", "(y)", "(y)", "(b)", "(x / a)");
             String other = pick("COUNT(*)", "COUNT(t)", "MIN(t)", "MAX(t)", "MAX(f)", "MAX(accepted_at)");
             String spread = pick("STDDEV", "VARIANCE", "STDDEV_POP", "VAR_POP") + pick("(x)", "(y)", "(b)");
-            String edge = pick("FIRST_VALUE", "LAST_VALUE") + pick("(y)", "(t)", "(b)", "(f)");
+            String edge = pick(
+                            "FIRST_VALUE(%s)",
+                            "LAST_VALUE(%s)", pick("MAX_BY(%s, ", "MIN_BY(%s, ") + pick("a)", "b)", "y)", "x / a)"))
+                    .formatted(pick("y", "t", "b", "f"));
             String kept = pick(
                     "COUNT(DISTINCT " + pick("t", "x", "b", "a") + ")",
                     "MEDIAN(y)",

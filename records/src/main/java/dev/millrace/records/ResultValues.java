@@ -48,6 +48,18 @@ public final class ResultValues {
         }
     }
 
+    /** Passes over the next value, and gives its tag. */
+    public static int skip(ByteReader in) {
+        int tag = in.getByte();
+        switch (tag) {
+            case INTEGER -> in.getUnsigned();
+            case DOUBLE -> in.getLong();
+            case TEXT -> in.getBytes();
+            default -> {}
+        }
+        return tag;
+    }
+
     /** The next value, as a Boolean, Long, Double or String. */
     public static @Nullable Object read(ByteReader in) {
         int tag = in.getByte();

@@ -42,7 +42,7 @@ class BadSqlTest {
             ^other.kw                          => not the query's source
             ^window_end                        => cannot be used in a query with no window
             ^SUM(kw)                           => SUM cannot be used in a query with no window
-            ^DISTINCT kw                       => DISTINCT is not supported
+            ^DISTINCT kw                       => DISTINCT with no window goes by measured time
             kw, meter AS m, ^ok AS KW          => two columns are named 'KW'
             kw ^+ state                        => + needs a number, not VARCHAR
             state ^= 1                         => cannot compare VARCHAR with BIGINT

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class LayersSqlTest {
     private static final String GIVEN = """
             CREATE STREAM s (k INT, kw DOUBLE, tag VARCHAR); CREATE TABLE t (k INT PRIMARY KEY, zone VARCHAR); \
+            CREATE STREAM m (ts TIMESTAMP, k INT, kw DOUBLE, WATERMARK FOR ts AS ts); \
             CREATE QUERY a AS SELECT k, SUM(kw) AS kw FROM TUMBLE(s, accepted_at, INTERVAL '1' SECOND) GROUP BY window_end, k; \
             CREATE QUERY b AS SELECT k, MAX(tag) AS tag, window_end AS at FROM TUMBLE(s, accepted_at, INTERVAL '1500 ms') GROUP BY window_end, k;
             """;
@@ -67,6 +68,21 @@ final class LayersSqlTest {
             SELECT accepted_at FROM a | 8 | unknown column
             SELECT 1 FROM TUMBLE(a, accepted_at, INTERVAL '1' HOUR) GROUP BY window_end | 25 | goes by their window_end
             WITH x AS (SELECT k FROM s), x AS (SELECT k FROM s) SELECT k FROM x | 30 | WITH names two
+            SELECT LAG(kw) FROM m | 8 | write LAG(value) OVER
+            SELECT SUM(kw) OVER (ORDER BY ts) FROM m | 16 | only with LAG
+            SELECT LAG(kw) OVER (ORDER BY ts DESC) FROM m | 16 | ORDER BY ts, in rising order
+            SELECT LAG(kw, 2) OVER (ORDER BY ts) FROM m | 8 | takes 1 argument
+            SELECT LAG(kw) OVER (ORDER BY ts), LAG(k) OVER (PARTITION BY k ORDER BY ts) FROM m | 43 | the same PARTITION BY
+            SELECT k FROM m WHERE kw > LAG(kw) OVER (ORDER BY ts) | 28 | select it in a subquery
+            SELECT LAG(kw) OVER (ORDER BY accepted_at) FROM s | 8 | needs a stream with a WATERMARK
+            SELECT INCREASE(kw) FROM TUMBLE(m, accepted_at, INTERVAL '1' HOUR) GROUP BY window_end | 8 | any window must be on that column
+            SELECT MAX_BY(kw, tag) FROM TUMBLE(s, accepted_at, INTERVAL '1' HOUR) GROUP BY window_end | 19 | a number or a time
+            SELECT DISTINCT k FROM m | 8 | must select ts
+            SELECT 1 FROM SESSION(m, accepted_at, INTERVAL '1' HOUR) GROUP BY window_end | 26 | goes by measured time
+            SELECT k FROM SESSION(m, ts, INTERVAL '1' HOUR) GROUP BY window_end, k LIMIT 1 | 15 | cannot go with
+            SELECT 1 FROM CUMULATE(m, ts, INTERVAL '7' HOUR, INTERVAL '1' DAY) GROUP BY window_end | 31 | must divide its size
+            SELECT 1 FROM TUMBLE(m, ts, INTERVAL '3' MONTH) GROUP BY window_end | 38 | months differ in length
+            SELECT 1 FROM TUMBLE(m, ts, INTERVAL '1' MONTH, INTERVAL '28' DAY) GROUP BY window_end | 49 | under 28 days
             """)
     void whatIsNotSupportedIsRefusedAtItsPlace(String select, int column, String message) {
         assertThatThrownBy(() -> compile(select))

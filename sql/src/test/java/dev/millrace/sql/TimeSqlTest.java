@@ -55,7 +55,7 @@ final class TimeSqlTest {
             TUMBLE(s_late, ts, INTERVAL '1 h')              | has none
             TUMBLE(plain_late, accepted_at, INTERVAL '1 h') | unknown stream
             TUMBLE(s, ts, INTERVAL '1 h', INTERVAL '1 h')   | an offset must be shorter
-            TUMBLE(s, ts, INTERVAL '1 h', 'Europe/Paris')   | whole days
+            TUMBLE(s, ts, INTERVAL '7 h', 'Europe/Paris')   | whole days
             TUMBLE(s, ts, INTERVAL '1 d', 'Europe/Pariss')  | unknown time zone
             """)
     void refusesAWindow(String window, String cause) {

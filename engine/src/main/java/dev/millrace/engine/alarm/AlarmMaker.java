@@ -24,9 +24,19 @@ public final class AlarmMaker {
 
     /** The block in which the alarm takes its readings. */
     public Readings readingsFor(QueryPlan.Alarm plan) {
-        List<ColumnType> types = plan.source().resultTypes();
+        return readingsFor(plan.source(), plan.rule().keyCount());
+    }
+
+    public Readings readingsFor(QueryPlan source, int keyCount) {
         return readingsByShape.computeIfAbsent(
-                new Shape(types, plan.rule().keyCount()), shape -> new Readings(types, shape.keyCount()));
+                new Shape(source.resultTypes(), keyCount), shape -> new Readings(shape.types(), shape.keyCount()));
+    }
+
+    public Alarm make(QueryPlan.Sequence plan, RegisteredQuery query) {
+        KeyFormat keys = readingsFor(plan.source(), plan.keyCount()).keys;
+        return plan.addition() instanceof QueryPlan.Sequence.Sessions sessions
+                ? new Sessions(plan, sessions.gapMs(), query.completeFrom(), keys, log.gaps())
+                : new Lags(plan, (QueryPlan.Sequence.Lags) plan.addition(), keys, log.gaps());
     }
 
     /** Null if no table can shut one of the alarm's keys out. */

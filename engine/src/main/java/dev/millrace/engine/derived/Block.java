@@ -76,13 +76,7 @@ final class Block {
     private static int skip(ByteReader in, int values) {
         int tag = ResultValues.NULL;
         for (int value = 0; value < values; value++) {
-            tag = in.getByte();
-            switch (tag) {
-                case ResultValues.INTEGER -> in.getUnsigned();
-                case ResultValues.DOUBLE -> in.getLong();
-                case ResultValues.TEXT -> in.getBytes();
-                default -> {}
-            }
+            tag = ResultValues.skip(in);
         }
         return tag;
     }

@@ -5,6 +5,7 @@ import dev.millrace.engine.aggregate.Arguments;
 import dev.millrace.engine.aggregate.CellLayout;
 import dev.millrace.engine.aggregate.Cells;
 import dev.millrace.engine.aggregate.Merges;
+import dev.millrace.engine.aggregate.OrderedLongs;
 import dev.millrace.engine.aggregate.StateKind;
 import dev.millrace.engine.match.Pairs;
 import dev.millrace.engine.match.Residual;
@@ -13,6 +14,7 @@ import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.wire.Bytes;
+import dev.millrace.sql.plan.Aggregate;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -89,6 +91,8 @@ final class GroupTable extends FoldTable {
         for (StateForms.Evaluated form : template.forms.evaluated) {
             if (form.differ()) {
                 accumulateLifted(form, block, rows, entries, count, work);
+            } else if (form.ordered != null) {
+                accumulateOrdered(form.state, form.ordered, block, rows, entries, count, work);
             } else {
                 ColumnVector values = evaluate(form.example, block, rows, entries, count, work);
                 accumulateState(form.state, new Arguments(values, block::stampOf, block::offsetOf), rows, count, work);
@@ -174,6 +178,31 @@ final class GroupTable extends FoldTable {
                             bands.cells());
         }
         work.evaluator.release();
+    }
+
+    /** What the rows are ordered by stands in for their stamps. */
+    private void accumulateOrdered(
+            int state,
+            Aggregate.Ordered ordered,
+            RowBlock block,
+            int[] rows,
+            int[] entries,
+            int count,
+            FoldWorkspace work) {
+        ColumnVector by = evaluate(ordered.by(), block, rows, entries, count, work);
+        ColumnVector values = evaluate(ordered.value(), block, rows, entries, count, work);
+        long inversion = ordered.isFalling() ? -1 : 0;
+        noteText(values, rows, count);
+        Pairs known = work.known;
+        known.selectKnown(by, rows, work.cells, count);
+        known.selectKnown(values, known.rows, known.ids, known.count);
+        layout.accumulate(
+                state,
+                new Arguments(values, row -> OrderedLongs.of(by, row) ^ inversion, block::offsetOf),
+                known.rows,
+                known.ids,
+                known.count,
+                cells);
     }
 
     /** Each match has a row of its own, with its fold's constants. */

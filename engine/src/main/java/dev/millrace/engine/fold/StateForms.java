@@ -3,6 +3,7 @@ package dev.millrace.engine.fold;
 import dev.millrace.engine.aggregate.CellLayout;
 import dev.millrace.engine.match.Residual;
 import dev.millrace.engine.sharing.FoldShape;
+import dev.millrace.sql.plan.Aggregate;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Operator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -31,12 +32,14 @@ final class StateForms {
         final Expr example;
 
         final @Nullable Residual lifted;
+        final Aggregate.@Nullable Ordered ordered;
         int[] useOfSlot = IntArrays.EMPTY_ARRAY;
         private final BitSet differing = new BitSet();
 
         Evaluated(int state, Expr example) {
             this.state = state;
             this.example = example;
+            ordered = Aggregate.Ordered.of(example);
             List<Expr> constants = new ArrayList<>();
             Residual.Shape shape = lift(example, constants);
             lifted = shape == null ? null : new Residual(0, shape, constants.size());
@@ -132,7 +135,9 @@ final class StateForms {
     /** Null if it has no constant that may become a column. A pattern may not, since it is compiled. */
     private static Residual.@Nullable Shape lift(Expr argument, List<Expr> constants) {
         Residual.Shape shape =
-                argument instanceof Expr.Call && !hasPattern(argument) ? Residual.shapeOf(argument, constants) : null;
+                argument instanceof Expr.Call && Aggregate.Ordered.of(argument) == null && !hasPattern(argument)
+                        ? Residual.shapeOf(argument, constants)
+                        : null;
         return constants.isEmpty() ? null : shape;
     }
 

@@ -6,7 +6,7 @@ import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.Timing;
 
 /** Where a query's windows start and end. Grids that place windows alike are equal. One thread uses a grid at a time. */
-public sealed interface WindowGrid permits EvenGrid, ZonedDays {
+public sealed interface WindowGrid permits EvenGrid, ZonedDays, TumblingGrid, CumulativeGrid {
     /** An alert is a tumbling window of one millisecond. */
     static WindowGrid of(QueryPlan plan) {
         return of(Cadence.of(plan));
@@ -14,8 +14,20 @@ public sealed interface WindowGrid permits EvenGrid, ZonedDays {
 
     static WindowGrid of(Cadence cadence) {
         Timing timing = cadence.timing();
-        EvenGrid even = new EvenGrid(cadence.slideMs(), cadence.sizeMs(), timing.offsetMs());
-        return timing.zone() == null ? even : new ZonedDays(even, timing.zone(), cadence.grainMs());
+        if (timing.isCumulative()) {
+            return new CumulativeGrid(
+                    of(cadence.slides()),
+                    of(new Cadence(cadence.sizeMs(), cadence.sizeMs(), timing.shaped(false, timing.isMonthly()))));
+        }
+        WindowGrid local = timing.isMonthly()
+                ? new Months(timing.offsetMs())
+                : new EvenGrid(cadence.slideMs(), cadence.sizeMs(), timing.offsetMs());
+        if (timing.zone() == null) {
+            return local;
+        }
+        return cadence.slideMs() < Months.DAY_MS
+                ? new ZonedHours(local, timing.zone(), cadence.grainMs())
+                : new ZonedDays(local, timing.zone(), cadence.grainMs());
     }
 
     /** As written. In a zone, a slide may be longer or shorter. */

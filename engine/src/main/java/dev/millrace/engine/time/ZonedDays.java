@@ -17,20 +17,20 @@ import org.jspecify.annotations.Nullable;
 final class ZonedDays implements WindowGrid {
     private static final long SECOND_MS = 1000;
 
-    private final EvenGrid local;
+    private final WindowGrid local;
     private final ZoneHistory zone;
     private final long grainMs;
     private final ZoneRules rules;
     private final Edges starts;
     private final Edges ends;
 
-    ZonedDays(EvenGrid local, ZoneHistory zone, long grainMs) {
+    ZonedDays(WindowGrid local, ZoneHistory zone, long grainMs) {
         this.grainMs = grainMs;
         this.local = local;
         this.zone = zone;
         rules = zone.toRules();
-        starts = new Edges(local::firstStartAfter);
-        ends = new Edges(local::firstEndAfter);
+        starts = new Edges(local::firstStartAfter, local::lastStartAtOrBefore);
+        ends = new Edges(local::firstEndAfter, local::lastEndAtOrBefore);
     }
 
     @Override
@@ -96,11 +96,13 @@ final class ZonedDays implements WindowGrid {
     /** The two edges of one kind around the latest instant that was asked about. The next is seldom outside them. */
     private final class Edges {
         private final LongUnaryOperator localEdgeAfter;
+        private final LongUnaryOperator localEdgeAtOrBefore;
         long last;
         long next;
         long sizeBeforeNext;
 
-        Edges(LongUnaryOperator localEdgeAfter) {
+        Edges(LongUnaryOperator localEdgeAfter, LongUnaryOperator localEdgeAtOrBefore) {
+            this.localEdgeAtOrBefore = localEdgeAtOrBefore;
             this.localEdgeAfter = localEdgeAfter;
         }
 
@@ -109,11 +111,11 @@ final class ZonedDays implements WindowGrid {
                 long offsetMs = rules.getOffset(Instant.ofEpochMilli(time)).getTotalSeconds() * SECOND_MS;
                 long edge = localEdgeAfter.applyAsLong(time + offsetMs);
                 while (instantOf(edge) <= time) {
-                    edge += local.slideMs();
+                    edge = localEdgeAfter.applyAsLong(edge);
                 }
-                last = instantOf(edge - local.slideMs());
+                last = instantOf(localEdgeAtOrBefore.applyAsLong(edge - 1));
                 next = instantOf(edge);
-                sizeBeforeNext = instantOf(edge - local.sizeMs());
+                sizeBeforeNext = instantOf(local.startOf(edge));
             }
             return this;
         }

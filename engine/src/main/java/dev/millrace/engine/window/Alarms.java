@@ -96,6 +96,17 @@ final class Alarms {
         noteState(alarm);
     }
 
+    void add(StandingQuery query, RegisteredQuery registered, QueryPlan.Sequence plan) {
+        query.alarm = new StandingAlarm(
+                query,
+                maker().make(plan, registered),
+                maker().readingsFor(plan.source(), plan.keyCount()),
+                null,
+                plan,
+                registered);
+        byId.put(query.id, query.alarm);
+    }
+
     /** Frees the query's keys, if it is an alarm. */
     void remove(StandingQuery query) {
         StandingAlarm alarm = query.alarm;
@@ -205,7 +216,8 @@ final class Alarms {
     /** Gives the alarm the rows of its oldest open window, unless that began before the alarm did. */
     void takeWindow(StandingAlarm alarm, Bytes rows) {
         StandingQuery query = alarm.query;
-        if (!query.isPartial() && results.room.addReadings(List.of(alarm), rows.length())) {
+        if ((alarm.readsPartialWindows || !query.isPartial())
+                && results.room.addReadings(List.of(alarm), rows.length())) {
             for (ByteReader in = new ByteReader(rows); in.remaining() > 0; feed(alarm)) {
                 alarm.readings.begin(query.nextEnd);
                 while (in.remaining() > 0 && !alarm.readings.isFull()) {

@@ -108,6 +108,8 @@ public final class Shard {
         if (whole instanceof QueryPlan.Alarm alarm) {
             results.alarms.add(query, registered, alarm);
             quietAlarms = quietAlarms == null && projection == null ? new QuietAlarms() : quietAlarms;
+        } else if (whole instanceof QueryPlan.Sequence sequence) {
+            results.alarms.add(query, registered, sequence);
         }
         watch(fold);
     }

@@ -10,7 +10,7 @@ import dev.millrace.sql.plan.QueryPlan;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
-/** An alarm as its shard follows it. */
+/** An alarm, or a sequence, as its shard follows it. */
 final class StandingAlarm {
     final StandingQuery query;
     final RegisteredQuery registered;
@@ -21,6 +21,7 @@ final class StandingAlarm {
     final OptionalInt stampColumn;
 
     final int streamId;
+    final boolean readsPartialWindows;
 
     /** It has timers, which records stop. */
     boolean timesRecords;
@@ -43,7 +44,7 @@ final class StandingAlarm {
             Alarm keys,
             Readings readings,
             @Nullable KeyFilter filter,
-            QueryPlan.Alarm plan,
+            QueryPlan plan,
             RegisteredQuery registered) {
         this.registered = registered;
         streamId = registered.streamId();
@@ -51,9 +52,12 @@ final class StandingAlarm {
         this.readings = readings;
         this.filter = filter;
         follow(plan, keys);
-        AlarmRule.Measured measured = plan.rule().measured();
-        onlyWakesOn = plan.source() instanceof QueryPlan.Alert
-                        && plan.rule() instanceof AlarmRule.OnCondition rule
+        readsPartialWindows = plan instanceof QueryPlan.Sequence;
+        AlarmRule.Measured measured =
+                plan instanceof QueryPlan.Alarm alarm ? alarm.rule().measured() : null;
+        onlyWakesOn = plan instanceof QueryPlan.Alarm alarm
+                        && plan.source() instanceof QueryPlan.Alert
+                        && alarm.rule() instanceof AlarmRule.OnCondition rule
                         && measured == null
                         && filter == null
                 ? rule.raise().condition()
@@ -61,10 +65,11 @@ final class StandingAlarm {
         stampColumn = measured == null ? OptionalInt.empty() : OptionalInt.of(measured.column());
     }
 
-    void follow(QueryPlan.Alarm plan, Alarm newKeys) {
+    void follow(QueryPlan plan, Alarm newKeys) {
         keys = newKeys;
-        timesRecords = !(plan.source() instanceof QueryPlan.Windowed)
-                && (!(plan.rule() instanceof AlarmRule.OnCondition rule)
+        timesRecords = plan instanceof QueryPlan.Alarm alarm
+                && !(plan.source() instanceof QueryPlan.Windowed)
+                && (!(alarm.rule() instanceof AlarmRule.OnCondition rule)
                         || rule.raise().holdMs() > 0
                         || rule.clear().holdMs() > 0);
     }

@@ -4,9 +4,12 @@ import dev.millrace.simulator.history.Layer;
 import dev.millrace.simulator.history.Logged;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.LongBinaryOperator;
@@ -48,6 +51,39 @@ final class SerialLayers {
                 inputs.get(0).forEach((end, rows) -> rows.forEach(row -> addToWindows(layer, end - 1, row, out)));
                 out.replaceAll((end, rows) -> byKey(rows, (earlier, later) -> later));
             }
+            case LAG -> {
+                Map<Long, Long> before = new HashMap<>();
+                inputs.get(0)
+                        .forEach((end, rows) -> rows.forEach(row -> add(
+                                out,
+                                end,
+                                new Tally(
+                                        row.k,
+                                        row.n,
+                                        row.ids - Objects.requireNonNullElse(before.put(row.k, row.ids), 0L)))));
+            }
+            case INCREASE -> increase(layer, inputs.get(0), out);
+            case CUMULATE -> {
+                inputs.get(0).forEach((end, rows) -> {
+                    for (long own = roundUp(end, layer.slideMs());
+                            own <= roundUp(end, layer.sizeMs());
+                            own += layer.slideMs()) {
+                        out.computeIfAbsent(own, unused -> new ArrayList<>()).addAll(rows);
+                    }
+                });
+                out.replaceAll((end, rows) -> byKey(rows, (earlier, later) -> later));
+            }
+            case SESSION -> sessions(layer.sizeMs(), inputs.get(0), out);
+            case DISTINCT ->
+                inputs.get(0)
+                        .forEach((end, rows) -> out.put(
+                                end,
+                                rows.stream()
+                                        .map(row -> new Tally(row.k, row.n % 2, 0))
+                                        .distinct()
+                                        .sorted(Comparator.comparingLong(Tally::k)
+                                                .thenComparingLong(Tally::n))
+                                        .toList()));
             case UNION, ALARM ->
                 inputs.forEach(input -> input.forEach((end, rows) -> rows.forEach(row -> add(out, end, row))));
             case JOIN, LEFT_JOIN ->
@@ -67,27 +103,82 @@ final class SerialLayers {
         return out;
     }
 
+    private static void increase(
+            Layer layer, NavigableMap<Long, List<Tally>> input, NavigableMap<Long, List<Tally>> out) {
+        Map<Long, Long> before = new HashMap<>();
+        NavigableMap<Long, List<Tally>> rowsByEnd = new TreeMap<>();
+        input.forEach((end, rows) -> rows.forEach(row -> {
+            Long last = before.put(row.k, row.n);
+            addToWindows(
+                    layer, end - 1, new Tally(row.k, last == null ? 0 : row.n >= last ? row.n - last : row.n, 0), out);
+            addToWindows(layer, end - 1, row, rowsByEnd);
+        }));
+        out.replaceAll((end, steps) -> byKey(steps, Long::sum).stream()
+                .map(sum -> new Tally(
+                        sum.k,
+                        sum.n,
+                        Objects.requireNonNull(rowsByEnd.get(end)).stream()
+                                .filter(row -> row.k == sum.k)
+                                .reduce((best, row) -> row.n > best.n ? row : best)
+                                .orElseThrow()
+                                .ids))
+                .toList());
+    }
+
+    /** Each is given with the 200 ms in which it ends. */
+    private static void sessions(
+            long gapMs, NavigableMap<Long, List<Tally>> input, NavigableMap<Long, List<Tally>> out) {
+        Map<Long, NavigableMap<Long, Long>> countsByKey = new TreeMap<>();
+        input.forEach((end, rows) -> rows.forEach(
+                row -> countsByKey.computeIfAbsent(row.k, k -> new TreeMap<>()).merge(end - 1, row.n, Long::sum)));
+        countsByKey.forEach((k, counts) -> {
+            long start = counts.firstKey();
+            for (long stamp : counts.keySet()) {
+                Long next = counts.higherKey(stamp);
+                if (next == null || next - stamp >= gapMs) {
+                    long n = counts.subMap(start, true, stamp, true).values().stream()
+                            .mapToLong(Long::longValue)
+                            .sum();
+                    add(out, roundUp(stamp + gapMs, 200), new Tally(k, n, stamp + gapMs - start));
+                    start = Objects.requireNonNullElse(next, stamp);
+                }
+            }
+        });
+    }
+
+    private static long roundUp(long time, long step) {
+        return (time + step - 1) / step * step;
+    }
+
     /** Whether the window with this end draws on a window of records that overlaps a span for which the test holds. */
     static boolean drawsOn(Layer layer, long end, BiPredicate<Long, Long> test) {
         return switch (layer.kind()) {
             case BASE -> end % layer.slideMs() == 0 && test.test(end - layer.sizeMs(), end);
             case ALERT -> test.test(end - 1, end);
-            case ROLLUP ->
+            case SESSION -> false;
+            case CUMULATE ->
                 end % layer.slideMs() == 0
-                        && LongStream.iterate(
-                                        end - end % grainOf(layer.inputs().get(0)),
-                                        inner -> inner > end - layer.sizeMs(),
-                                        inner -> inner - grainOf(layer.inputs().get(0)))
-                                .anyMatch(inner -> drawsOn(layer.inputs().get(0), inner, test));
+                        && drawsOnAny(layer.inputs().get(0), roundUp(end, layer.sizeMs()) - layer.sizeMs(), end, test);
+            case ROLLUP, INCREASE ->
+                end % layer.slideMs() == 0 && drawsOnAny(layer.inputs().get(0), end - layer.sizeMs(), end, test);
             default ->
                 end % grainOf(layer) == 0 && layer.inputs().stream().anyMatch(input -> drawsOn(input, end, test));
         };
     }
 
-    /** No record, and no window's line, from longer than this before a window's end has a part in it. */
+    private static boolean drawsOnAny(Layer input, long after, long through, BiPredicate<Long, Long> test) {
+        return LongStream.iterate(through - through % grainOf(input), end -> end > after, end -> end - grainOf(input))
+                .anyMatch(end -> drawsOn(input, end, test));
+    }
+
+    /** No record, and no window's line, from longer than this before a window's end has a part in it, but for what a key carries along. */
     static long reachOf(Layer layer) {
-        long own =
-                layer.kind() == Layer.Kind.BASE || layer.kind() == Layer.Kind.ROLLUP ? layer.sizeMs() : grainOf(layer);
+        long own = switch (layer.kind()) {
+            case BASE, ROLLUP, CUMULATE -> layer.sizeMs();
+            case INCREASE, SESSION -> layer.sizeMs() + 400;
+            case LAG -> 2 * grainOf(layer);
+            default -> grainOf(layer);
+        };
         return own
                 + layer.inputs().stream().mapToLong(SerialLayers::reachOf).max().orElse(0);
     }
@@ -106,7 +197,7 @@ final class SerialLayers {
     /** Its windows end on multiples of this. */
     private static long grainOf(Layer layer) {
         return switch (layer.kind()) {
-            case BASE, ROLLUP -> layer.slideMs();
+            case BASE, ROLLUP, INCREASE, CUMULATE -> layer.slideMs();
             case ALERT -> 1;
             case UNION ->
                 BigInteger.valueOf(grainOf(layer.inputs().get(0)))

@@ -66,7 +66,7 @@ final class Stacked implements Promise {
                 require(
                         window.isPartial()
                                 || (window.gap()
-                                        ? history.hasGapIn(end - reachMs, end)
+                                        ? mayHaveMark(layer, end, history)
                                         : !SerialLayers.drawsOn(layer, end, history::hasGapIn)),
                         () -> layer + " at " + end + (window.gap() ? " has" : " lacks") + " the mark");
             } else if (line instanceof ResultLine.Progress progress) {
@@ -96,6 +96,15 @@ final class Stacked implements Promise {
                 .flatMap(List::stream)
                 .toList();
         require(Reference.valuesOf(read.keys().rows()).equals(expected), () -> read + " is not " + expected);
+    }
+
+    /** A key's previous row may be from long ago. A session may also have begun before its query. */
+    private static boolean mayHaveMark(Layer layer, long end, History history) {
+        return switch (layer.kind()) {
+            case SESSION -> true;
+            case LAG, INCREASE -> history.hasGapIn(0, end);
+            default -> history.hasGapIn(end - SerialLayers.reachOf(layer), end);
+        };
     }
 
     private void checkNoneIn(NavigableMap<Long, List<Object>> due, long after, long through, Layer layer) {

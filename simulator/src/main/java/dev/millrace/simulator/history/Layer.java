@@ -33,8 +33,21 @@ public record Layer(
         /** Adds the two sides' n, and takes the difference of their ids. */
         JOIN,
         LEFT_JOIN,
-        /** Only at the top. It raises each k that has a row with an odd n. */
-        ALARM
+        /** The rest are only at the top. This one takes off each row's ids those of the key's row before it. */
+        LAG,
+        /** As a rollup, but n is the increase of a counter, and ids those of the first row with the greatest n. */
+        INCREASE,
+        /** As a rollup, over each period so far. */
+        CUMULATE,
+        /** As a rollup, over each key's runs of rows that are under {@code sizeMs} apart. Its ids are the session's length. */
+        SESSION,
+        /** Gives each k and parity of n once in each window. */
+        DISTINCT,
+        /** It raises each k that has a row with an odd n. */
+        ALARM;
+
+        public static final List<Kind> READABLE = List.of(FILTER, ROLLUP, UNION, JOIN, LEFT_JOIN);
+        public static final List<Kind> AT_THE_TOP = List.of(LAG, INCREASE, CUMULATE, SESSION, DISTINCT, ALARM);
     }
 
     /** Creates every named query in the tree, each before its readers. */
@@ -70,6 +83,19 @@ public record Layer(
             case JOIN, LEFT_JOIN ->
                 "SELECT k, a.n + COALESCE(b.n, 0) AS n, a.ids - COALESCE(b.ids, 0) AS ids FROM %s a %s JOIN %s b USING (window_end, k)"
                         .formatted(from(0), kind == Kind.JOIN ? "" : "LEFT", from(1));
+            case LAG ->
+                "SELECT k, n, ids - COALESCE(LAG(ids) OVER (PARTITION BY k ORDER BY window_end), 0) AS ids FROM "
+                        + from(0);
+            case INCREASE ->
+                "SELECT k, COALESCE(INCREASE(n), 0) AS n, MAX_BY(ids, n) AS ids FROM HOP(%s, window_end, %s) GROUP BY window_end, k"
+                        .formatted(from(0), lengths());
+            case CUMULATE ->
+                "SELECT k, SUM(n) AS n, LAST_VALUE(ids) AS ids FROM CUMULATE(%s, window_end, %s) GROUP BY window_end, k"
+                        .formatted(from(0), lengths());
+            case SESSION ->
+                "SELECT k, SUM(n) AS n, window_end - window_start AS ids FROM SESSION(%s, window_end, INTERVAL '%d ms') GROUP BY window_end, k"
+                        .formatted(from(0), sizeMs);
+            case DISTINCT -> "SELECT DISTINCT k, n % 2 AS n, 0 AS ids FROM " + from(0);
             case ALARM -> throw new IllegalStateException("an alarm is no subquery");
         };
     }

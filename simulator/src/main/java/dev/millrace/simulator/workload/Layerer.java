@@ -15,8 +15,6 @@ import java.util.Objects;
 /** Creates trees of queries over queries and follows them. Some get a further reader later. */
 final class Layerer {
     private static final List<Long> SLIDES_MS = List.of(130L, 200L, 400L, 1000L, 2000L);
-    private static final List<Layer.Kind> OVER_RESULTS =
-            List.of(Layer.Kind.FILTER, Layer.Kind.ROLLUP, Layer.Kind.UNION, Layer.Kind.JOIN, Layer.Kind.LEFT_JOIN);
 
     private final Fleet fleet;
     private final Dice dice;
@@ -36,7 +34,7 @@ final class Layerer {
 
     void addOne() {
         List<History.Layered> readable = history.layered.stream()
-                .filter(each -> each.layer().kind() != Layer.Kind.ALARM)
+                .filter(each -> Layer.Kind.READABLE.contains(each.layer().kind()))
                 .toList();
         if (history.layered.size() >= 6 || !history.stops.isEmpty()) {
             return;
@@ -50,8 +48,8 @@ final class Layerer {
                     reply -> follow(reader, under.treeStartsAt(), Objects.requireNonNull(reply.startsAt())));
             return;
         }
-        Layer top = dice.chance(0.25)
-                ? layer(true, Layer.Kind.ALARM, List.of(draw(dice.between(0, 1), dice.chance(0.5))))
+        Layer top = dice.chance(0.6)
+                ? layer(true, dice.oneOf(Layer.Kind.AT_THE_TOP), List.of(draw(dice.between(0, 1), dice.chance(0.5))))
                 : draw(dice.between(1, 2), true);
         definer.define(
                 nameOf(top),
@@ -90,7 +88,7 @@ final class Layerer {
         if (depth == 0) {
             return layer(named, dice.chance(0.15) ? Layer.Kind.ALERT : Layer.Kind.BASE, List.of());
         }
-        Layer.Kind kind = dice.oneOf(OVER_RESULTS);
+        Layer.Kind kind = dice.oneOf(Layer.Kind.READABLE);
         List<Layer> inputs = new ArrayList<>(List.of(draw(depth - 1, dice.chance(0.5))));
         if (kind != Layer.Kind.FILTER && kind != Layer.Kind.ROLLUP) {
             inputs.add(draw(dice.between(0, depth - 1), dice.chance(0.5)));

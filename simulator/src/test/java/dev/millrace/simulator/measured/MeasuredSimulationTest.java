@@ -87,6 +87,9 @@ final class MeasuredSimulationTest {
             change("q" + index);
             await(() -> !defining);
         }
+        for (Feed feed : feeds) {
+            createLayered(feed);
+        }
         Nemesis nemesis = new Nemesis(fleet, operator, new History());
         startClients(feeds);
         world.runFor(dice.between(15_000, 30_000));
@@ -137,6 +140,19 @@ final class MeasuredSimulationTest {
                                         .toList()));
             }
         });
+    }
+
+    /** Windows over shorter windows, which must equal the same windows over the rows. It is never dropped. */
+    private void createLayered(Feed feed) {
+        String name = "over_" + feed.name;
+        feedsByQuery.put(name, feed);
+        define(
+                ("CREATE QUERY %s AS SELECT k, SUM(n), SUM(v), FIRST(opening), LAST(closing) FROM HOP((SELECT k, COUNT(*) AS n, SUM(v) AS v,"
+                                + " FIRST(v) AS opening, LAST(v) AS closing FROM TUMBLE(%s, ts, INTERVAL '200 ms') GROUP BY window_end, k),"
+                                + " window_end, INTERVAL '400 ms', INTERVAL '1 s') GROUP BY window_end, k")
+                        .formatted(name, feed.name),
+                result -> lives.put(name, List.of(new Query(0, 400, 1000, 0, result.startsAt(), Long.MAX_VALUE))));
+        await(() -> !defining);
     }
 
     /** Drops the query if it is live, and else creates it. Two of the names are alerts on the late rows. */

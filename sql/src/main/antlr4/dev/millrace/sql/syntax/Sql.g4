@@ -67,7 +67,7 @@ named : name AS '(' selects ')' ;
 union : UNION (ALL | DISTINCT)? ;
 
 select
-    : SELECT item (',' item)*
+    : SELECT DISTINCT? item (',' item)*
       FROM source (AS? alias=name)?? join*
       (WHERE where=condition)?
       (GROUP BY keys+=condition (',' keys+=condition)*)?
@@ -137,7 +137,7 @@ value
     | interval                                                        # intervalLiteral
     | CAST '(' condition AS name ')'                                  # cast
     | CASE compared=condition? branch+ (ELSE otherwise=condition)? END # choice
-    | (IDENTIFIER | REPLACE) '(' (star='*' | DISTINCT? condition (',' condition)*)? ')' withinGroup? filter? # call
+    | (IDENTIFIER | REPLACE) '(' (star='*' | DISTINCT? condition (',' condition)*)? ')' withinGroup? filter? over? # call
     | (qualifier=name '.')? columnName=name                           # reference
     | '(' condition ')'                                               # parenthesized
     | sign=('-' | '+') value                                          # signed
@@ -147,6 +147,8 @@ value
     ;
 
 withinGroup : WITHIN GROUP '(' ORDER BY condition ASC? ')' ;
+
+over : (IGNORE NULLS)? OVER '(' (PARTITION BY keys+=condition (',' keys+=condition)*)? (ORDER BY order=sortKey)? ')' ;
 
 filter : FILTER '(' WHERE condition ')' ;
 
@@ -160,7 +162,7 @@ name
     | SET | UPDATE | UPSERT | USING | VALUES
     | WATERMARK
     | ADD | ALL | ALTER | CASCADE | COLUMN | DESC | DESCRIBE | EXPLAIN | LIMIT | REPLACE | SHOW
-    | ASC | FILTER | NULLS | ORDER | PURGE | UNION | WITHIN
+    | ASC | FILTER | NULLS | ORDER | PURGE | UNION | WITHIN | IGNORE | OVER | PARTITION
     ;
 
 // Reserved words.
@@ -217,8 +219,11 @@ STREAM : 'STREAM' ;
 TABLE : 'TABLE' ;
 TIMESTAMP : 'TIMESTAMP' ;
 WATERMARK : 'WATERMARK' ;
-UNIT : ('MILLISECOND' | 'SECOND' | 'MINUTE' | 'HOUR' | 'DAY' | 'WEEK') 'S'? ;
+UNIT : ('MILLISECOND' | 'SECOND' | 'MINUTE' | 'HOUR' | 'DAY' | 'WEEK' | 'MONTH') 'S'? ;
 UNION : 'UNION' ;
+IGNORE : 'IGNORE' ;
+OVER : 'OVER' ;
+PARTITION : 'PARTITION' ;
 WITHIN : 'WITHIN' ;
 
 // Words of alarms, which work as names too.

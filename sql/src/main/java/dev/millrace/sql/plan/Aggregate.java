@@ -1,6 +1,7 @@
 package dev.millrace.sql.plan;
 
 import dev.millrace.records.ColumnType;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,23 @@ import org.jspecify.annotations.Nullable;
 public record Aggregate(Kind kind, Expr argument, ColumnType type, Expr.@Nullable DoubleLiteral fraction) {
     public Aggregate(Kind kind, Expr argument, ColumnType type) {
         this(kind, argument, type, null);
+    }
+
+    /** The argument of MAX_BY or MIN_BY, which are a FIRST_VALUE in another order. */
+    public record Ordered(Expr value, Expr by, boolean isFalling) {
+        /** Null for any other argument. */
+        public static @Nullable Ordered of(Expr argument) {
+            return argument instanceof Expr.Call call
+                            && (call.operator() == Operator.BY_RISING || call.operator() == Operator.BY_FALLING)
+                    ? new Ordered(
+                            call.operands().get(0), call.operands().get(1), call.operator() == Operator.BY_FALLING)
+                    : null;
+        }
+
+        public Expr toExpr() {
+            return new Expr.Call(
+                    isFalling ? Operator.BY_FALLING : Operator.BY_RISING, List.of(value, by), value.type());
+        }
     }
 
     /** Stored by position, so new ones go last. */

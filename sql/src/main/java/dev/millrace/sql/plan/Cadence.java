@@ -16,12 +16,23 @@ public record Cadence(long slideMs, long sizeMs, Timing timing) {
 
     /** Tumbling windows on a derived stream that end where these do, so each holds the rows of one of these. */
     public Cadence overResults() {
-        return new Cadence(slideMs, slideMs, new Timing(Watermark.DERIVED, timing.offsetMs(), timing.zone()));
+        return new Cadence(slideMs, slideMs, slides().timing.on(Watermark.DERIVED));
+    }
+
+    /** Tumbling windows that end where these do. */
+    public Cadence slides() {
+        return new Cadence(
+                slideMs,
+                slideMs,
+                timing.isCumulative()
+                        ? new Timing(timing.watermark(), timing.offsetMs() % slideMs, timing.zone())
+                        : timing);
     }
 
     /** Every start and end is a multiple of this. */
     public long grainMs() {
-        long evenMs = commonGrain(commonGrain(slideMs, sizeMs), timing.offsetMs());
+        long evenMs = commonGrain(
+                commonGrain(slideMs, timing.isMonthly() ? TimeUnit.DAYS.toMillis(1) : sizeMs), timing.offsetMs());
         return timing.zone() == null
                 ? evenMs
                 : timing.zone()

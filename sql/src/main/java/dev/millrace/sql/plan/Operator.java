@@ -57,7 +57,19 @@ public enum Operator {
 
     /** These two wrap a whole filter, and are never evaluated. See {@link RowScope}. */
     AMONG_ON_TIME,
-    AMONG_LATE;
+    AMONG_LATE,
+    /**
+     * These two wrap the whole argument of a FIRST_VALUE, and are never evaluated. The records go by the second operand, in place of their
+     * time, and the value is the first.
+     */
+    BY_RISING,
+    BY_FALLING,
+    /**
+     * The first operand's value in the key's previous row, or the last that was not NULL. They stand only in a plan that has yet to be made
+     * into a {@link QueryPlan.Sequence} and its reader.
+     */
+    LAG,
+    LAG_KNOWN;
 
     /** Whether the operator is associative, and takes any number of operands. */
     public boolean isFlat() {

@@ -4,13 +4,14 @@ import dev.millrace.records.ColumnType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A checked query, without its names. A <em>record row</em> is the stream's columns and then {@code accepted_at}.
  * Queries that differ only in their names have equal plans.
  */
-public sealed interface QueryPlan permits QueryPlan.Windowed, QueryPlan.Alert, QueryPlan.Alarm {
+public sealed interface QueryPlan permits QueryPlan.Windowed, QueryPlan.Alert, QueryPlan.Alarm, QueryPlan.Sequence {
     /** Over a record row. A query with no WHERE has the literal TRUE. */
     Expr filter();
 
@@ -105,6 +106,43 @@ public sealed interface QueryPlan permits QueryPlan.Windowed, QueryPlan.Alert, Q
                 types.add(REASON.type());
             }
             return types;
+        }
+    }
+
+    /**
+     * Takes each key's records in order of measured time, and gives them again with some columns added. Only a subquery is one.
+     *
+     * @param source its rows are in order of time. Each has the key, the stamp, any other values, and how many records were just so
+     */
+    record Sequence(Windowed source, int keyCount, Addition addition) implements QueryPlan {
+        public sealed interface Addition permits Lags, Sessions {}
+
+        /** Adds some of the values of the key's previous record. */
+        public record Lags(List<Lag> lags) implements Addition {}
+
+        /** With {@code skipsNull}, the last value that was not NULL. */
+        public record Lag(int column, boolean skipsNull) {}
+
+        /** Holds a key's records until it has had none for so long, and adds the start and the end of their session. */
+        public record Sessions(long gapMs) implements Addition {}
+
+        @Override
+        public Expr filter() {
+            return source.filter();
+        }
+
+        @Override
+        public List<Expr> outputs() {
+            return source.outputs();
+        }
+
+        @Override
+        public List<ColumnType> resultTypes() {
+            List<ColumnType> read = source.resultTypes();
+            Stream<ColumnType> added = addition instanceof Lags previous
+                    ? previous.lags.stream().map(lag -> read.get(lag.column))
+                    : Stream.of(ColumnType.TIMESTAMP, ColumnType.TIMESTAMP);
+            return Stream.concat(read.stream().limit(read.size() - 1L), added).toList();
         }
     }
 }

@@ -19,7 +19,7 @@ public record ResultSchema(List<Column> columns, Cadence cadence, List<Integer> 
 
     public static ResultSchema of(QueryPlan plan, List<String> columnNames) {
         List<ColumnType> types = plan.resultTypes();
-        List<Expr> outputs = plan instanceof QueryPlan.Alarm ? List.of() : plan.outputs();
+        List<Expr> outputs = plan.source().equals(plan) ? plan.outputs() : List.of();
         return new ResultSchema(
                 IntStream.range(0, types.size())
                         .mapToObj(column -> new Column(Name.unquoted(columnNames.get(column)), types.get(column)))

@@ -23,7 +23,7 @@ final class Aggregates {
 
     private Aggregates() {}
 
-    /** Null if the name, which is in capitals, is no aggregate's. */
+    /** What it is, or is mainly made of. Null if the name, which is in capitals, is no aggregate's. */
     static @Nullable Kind named(String function) {
         return switch (function) {
             case "COUNT",
@@ -41,7 +41,8 @@ final class Aggregates {
                     "PERCENTILE_DISC" -> Kind.valueOf(function);
             case "VARIANCE" -> Kind.VAR_SAMP;
             case "STDDEV" -> Kind.STDDEV_SAMP;
-            case "FIRST" -> Kind.FIRST_VALUE;
+            case "FIRST", "MAX_BY", "MIN_BY" -> Kind.FIRST_VALUE;
+            case "INCREASE", "TIME_WEIGHTED_AVG" -> Kind.SUM;
             case "LAST" -> Kind.LAST_VALUE;
             case "MEDIAN" -> Kind.PERCENTILE_CONT;
             default -> null;
@@ -70,6 +71,12 @@ final class Aggregates {
         } else if (call.filter() != null && named(function) == null) {
             throw SqlErrors.bad(call.filter().start, "only an aggregate takes FILTER");
         }
+        if ((call.over() != null) != function.equals("LAG")) {
+            throw call.over() != null
+                    ? SqlErrors.bad(
+                            call.over().start, "OVER is supported only with LAG; for an aggregate, group by a window")
+                    : SqlErrors.bad(call.start, "write LAG(value) OVER (PARTITION BY key ORDER BY time)");
+        }
         boolean needsOrder = function.equals("PERCENTILE_CONT") || function.equals("PERCENTILE_DISC");
         if (needsOrder && call.withinGroup() == null) {
             throw SqlErrors.bad(call.start, "write " + function + "(0.95) WITHIN GROUP (ORDER BY value)");
@@ -84,7 +91,8 @@ final class Aggregates {
         List<Expr> arguments = call.star != null
                 ? List.of(Literals.TRUE)
                 : call.condition().stream().map(binder).toList();
-        Functions.checkArity(function, arguments, 1, 1, call.start);
+        boolean isOrdered = function.endsWith("_BY");
+        Functions.checkArity(function, arguments, isOrdered ? 2 : 1, isOrdered ? 2 : 1, call.start);
         Expr argument = arguments.get(0);
         Expr.DoubleLiteral fraction = kind.isPercentile() ? HALF : null;
         if (call.withinGroup() != null) {
@@ -99,6 +107,12 @@ final class Aggregates {
             Expr condition =
                     Types.require(binder.apply(call.filter().condition()), ColumnType.BOOLEAN, "FILTER", place);
             argument = Calls.choose(List.of(condition), List.of(argument, Types.BARE_NULL), place);
+        }
+        if (isOrdered) {
+            if (arguments.get(1).type() == ColumnType.VARCHAR) {
+                throw SqlErrors.bad(call.condition(1).start, function + " goes by a number or a time, not VARCHAR");
+            }
+            argument = new Aggregate.Ordered(argument, arguments.get(1), function.equals("MAX_BY")).toExpr();
         }
         return new Aggregate(kind, argument, typeOf(kind, argument.type()), fraction);
     }

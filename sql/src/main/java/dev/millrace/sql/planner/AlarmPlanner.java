@@ -100,6 +100,11 @@ final class AlarmPlanner {
         return names.spellings();
     }
 
+    @Nullable
+    Series series() {
+        return from.scope.usedSeries();
+    }
+
     List<Statement.JoinedTable> tables() {
         List<Statement.JoinedTable> read = new ArrayList<>(from.sources.tables());
         if (alarm.roster() != null) {
@@ -205,7 +210,8 @@ final class AlarmPlanner {
     private void reportWhatIsRead(ParserRuleContext part) {
         if (part instanceof ReferenceContext || (windowed && part instanceof CallContext)) {
             Expr expr = from.bind(part, reportClause());
-            if (isColumn(expr)) {
+            if (isColumn(expr)
+                    || (part instanceof CallContext && Aggregates.named(Tokens.keyword(part.start)) != null)) {
                 Name name = FromClause.impliedName(part);
                 if (!CHANGE_COLUMNS.contains(name.key())) {
                     reportOnce(name, expr, part.start);

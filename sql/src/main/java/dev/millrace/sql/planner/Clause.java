@@ -12,6 +12,7 @@ enum Clause {
     HAVING("HAVING"),
     ORDER_BY("ORDER BY"),
     PER("PER"),
+    LAG_ARGUMENT("another LAG"),
     AGGREGATE_ARGUMENT("an aggregate's argument");
 
     final String description;
@@ -22,6 +23,10 @@ enum Clause {
 
     boolean allowsAggregates() {
         return this == WINDOWED_SELECT || this == HAVING || this == ORDER_BY;
+    }
+
+    boolean allowsLag() {
+        return this == ALERT_SELECT || this == UNGROUPED_SELECT || this == AGGREGATE_ARGUMENT;
     }
 
     boolean allowsWindowBounds() {

@@ -15,17 +15,23 @@ final class Durations {
     private static final Pattern AMOUNT_AND_UNIT =
             Pattern.compile(" *+([-+]?(?:\\d{1,30}(?:\\.\\d{0,30})?|\\.\\d{1,30})) *+(\\p{Alpha}++) *+");
 
+    private static final Pattern ONE_MONTH = Pattern.compile(" *+1 *+months?+ *+", Pattern.CASE_INSENSITIVE);
+
     private Durations() {}
 
     /** {@code INTERVAL '5' MINUTE}, {@code INTERVAL 5 MINUTE} or {@code INTERVAL '5 minutes'}. */
     static long millis(IntervalContext interval) {
+        return millis(textOf(interval), interval.amount);
+    }
+
+    static boolean isOneMonth(IntervalContext interval) {
+        return ONE_MONTH.matcher(textOf(interval)).matches();
+    }
+
+    private static String textOf(IntervalContext interval) {
         Token token = interval.amount;
         String amount = token.getType() == SqlLexer.STRING ? Tokens.unquote(token) : token.getText();
-        return millis(
-                interval.UNIT() == null
-                        ? amount
-                        : amount + " " + interval.UNIT().getText(),
-                token);
+        return interval.UNIT() == null ? amount : amount + " " + interval.UNIT().getText();
     }
 
     static long millis(String text, Token place) {
@@ -51,6 +57,9 @@ final class Durations {
             case "hour", "hours", "h" -> 3_600_000;
             case "day", "days", "d" -> 86_400_000;
             case "week", "weeks" -> 604_800_000;
+            case "month", "months" ->
+                throw SqlErrors.bad(
+                        place, "months differ in length, so only the size of a TUMBLE or a CUMULATE can be 1 MONTH");
             default ->
                 throw SqlErrors.bad(
                         place,

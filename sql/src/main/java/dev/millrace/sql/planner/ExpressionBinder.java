@@ -161,6 +161,9 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
     public Expr visitCall(SqlParser.CallContext call) {
         String function = Tokens.keyword(call.start);
         Aggregates.checkClauses(function, call);
+        if (call.over() != null) {
+            return bindLag(call);
+        }
         Aggregate.Kind kind = Aggregates.named(function);
         return kind != null ? bindAggregate(kind, call) : scope.call(function, bindAll(call.condition()), call.start);
     }
@@ -173,7 +176,28 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
         clause = Clause.AGGREGATE_ARGUMENT;
         Aggregate aggregate = Aggregates.call(kind, call, this::bind);
         clause = outer;
-        return scope.aggregate(aggregate, call.start);
+        return switch (Tokens.keyword(call.start)) {
+            case "INCREASE" -> scope.series(call.start).increase(aggregate.argument(), call.start);
+            case "TIME_WEIGHTED_AVG" -> scope.series(call.start).timeWeightedMean(aggregate.argument(), call.start);
+            default -> scope.aggregate(aggregate, call.start);
+        };
+    }
+
+    private Expr bindLag(SqlParser.CallContext call) {
+        if (!clause.allowsLag()) {
+            throw SqlErrors.bad(
+                    call.start, "LAG cannot be used in " + clause.description + "; select it in a subquery");
+        }
+        Clause outer = clause;
+        clause = Clause.LAG_ARGUMENT;
+        List<Expr> arguments = bindAll(call.condition());
+        List<Expr> keys = bindAll(call.over().keys);
+        SqlParser.SortKeyContext order = call.over().order;
+        Expr time = order == null || order.DESC() != null ? null : bind(order.condition());
+        clause = outer;
+        Functions.checkArity("LAG", arguments, 1, 1, call.start);
+        return scope.series(call.start)
+                .lag(arguments.get(0), call.over().IGNORE() != null, keys, time, call.over().start);
     }
 
     @Override

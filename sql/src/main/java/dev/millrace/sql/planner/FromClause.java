@@ -70,7 +70,7 @@ final class FromClause {
     }
 
     private void keepColumnsOf(Expr expr, Token place) {
-        if (expr instanceof Expr.Input || TableLookup.of(expr) != null) {
+        if (expr instanceof Expr.Input || TableLookup.of(expr) != null || Sequences.isLag(expr)) {
             grouping.addKey(expr, place);
         } else if (expr instanceof Expr.Call call && !columns.isInheritedEnd(expr)) {
             call.operands().forEach(operand -> keepColumnsOf(operand, place));

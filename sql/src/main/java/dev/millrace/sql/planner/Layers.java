@@ -3,6 +3,7 @@ package dev.millrace.sql.planner;
 import dev.millrace.records.Limits;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
+import dev.millrace.records.Watermark;
 import dev.millrace.records.wire.Codec;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.Expr;
@@ -30,6 +31,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 
@@ -92,16 +94,66 @@ final class Layers {
 
     Planned plan(AlarmContext alarm) {
         Origin origin = originOf(alarm.source(), alarm.alias, alarm.join());
+        if (Window.sessionGapMs(alarm.source().window()) != null) {
+            throw SqlErrors.bad(
+                    alarm.source().start,
+                    "an alarm cannot be on SESSION itself; group the sessions in a subquery, and put the alarm on that");
+        }
         AlarmPlanner planner = new AlarmPlanner(alarm, origin, streams::tableOf, budget);
         QueryPlan plan = planner.plan();
-        return new Planned(origin, planner.tables(), plan, planner.columnNames());
+        Series series = planner.series();
+        if (series != null && !(plan.source() instanceof QueryPlan.Windowed)) {
+            throw SqlErrors.bad(
+                    series.place,
+                    "LAG cannot be used in an alarm on records; select it in a subquery, and put the alarm on that");
+        }
+        return inSequence(
+                new Planned(origin, planner.tables(), plan, planner.columnNames()), series, null, alarm.start);
     }
 
     private Planned plan(SelectContext select) {
         Origin origin = originOf(select.source(), select.alias, select.join());
         QueryPlanner planner = new QueryPlanner(select, origin, streams::tableOf, budget);
         QueryPlan plan = planner.plan();
-        return new Planned(origin, planner.tables(), plan, planner.columnNames());
+        Long sessionGapMs = Window.sessionGapMs(select.source().window());
+        if (sessionGapMs != null && (planner.series() != null || Rankings.isRanked(select))) {
+            throw SqlErrors.bad(
+                    select.source().start,
+                    "SESSION cannot go with ORDER BY, LIMIT, LAG, INCREASE or TIME_WEIGHTED_AVG");
+        }
+        return inSequence(
+                new Planned(origin, planner.tables(), plan, planner.columnNames()),
+                planner.series(),
+                sessionGapMs,
+                select.start);
+    }
+
+    /** Gives any other plan back as it is. */
+    private Planned inSequence(Planned whole, @Nullable Series series, @Nullable Long sessionGapMs, Token place) {
+        if (series == null && sessionGapMs == null) {
+            return whole;
+        }
+        QueryPlan.Windowed windowed = whole.plan.source() instanceof QueryPlan.Windowed source ? source : null;
+        List<Expr> groupKeys = windowed == null ? List.of() : windowed.keys();
+        Token user = series == null ? place : series.place;
+        Watermark watermark = Sequences.measured(
+                windowed == null
+                        ? whole.origin.columns().watermark()
+                        : windowed.timing().watermark(),
+                Tokens.keyword(user),
+                user);
+        Sequences parts = new Sequences(
+                whole.plan, watermark, series == null ? groupKeys : series.partition(groupKeys), sessionGapMs);
+        QueryPlan.Sequence sequence = parts.sequence();
+        List<String> names = IntStream.range(0, sequence.resultTypes().size())
+                .mapToObj(column -> "c" + column)
+                .toList();
+        Branch inOrder = subquery(new Planned(whole.origin, whole.tables, sequence, names), place);
+        return new Planned(
+                new Derivations(List.of(inOrder), null, budget).origin(List.of(), true, place),
+                List.of(),
+                parts.reader(),
+                whole.columnNames);
     }
 
     private <T> T within(SelectsContext selects, Supplier<T> body) {

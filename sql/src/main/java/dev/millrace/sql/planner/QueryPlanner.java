@@ -1,5 +1,6 @@
 package dev.millrace.sql.planner;
 
+import dev.millrace.records.ColumnType;
 import dev.millrace.records.Limits;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
@@ -19,9 +20,11 @@ import dev.millrace.sql.syntax.SqlParser.WindowContext;
 import dev.millrace.sql.syntax.Tokens;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.Token;
+import org.jspecify.annotations.Nullable;
 
 /** Plans one SELECT, clause by clause. */
 final class QueryPlanner {
@@ -41,6 +44,9 @@ final class QueryPlanner {
 
     QueryPlan plan() {
         WindowContext window = select.source().window();
+        if (select.DISTINCT() != null) {
+            return planDistinct(window);
+        }
         if (window == null && from.columns.results() == null) {
             return planAlert();
         }
@@ -50,6 +56,11 @@ final class QueryPlanner {
     /** Known once the query is planned. */
     List<String> columnNames() {
         return outputNames.spellings();
+    }
+
+    @Nullable
+    Series series() {
+        return from.scope.usedSeries();
     }
 
     List<Statement.JoinedTable> tables() {
@@ -74,6 +85,33 @@ final class QueryPlanner {
                 from.columns.scoped(from.bindFilter(select.where, select.start), Timing.PLAIN), List.copyOf(exprs));
     }
 
+    /** Repeats of a record have its stamp, so they meet in any window on that. */
+    private QueryPlan planDistinct(@Nullable WindowContext written) {
+        Token place = select.DISTINCT().getSymbol();
+        if (!select.keys.isEmpty() || select.having != null) {
+            throw SqlErrors.bad(place, "DISTINCT is not supported together with GROUP BY; group in a subquery");
+        }
+        boolean byStamp = written == null && from.columns.results() == null;
+        Cadence window = byStamp
+                ? Sequences.steps(from.columns.watermark(), "DISTINCT with no window", place)
+                : from.window(written);
+        bindOutputs(written == null ? Clause.UNGROUPED_SELECT : Clause.WINDOWED_SELECT);
+        if (byStamp) {
+            Expr.Input stamp = new Expr.Input(
+                    Objects.requireNonNull(window.timing().watermark()).column(), ColumnType.TIMESTAMP);
+            if (outputs.stream().noneMatch(output -> output.expr.equals(stamp)) || Rankings.isRanked(select)) {
+                throw SqlErrors.bad(
+                        place,
+                        "DISTINCT with no window must select "
+                                + from.columns.nameOf(stamp).written() + ", and cannot have ORDER BY or LIMIT");
+            }
+        }
+        outputs.stream()
+                .filter(output -> !from.columns.isWindowBound(output.expr) && !from.columns.isInheritedEnd(output.expr))
+                .forEach(output -> from.grouping.addKey(output.expr, output.place));
+        return finish(window, from.bindFilter(select.where, select.start));
+    }
+
     /** @param keepsRows it reads results, and gives a row for each of theirs that passes */
     private QueryPlan planWindowed(Cadence window, boolean keepsRows) {
         bindOutputs(keepsRows ? Clause.UNGROUPED_SELECT : Clause.WINDOWED_SELECT);
@@ -88,6 +126,10 @@ final class QueryPlanner {
         } else {
             bindKeys();
         }
+        return finish(window, filter);
+    }
+
+    private QueryPlan finish(Cadence window, Expr filter) {
         Expr having = from.bindCondition(select.having, Clause.HAVING);
         Ranking ranking =
                 Rankings.plan(select, key -> from.grouping.toGroupRow(bindKey(key, Clause.ORDER_BY), key.start));

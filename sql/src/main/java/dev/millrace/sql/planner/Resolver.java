@@ -4,6 +4,7 @@ import dev.millrace.sql.plan.Aggregate;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.syntax.SqlErrors;
 import dev.millrace.sql.syntax.SqlParser.ReferenceContext;
+import dev.millrace.sql.syntax.Tokens;
 import java.util.List;
 import org.antlr.v4.runtime.Token;
 
@@ -16,6 +17,11 @@ interface Resolver {
     /** A scalar function, whose name is in capitals. */
     default Expr call(String function, List<Expr> arguments, Token place) {
         return Functions.call(function, arguments, place);
+    }
+
+    /** For a function that looks at a key's previous record. */
+    default Series series(Token function) {
+        throw SqlErrors.bad(function, Tokens.keyword(function) + " works only in a standing query");
     }
 
     default Expr parameter(Token place) {

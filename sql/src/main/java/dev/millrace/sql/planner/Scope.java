@@ -9,6 +9,7 @@ import dev.millrace.sql.syntax.Tokens;
 import java.util.HashMap;
 import java.util.Map;
 import org.antlr.v4.runtime.Token;
+import org.jspecify.annotations.Nullable;
 
 /** Resolves one query's names and aggregates to columns of the wide row that {@link StreamColumns} describes. */
 final class Scope implements Resolver {
@@ -17,6 +18,7 @@ final class Scope implements Resolver {
     private final Grouping grouping;
     private final PlanBudget budget;
     private final Map<String, Expr> aliases = new HashMap<>();
+    private @Nullable Series series;
 
     Scope(Sources sources, StreamColumns columns, Grouping grouping, PlanBudget budget) {
         this.sources = sources;
@@ -59,5 +61,19 @@ final class Scope implements Resolver {
     public Expr aggregate(Aggregate aggregate, Token place) {
         budget.charge(aggregate.argument(), place);
         return grouping.addAggregate(aggregate, place);
+    }
+
+    @Override
+    public Series series(Token function) {
+        if (series == null) {
+            series = new Series(this, columns, function);
+        }
+        return series;
+    }
+
+    /** Null unless some function looks at a key's previous record. */
+    @Nullable
+    Series usedSeries() {
+        return series;
     }
 }

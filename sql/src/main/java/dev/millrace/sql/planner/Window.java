@@ -18,29 +18,40 @@ import java.util.concurrent.TimeUnit;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 
-/** Checks a TUMBLE or HOP. */
+/** Checks a window function. */
 final class Window {
     private static final long DAY_MS = TimeUnit.DAYS.toMillis(1);
+
+    private static final long SHORTEST_MONTH_MS = 28 * DAY_MS;
 
     private Window() {}
 
     static Cadence of(WindowContext window, StreamColumns columns) {
         List<IntervalContext> intervals = window.interval();
         String function = Tokens.keyword(window.function);
-        boolean hop = function.equals("HOP");
-        if (!hop && !function.equals("TUMBLE")) {
-            throw SqlErrors.bad(window.function, "unknown window " + SqlErrors.quote(function) + "; use TUMBLE or HOP");
+        if (function.equals("SESSION")) {
+            return ofSessions(window, columns);
         }
-        int lengths = hop ? 2 : 1;
+        boolean cumulative = function.equals("CUMULATE");
+        int lengths = cumulative || function.equals("HOP") ? 2 : 1;
+        if (lengths == 1 && !function.equals("TUMBLE")) {
+            throw SqlErrors.bad(
+                    window.function,
+                    "unknown window " + SqlErrors.quote(function) + "; use TUMBLE, HOP, CUMULATE or SESSION");
+        }
         if (intervals.size() != lengths && intervals.size() != lengths + 1) {
             throw SqlErrors.bad(
                     window.function,
-                    (hop ? "HOP takes two intervals: the slide, then the size" : "TUMBLE takes one interval: the size")
+                    function
+                            + (lengths == 2
+                                    ? " takes two intervals: the slide, then the size"
+                                    : " takes one interval: the size")
                             + "; an offset may follow");
         }
         Watermark watermark = watermarkOf(window, columns);
-        long slideMs = spanMs(intervals.get(0));
-        long sizeMs = hop ? spanMs(intervals.get(1)) : slideMs;
+        boolean monthly = !function.equals("HOP") && Durations.isOneMonth(intervals.get(lengths - 1));
+        long slideMs = monthly && !cumulative ? Limits.MAX_SIZE_MS : spanMs(intervals.get(0));
+        long sizeMs = monthly ? Limits.MAX_SIZE_MS : spanMs(intervals.get(lengths - 1));
         if (slideMs < Limits.MIN_SLIDE_MS) {
             throw SqlErrors.at(
                     intervals.get(0).start,
@@ -50,9 +61,38 @@ final class Window {
         if (sizeMs > slideMs * Limits.SLIDES_IN_SIZE) {
             throw SqlErrors.pastLimit(window.function, Limits.SLIDES_IN_SIZE, "slides in a window's size");
         }
-        long offsetMs = intervals.size() == lengths ? 0 : offsetMs(intervals.get(lengths), slideMs);
-        ZoneHistory zone = window.zone == null ? null : zoneOf(window.zone, slideMs, sizeMs);
-        return new Cadence(slideMs, sizeMs, new Timing(watermark, offsetMs, zone));
+        if (cumulative && (monthly ? DAY_MS : sizeMs) % slideMs != 0) {
+            throw SqlErrors.bad(
+                    intervals.get(0).start, "a CUMULATE's slide must divide " + (monthly ? "a day" : "its size"));
+        }
+        long offsetMs = intervals.size() == lengths
+                ? 0
+                : monthly
+                        ? monthOffsetMs(intervals.get(lengths))
+                        : offsetMs(intervals.get(lengths), cumulative ? sizeMs : slideMs);
+        ZoneHistory zone = window.zone == null ? null : zoneOf(window.zone, slideMs, sizeMs, cumulative);
+        return new Cadence(slideMs, sizeMs, new Timing(watermark, offsetMs, zone).shaped(cumulative, monthly));
+    }
+
+    /** Null unless it is a SESSION. */
+    static @Nullable Long sessionGapMs(@Nullable WindowContext window) {
+        return window != null && Tokens.keyword(window.function).equals("SESSION") ? spanMs(window.interval(0)) : null;
+    }
+
+    /** The windows in which sessions are given as they end. */
+    private static Cadence ofSessions(WindowContext window, StreamColumns columns) {
+        if (window.interval().size() > 1 || window.zone != null) {
+            throw SqlErrors.bad(window.function, "SESSION takes one interval: the gap that ends a session");
+        }
+        return Sequences.steps(watermarkOf(window, columns), "SESSION", window.time.start);
+    }
+
+    private static long monthOffsetMs(IntervalContext interval) {
+        long millis = Durations.millis(interval);
+        if (millis < 0 || millis >= SHORTEST_MONTH_MS) {
+            throw SqlErrors.bad(interval.start, "a month's offset must be from zero to under 28 days");
+        }
+        return millis;
     }
 
     /** Null for {@code accepted_at}. */
@@ -94,10 +134,14 @@ final class Window {
         return Math.floorMod(millis, slideMs);
     }
 
-    private static ZoneHistory zoneOf(Token name, long slideMs, long sizeMs) {
-        if (slideMs % DAY_MS != 0 || sizeMs % DAY_MS != 0) {
+    private static ZoneHistory zoneOf(Token name, long slideMs, long sizeMs, boolean cumulative) {
+        boolean wholeDays = slideMs % DAY_MS == 0 && sizeMs % DAY_MS == 0;
+        boolean fitsDays = DAY_MS % slideMs == 0
+                && (sizeMs == slideMs || (cumulative && (DAY_MS % sizeMs == 0 || sizeMs % DAY_MS == 0)));
+        if (!wholeDays && !fitsDays) {
             throw SqlErrors.bad(
-                    name, "a window in a time zone must be whole days; for a shorter one, give the zone's offset");
+                    name,
+                    "a window in a time zone must be whole days, or a TUMBLE or CUMULATE whose lengths divide a day; for any other, give the zone's offset");
         }
         try {
             return ZoneHistory.of(ZoneId.of(Tokens.unquote(name)));

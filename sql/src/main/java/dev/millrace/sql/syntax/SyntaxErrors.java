@@ -16,7 +16,7 @@ final class SyntaxErrors {
     private static final int MAX_LISTED = 4;
 
     /** Words that begin SQL which other systems have. Most are names here, so the parser may fail a token later. */
-    private static final Set<String> UNSUPPORTED = Set.of("DISTINCT", "EXCEPT", "INTERSECT", "OFFSET", "OVER");
+    private static final Set<String> UNSUPPORTED = Set.of("DISTINCT", "EXCEPT", "INTERSECT", "OFFSET");
 
     private SyntaxErrors() {}
 

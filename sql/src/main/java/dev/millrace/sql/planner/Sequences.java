@@ -1,0 +1,216 @@
+package dev.millrace.sql.planner;
+
+import dev.millrace.records.ColumnType;
+import dev.millrace.records.Watermark;
+import dev.millrace.sql.plan.Aggregate;
+import dev.millrace.sql.plan.Cadence;
+import dev.millrace.sql.plan.Derivation;
+import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Literals;
+import dev.millrace.sql.plan.Operator;
+import dev.millrace.sql.plan.QueryPlan;
+import dev.millrace.sql.plan.RowScope;
+import dev.millrace.sql.plan.TableLookup;
+import dev.millrace.sql.plan.Timing;
+import dev.millrace.sql.syntax.SqlErrors;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.antlr.v4.runtime.Token;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cuts a plan that has LAG or SESSION in two. A {@link QueryPlan.Sequence} gives the records in order, with what those add to them, and the
+ * rest of the plan reads that as any query over results does.
+ */
+final class Sequences {
+    /** Records that are given one by one go in windows of this length, which is an epoch of the lane that takes them. */
+    private static final long STEP_MS = 200;
+
+    /** In the derived stream's rows. It is also where they are in a group row whose keys are the row's number and then those columns. */
+    private static final int FIRST_COLUMN = Derivation.FIRST_BLOCK + 1;
+
+    private final QueryPlan plan;
+    private final Watermark watermark;
+    private final List<Expr> partition;
+    private final @Nullable Long sessionGapMs;
+
+    /** The key, the stamp, and whatever else the plan reads of a record. */
+    private final List<Expr> read = new ArrayList<>();
+
+    private final List<Expr.Call> lags = new ArrayList<>();
+
+    Sequences(QueryPlan plan, Watermark watermark, List<Expr> partition, @Nullable Long sessionGapMs) {
+        this.plan = plan;
+        this.watermark = watermark;
+        this.partition = partition;
+        this.sessionGapMs = sessionGapMs;
+        read.addAll(partition);
+        read.add(new Expr.Input(watermark.column(), ColumnType.TIMESTAMP));
+        if (plan.source() instanceof QueryPlan.Windowed windowed) {
+            windowed.keys().forEach(this::gather);
+            windowed.aggregates().forEach(aggregate -> gather(aggregate.argument()));
+        } else {
+            plan.outputs().forEach(this::gather);
+        }
+    }
+
+    static Watermark measured(@Nullable Watermark watermark, String user, Token place) {
+        if (watermark == null) {
+            throw SqlErrors.bad(
+                    place,
+                    user
+                            + " goes by measured time, so it needs a stream with a WATERMARK, and any window must be on that column");
+        }
+        return watermark;
+    }
+
+    static Cadence steps(@Nullable Watermark watermark, String user, Token place) {
+        return new Cadence(STEP_MS, STEP_MS, Timing.PLAIN.on(measured(watermark, user, place)));
+    }
+
+    static boolean isLag(Expr expr) {
+        return expr instanceof Expr.Call call
+                && (call.operator() == Operator.LAG || call.operator() == Operator.LAG_KNOWN);
+    }
+
+    static boolean hasLag(Expr expr) {
+        return isLag(expr)
+                || (expr instanceof Expr.Call call && call.operands().stream().anyMatch(Sequences::hasLag));
+    }
+
+    /** Each of its windows lies within one of the reader's. Records with one stamp go by their values, which is the order of the groups. */
+    QueryPlan.Sequence sequence() {
+        Expr stamp = read.get(partition.size());
+        Expr rowNumber = new Expr.Input(Derivation.ROW_NUMBER, ColumnType.BIGINT);
+        List<Expr> keys = Stream.of(
+                        Stream.of(stamp), Stream.of(rowNumber).filter(number -> watermark.isDerived()), read.stream())
+                .flatMap(part -> part)
+                .distinct()
+                .toList();
+        List<Expr> outputs = new ArrayList<>();
+        read.forEach(value -> outputs.add(new Expr.Input(2 + keys.indexOf(value), value.type())));
+        outputs.add(new Expr.Input(2 + keys.size(), ColumnType.BIGINT));
+        long stepMs = plan.source() instanceof QueryPlan.Windowed
+                ? Cadence.commonGrain(STEP_MS, Cadence.of(plan).grainMs())
+                : STEP_MS;
+        QueryPlan.Windowed source = new QueryPlan.Windowed(
+                RowScope.ON_TIME.wrap(RowScope.unwrap(plan.filter())),
+                stepMs,
+                stepMs,
+                Timing.PLAIN.on(watermark),
+                keys,
+                List.of(new Aggregate(Aggregate.Kind.COUNT, Literals.TRUE, ColumnType.BIGINT)),
+                Literals.TRUE,
+                List.copyOf(outputs),
+                null);
+        return new QueryPlan.Sequence(
+                source,
+                partition.size(),
+                sessionGapMs != null
+                        ? new QueryPlan.Sequence.Sessions(sessionGapMs)
+                        : new QueryPlan.Sequence.Lags(lags.stream()
+                                .map(lag -> new QueryPlan.Sequence.Lag(
+                                        read.indexOf(lag.operands().get(0)), lag.operator() == Operator.LAG_KNOWN))
+                                .toList()));
+    }
+
+    QueryPlan reader() {
+        QueryPlan.Windowed source =
+                plan.source() instanceof QueryPlan.Windowed windowed ? regroup(windowed) : rowByRow();
+        return plan instanceof QueryPlan.Alarm alarm ? new QueryPlan.Alarm(source, alarm.rule()) : source;
+    }
+
+    private QueryPlan.Windowed rowByRow() {
+        List<Expr> keys = new ArrayList<>(List.of(new Expr.Input(Derivation.ROW_NUMBER, ColumnType.BIGINT)));
+        Stream.concat(read.stream(), lags.stream())
+                .forEach(column -> keys.add(new Expr.Input(FIRST_COLUMN + keys.size() - 1, column.type())));
+        return new QueryPlan.Windowed(
+                RowScope.ON_TIME.wrap(Literals.TRUE),
+                STEP_MS,
+                STEP_MS,
+                Timing.PLAIN.on(Watermark.DERIVED),
+                List.copyOf(keys),
+                List.of(),
+                Literals.TRUE,
+                plan.outputs().stream().map(this::overResults).toList(),
+                null);
+    }
+
+    /** A session's bounds become its last keys, and stand for the window's. */
+    private QueryPlan.Windowed regroup(QueryPlan.Windowed windowed) {
+        List<Expr> keys =
+                new ArrayList<>(windowed.keys().stream().map(this::overResults).toList());
+        UnaryOperator<Expr> inGroupRow = UnaryOperator.identity();
+        if (sessionGapMs != null) {
+            int firstAggregate = 2 + keys.size();
+            IntStream.range(0, 2)
+                    .forEach(bound ->
+                            keys.add(new Expr.Input(FIRST_COLUMN + read.size() + bound, ColumnType.TIMESTAMP)));
+            inGroupRow = expr -> replace(
+                    expr,
+                    part -> !(part instanceof Expr.Input input)
+                            ? null
+                            : new Expr.Input(
+                                    input.index()
+                                            + (input.index() < 2
+                                                    ? firstAggregate
+                                                    : input.index() < firstAggregate ? 0 : 2),
+                                    input.type()));
+        }
+        return new QueryPlan.Windowed(
+                RowScope.ON_TIME.wrap(Literals.TRUE),
+                windowed.slideMs(),
+                windowed.sizeMs(),
+                windowed.timing().on(Watermark.DERIVED),
+                List.copyOf(keys),
+                windowed.aggregates().stream()
+                        .map(each ->
+                                new Aggregate(each.kind(), overResults(each.argument()), each.type(), each.fraction()))
+                        .toList(),
+                inGroupRow.apply(windowed.having()),
+                windowed.outputs().stream().map(inGroupRow).toList(),
+                windowed.ranking());
+    }
+
+    private void gather(Expr expr) {
+        if (expr instanceof Expr.Call call && isLag(call)) {
+            addIfNew(read, call.operands().get(0));
+            addIfNew(lags, call);
+        } else if (expr instanceof Expr.Input || TableLookup.of(expr) != null) {
+            addIfNew(read, expr);
+        } else if (expr instanceof Expr.Call call && !partition.contains(expr)) {
+            call.operands().forEach(this::gather);
+        }
+    }
+
+    private Expr overResults(Expr expr) {
+        return replace(expr, part -> {
+            int column =
+                    isLag(part) ? read.size() + lags.indexOf(part) : Literals.isLiteral(part) ? -1 : read.indexOf(part);
+            return column < 0 ? null : new Expr.Input(FIRST_COLUMN + column, part.type());
+        });
+    }
+
+    private static Expr replace(Expr expr, Function<Expr, @Nullable Expr> replacement) {
+        Expr replaced = replacement.apply(expr);
+        if (replaced != null || !(expr instanceof Expr.Call call)) {
+            return Objects.requireNonNullElse(replaced, expr);
+        }
+        List<Expr> operands = new ArrayList<>();
+        for (Expr operand : call.operands()) {
+            operands.add(replace(operand, replacement));
+        }
+        return new Expr.Call(call.operator(), List.copyOf(operands), call.type());
+    }
+
+    private static <T> void addIfNew(List<T> list, T element) {
+        if (!list.contains(element)) {
+            list.add(element);
+        }
+    }
+}
