@@ -13,6 +13,7 @@ below; for zstd-jni, without its third clause.
 
 ANTLR: Copyright (c) 2012-2017 The ANTLR Project. All rights reserved.
 JLine: Copyright (c) 2002-2025, the original author or authors.
+RE2/J: Copyright (c) 2009 The Go Authors. All rights reserved.
 zstd-jni: Copyright (c) 2014-2015, Yann Collet. Copyright (c) 2015, Luben Karavelov. All rights reserved.
 Zstandard, inside zstd-jni: Copyright (c) 2016-present, Yann Collet, Facebook, Inc.
 

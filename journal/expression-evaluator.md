@@ -54,3 +54,29 @@ text are left to the unit tests.
 | `NULL AND FALSE` and `NULL OR TRUE` stay NULL | 23 |
 | `5 < x` turned into `x >= 5` | 16 |
 | An integer compared as a double | 1 |
+
+## Everyday functions
+
+Of 706 cases from other engines' suites, many failed only for want of `SUBSTRING`, `EXTRACT` or a regular expression. About 80 functions were added.
+
+**One operator, not eighty.** `Operator.FUNCTION` has the function's name as a first literal operand. Plans are stored by position, so a name is
+the safer thing to store. The index already gives up on a call that has a text operand, so no function needs bounds of its own: it is a dimension
+if filters share it, and otherwise tested last. All that the index must know is whether one can fault, and the default is yes. Putting functions
+in the index's random filters found the one place that disagreed, which lifted the name out as a constant.
+
+They run row by row, since a `String` or a date costs far more than the dispatch. What can be spelt with existing operators is:
+`IS DISTINCT FROM`, `ILIKE`, `CONCAT`, `MOD`, `EXTRACT(EPOCH ...)`. Those keep the index and the vector loops.
+
+**Bounds.** Windows' outputs and alarms are evaluated with no limit on effort, so each value has its own: 2^26 steps, and 65,536 characters of
+growth, both checked before the work. Three traps:
+
+- RE2/J is linear for one search, but finding all matches of `a*b|a` is quadratic. So it reads the text through a sequence that charges for each character.
+- RE2/J writes out nested repeats, and `((a{1000}){1000}){1000}` would take the heap. `RegexDialect` measures a pattern first.
+- Its case folding calls the JDK's `Character`. So both the text and the pattern are lowered by `LetterCase`.
+
+**Zones.** `AT TIME ZONE` goes either way in PostgreSQL, by the operand's type. A seventh column type would have touched every format, so the planner
+looks at how the operand was made. The cost: a local time that has passed through another query's column is taken for an instant. Offsets such as
+`'+01:00'` are refused, since PostgreSQL reads them as west of Greenwich.
+
+**Checked** by `FunctionsTest`: about 130 expressions on 2,000 seeded rows against PostgreSQL 15, where its error must be our NULL, and in every
+build about 100 of them against DuckDB. The only difference from PostgreSQL was `CBRT`, by 3 units in the last place from glibc's.

@@ -260,6 +260,20 @@ class PostgresClientsTest {
     }
 
     @Test
+    void aGuardedStatementIsSkippedAndLaterOnesSeeWhatIsThere() throws Exception {
+        execute(
+                jdbc,
+                "DROP QUERY IF EXISTS g_q; DROP TABLE IF EXISTS g; CREATE STREAM IF NOT EXISTS g (k INT);"
+                        + "CREATE QUERY IF NOT EXISTS g_q AS SELECT k FROM g; CREATE QUERY IF NOT EXISTS g_q AS SELECT -k AS k FROM g");
+        execute(jdbc, "CREATE STREAM IF NOT EXISTS g (other TEXT); CREATE QUERY g_twice AS SELECT 2 * k FROM g");
+        execute(jdbc, "CREATE STREAM g (k INT)");
+        cluster.ingest("g", "k\n4\n");
+        assertThat(rows(jdbc, "SELECT k FROM g_q")).containsExactly("4");
+        execute(jdbc, "DROP STREAM IF EXISTS g CASCADE; DROP QUERY IF EXISTS g_q");
+        assertThat(rows(jdbc, "SHOW QUERIES LIKE 'g%'")).isEmpty();
+    }
+
+    @Test
     void aLongBatchIsAllOrNoneOnlyWithoutAutoCommit() throws Exception {
         execute(jdbc, "CREATE TABLE long_batch (k INT PRIMARY KEY); CREATE STREAM lb (k INT)");
         execute(jdbc, "CREATE QUERY lb_known AS SELECT k FROM lb JOIN long_batch USING (k)");

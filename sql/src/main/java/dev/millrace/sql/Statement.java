@@ -23,7 +23,8 @@ public sealed interface Statement
                 Statement.Ask,
                 Statement.PurgeQuery,
                 Statement.DropWithReaders,
-                Statement.RepeatQuery {
+                Statement.RepeatQuery,
+                Statement.Guarded {
 
     int line();
 
@@ -74,6 +75,17 @@ public sealed interface Statement
     record DropStream(Name name, int line, boolean cascade) implements Statement {}
 
     record AlterStream(Name name, int line, Schema before, Schema after) implements Statement {}
+
+    /** IF EXISTS or IF NOT EXISTS. Whoever applies the statement skips it unless the name is as it requires. */
+    record Guarded(Guard guard, Statement statement) implements Statement {
+        @Override
+        public int line() {
+            return statement.line();
+        }
+    }
+
+    /** Queries and alarms share one set of names, and streams and tables another. */
+    record Guard(Name name, boolean ofQuery, boolean mustExist) {}
 
     /** A request that has one of these has nothing else. */
     record Ask(int line, Inquiry inquiry) implements Statement {}

@@ -92,7 +92,12 @@ final class Script {
     }
 
     private void apply(Statement statement) {
-        if (statement instanceof Statement.CreateStream create) {
+        if (statement instanceof Statement.Guarded guarded) {
+            Statement.Guard guard = guarded.guard();
+            if ((guard.ofQuery() ? queries : sources).containsKey(guard.name().key()) == guard.mustExist()) {
+                apply(guarded.statement());
+            }
+        } else if (statement instanceof Statement.CreateStream create) {
             Source source = new Source(sources.size(), create.name(), create.schema());
             Source before = sources.putIfAbsent(create.name().key(), source);
             checkFree(before == null || before.schema.equals(create.schema()), create.name(), statement);

@@ -34,7 +34,11 @@ final class Definitions {
     }
 
     private void add(Statement statement) {
-        if (statement instanceof Statement.CreateQuery query) {
+        if (statement instanceof Statement.Guarded guarded) {
+            int first = all.size();
+            add(guarded.statement());
+            all.add(first, new Definition.OfGuard(guarded.guard(), all.size() - first));
+        } else if (statement instanceof Statement.CreateQuery query) {
             addQuery(query);
         } else {
             all.add(definitionOf(statement));

@@ -199,7 +199,9 @@ public final class SqlRequests {
     private static Map<Integer, String> noticesFor(List<Statement> statements) {
         Map<Integer, String> notices = new TreeMap<>();
         for (int position = 0; position < statements.size(); position++) {
-            if (statements.get(position) instanceof Statement.CreateQuery query) {
+            Statement statement = statements.get(position);
+            if ((statement instanceof Statement.Guarded guarded ? guarded.statement() : statement)
+                    instanceof Statement.CreateQuery query) {
                 notices.computeIfAbsent(position, absent -> Notices.about(query.plan()));
             }
         }

@@ -36,6 +36,8 @@ final class Draft {
     private final QueryDrafts queries;
     private final TableDrafts tables;
     private final DerivedDrafts derived;
+    /** How many more definitions belong to a statement that its guard has stopped. */
+    private int skipping;
 
     Draft(ClusterView view, Registry registry, long time) {
         Catalog catalog = view.catalog();
@@ -47,7 +49,11 @@ final class Draft {
 
     /** Throws {@link MillraceException} if the statement must be refused. */
     void add(Definition definition) {
-        if (definition instanceof Definition.OfStream stream) {
+        if (skipping > 0) {
+            skipping--;
+        } else if (definition instanceof Definition.OfGuard guarded) {
+            skipping = passes(guarded.guard()) ? 0 : guarded.definitions();
+        } else if (definition instanceof Definition.OfStream stream) {
             StreamInfo created = streams.create(stream.statement());
             tables.create(created, stream.statement().line());
             results.add(resultOf(created));
@@ -101,6 +107,20 @@ final class Draft {
                     line,
                     name.written() + " is read by query " + readers.get(0).written() + others + "; " + remedy);
         }
+    }
+
+    /** A statement that does not pass has its result from here. */
+    private boolean passes(Statement.Guard guard) {
+        QueryInfo query = guard.ofQuery() ? queries.live(guard.name()) : null;
+        boolean exists = guard.ofQuery() ? query != null : streams.has(guard.name());
+        if (exists != guard.mustExist()) {
+            results.add(new StatementResult(guard.name().written(), query == null ? null : query.startsAt(), null)
+                    .withNotice(
+                            exists
+                                    ? "it exists already, and is left as it is"
+                                    : "it does not exist, so nothing was dropped"));
+        }
+        return exists == guard.mustExist();
     }
 
     private StatementResult dropQuery(Name name, int line, boolean cascade) {

@@ -123,6 +123,12 @@ final class QueryDrafts {
         return existing.newestDefinition().definition();
     }
 
+    @Nullable
+    QueryInfo live(Name name) {
+        Standing existing = find(name);
+        return existing != null && existing.isLive() ? existing.life().definition() : null;
+    }
+
     QueryInfo drop(Name name, int line) {
         Standing existing = find(name);
         if (existing == null) {

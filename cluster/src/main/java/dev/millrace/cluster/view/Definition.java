@@ -23,7 +23,8 @@ public sealed interface Definition
                 Definition.OfDerived,
                 Definition.OfDropWithReaders,
                 Definition.OfInstalment,
-                Definition.OfRepeat {
+                Definition.OfRepeat,
+                Definition.OfGuard {
     static int checksumOf(Schema schema) {
         return Codec.of(Schema.class).encode(schema).checksum();
     }
@@ -72,4 +73,7 @@ public sealed interface Definition
     record OfDerived(int line, Name stream, Schema schema, Derivation plan) implements Definition {}
 
     record OfDropWithReaders(Statement.DropWithReaders statement) implements Definition {}
+
+    /** Comes before the definitions of one statement, which are so many. */
+    record OfGuard(Statement.Guard guard, int definitions) implements Definition {}
 }

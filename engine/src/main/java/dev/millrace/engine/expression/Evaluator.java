@@ -5,6 +5,7 @@ import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Operator;
+import dev.millrace.sql.plan.Scalar;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -18,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * evaluate an operand only for the rows that still need it.
  */
 public final class Evaluator {
-    private static final Set<Operator> READS_ALL_TEXT =
-            EnumSet.of(Operator.LIKE, Operator.LOWER, Operator.UPPER, Operator.CONCAT, Operator.CAST);
+    private static final Set<Operator> READS_ALL_TEXT = EnumSet.of(
+            Operator.LIKE, Operator.LOWER, Operator.UPPER, Operator.CONCAT, Operator.CAST, Operator.FUNCTION);
 
     /** A square is only a product. */
     private static final long POWER_WORK = 60;
@@ -30,6 +31,7 @@ public final class Evaluator {
     private final Casts casts = new Casts(faults);
     private final Effort effort;
     private final Texts texts;
+    private final ScalarCalls scalars;
 
     public Evaluator() {
         this(new Effort());
@@ -38,6 +40,7 @@ public final class Evaluator {
     public Evaluator(Effort effort) {
         this.effort = effort;
         texts = new Texts(faults, effort);
+        scalars = new ScalarCalls(faults, effort);
     }
 
     /**
@@ -169,6 +172,7 @@ public final class Evaluator {
             case COALESCE -> coalesce(operands, batch, rows, count, result);
             case NULLIF -> nullIf(operands, batch, rows, count, result);
             case CONCAT -> concatenate(operands, batch, rows, count, result);
+            case FUNCTION -> function(Scalar.of(call), Scalar.argumentsOf(call), batch, rows, count, result);
             case LOWER, UPPER -> {
                 ColumnVector source = evaluate(Texts.withoutCaseChanges(call), batch, rows, count);
                 int[] known = scratch.rows();
@@ -230,6 +234,32 @@ public final class Evaluator {
             case CAST -> casts.apply(left, known, knownCount, result);
             default -> arithmetic.apply(call.operator(), left, right, known, knownCount, result);
         }
+    }
+
+    private void function(
+            Scalar function, List<Expr> arguments, ColumnBatch batch, int[] rows, int count, ColumnVector result) {
+        int[] known = scratch.copyOf(rows, count);
+        if (function.family == Scalar.Family.EXTREME) {
+            result.setNulls(rows, count);
+            int mark = scratch.mark();
+            for (Expr argument : arguments) {
+                ColumnVector candidate = evaluate(argument, batch, rows, count);
+                effort.read(candidate, rows, count);
+                ScalarCalls.keepExtreme(function, candidate, rows, count, result, known);
+                scratch.releaseTo(mark);
+            }
+            return;
+        }
+        int knownCount = count;
+        ColumnVector[] values = new ColumnVector[arguments.size()];
+        for (int i = 0; i < values.length; i++) {
+            values[i] = evaluate(arguments.get(i), batch, rows, count);
+            knownCount = Vectors.selectKnown(values[i], known, knownCount, known, result);
+            if (function.family != Scalar.Family.CALENDAR) {
+                effort.read(values[i], known, knownCount);
+            }
+        }
+        scalars.apply(function, values, known, knownCount, result);
     }
 
     /** AND and OR, which differ only in the value that settles a row: FALSE for AND, TRUE for OR. */

@@ -3,6 +3,7 @@ package dev.millrace.engine.expression;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.records.Limits;
 import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.LetterCase;
 import dev.millrace.sql.plan.Operator;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Locale;

@@ -7,6 +7,7 @@ import dev.millrace.records.ColumnVector;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.Operator;
+import dev.millrace.sql.plan.Scalar;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -47,6 +48,7 @@ final class Filters {
             case NEGATE, ABS -> call.type() != ColumnType.DOUBLE;
             case ROUND -> !(last instanceof Expr.LongLiteral digits && digits.value() >= 0);
             case CAST -> castMayFault(last.type(), call.type());
+            case FUNCTION -> Scalar.of(call).mayFault();
             default -> false;
         };
         for (int i = 0; i < call.operands().size() && !fallible; i++) {
@@ -118,8 +120,15 @@ final class Filters {
             constant &= Literals.isLiteral(folded);
         }
         Expr folded = changed ? new Expr.Call(call.operator(), operands, call.type()) : call;
-        // Text that is joined could be far longer than the filter.
-        return constant && call.operator() != Operator.CONCAT ? literalOf(folded) : folded;
+        return constant && isCheap(call) ? literalOf(folded) : folded;
+    }
+
+    /** Text that is made could be far longer than the filter, and a search far costlier. */
+    private static boolean isCheap(Expr.Call call) {
+        Scalar function = Scalar.calledBy(call);
+        return function == null
+                ? call.operator() != Operator.CONCAT
+                : function.family != Scalar.Family.TEXT && function.family != Scalar.Family.REGEX;
     }
 
     /** One that meets a fault stays as it is, so that the fault is counted for each row. */

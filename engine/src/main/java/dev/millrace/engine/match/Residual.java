@@ -161,7 +161,9 @@ public final class Residual {
         }
 
         private static boolean mustStayLiteral(Operator operator, int position) {
-            return (operator == Operator.IN && position > 0) || (operator == Operator.LIKE && position > 1);
+            return (operator == Operator.IN && position > 0)
+                    || (operator == Operator.LIKE && position > 1)
+                    || (operator == Operator.FUNCTION && position == 0);
         }
 
         private Expr operand(int source, ColumnType type) {

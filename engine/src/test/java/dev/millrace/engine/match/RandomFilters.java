@@ -123,6 +123,12 @@ final class RandomFilters {
                         "x = ~",
                         "n % 7 = #",
                         "LOWER(t) = @",
+                        "n & 3 = #",
+                        "GREATEST(n / m, k) > #",
+                        "LN(x) + y < ~",
+                        "LEFT(t, 2) = @",
+                        "SUBSTR(t, 2, k) >= @",
+                        "x / y IS DISTINCT FROM ~",
                         "k = # AND x > ~",
                         "k = 1 AND n < #");
             case 1 -> integer(random.nextInt(2)) + not + " IN (#, #, #)";

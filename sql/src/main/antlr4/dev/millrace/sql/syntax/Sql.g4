@@ -5,14 +5,14 @@ grammar Sql;
 options { caseInsensitive = true; }
 
 statement
-    : CREATE STREAM name '(' column (',' (watermark | column))* ')' settings? EOF # createStream
-    | CREATE (OR REPLACE)? QUERY name before=settings? AS selects after=settings? EOF # createQuery
-    | CREATE (OR REPLACE)? ALARM name before=settings? alarm after=settings? EOF # createAlarm
-    | DROP (QUERY | ALARM) name CASCADE? EOF                                       # dropQuery
+    : CREATE STREAM ifAbsent? name '(' column (',' (watermark | column))* ')' settings? EOF # createStream
+    | CREATE (OR REPLACE)? QUERY ifAbsent? name before=settings? AS selects after=settings? EOF # createQuery
+    | CREATE (OR REPLACE)? ALARM ifAbsent? name before=settings? alarm after=settings? EOF # createAlarm
+    | DROP (QUERY | ALARM) ifPresent? name CASCADE? EOF                   # dropQuery
     | PURGE (QUERY | ALARM) name EOF                                      # purgeQuery
-    | DROP (STREAM | TABLE) name CASCADE? EOF                                       # dropStream
+    | DROP (STREAM | TABLE) ifPresent? name CASCADE? EOF                  # dropStream
     | ALTER STREAM name ADD COLUMN? column (',' ADD COLUMN? column)* EOF  # alterStream
-    | CREATE TABLE table=name '(' tableColumn (',' tableColumn)*
+    | CREATE TABLE ifAbsent? table=name '(' tableColumn (',' tableColumn)*
       (',' PRIMARY KEY '(' key+=name (',' key+=name)* ')' (NOT ENFORCED)?)? ')' settings? EOF # createTable
     | write EOF                                                           # writeRows
     | inquiry EOF                                                         # ask
@@ -50,9 +50,15 @@ tableColumn : column (PRIMARY KEY (NOT ENFORCED)?)? ;
 
 subject : kind=(STREAM | TABLE | QUERY | ALARM)? name ;
 
+ifAbsent : IF NOT EXISTS ;
+
+ifPresent : IF EXISTS ;
+
 limit : LIMIT INTEGER ;
 
-column : columnName=name type=name ;
+column : columnName=name type ;
+
+type : name (PRECISION | VARYING)? ('(' size=INTEGER (',' INTEGER)? ')')? ((WITH | WITHOUT) TIME ZONE)? ;
 
 watermark : WATERMARK FOR stamp=name AS follows=name ('-' interval)? ;
 
@@ -126,24 +132,35 @@ test
     : operator=('=' | '<>' | '!=' | '<' | '<=' | '>' | '>=') value    # comparison
     | NOT? BETWEEN low=value AND high=value                           # between
     | NOT? IN '(' condition (',' condition)* ')'                      # inList
-    | NOT? LIKE value (ESCAPE STRING)?                                # like
+    | NOT? (LIKE | ILIKE) value (ESCAPE STRING)?                      # like
     | IS NOT? NULL                                                    # nullTest
+    | IS NOT? truth=(TRUE | FALSE | UNKNOWN)                          # truthTest
+    | IS NOT? DISTINCT FROM value                                     # distinctTest
     ;
 
 value
     : (INTEGER | DECIMAL | STRING | TRUE | FALSE | NULL)              # literal
     | PARAMETER                                                       # parameter
-    | TIMESTAMP STRING                                                # timestampLiteral
+    | (TIMESTAMP | TIMESTAMPTZ | DATE) STRING                         # timestampLiteral
     | interval                                                        # intervalLiteral
-    | CAST '(' condition AS name ')'                                  # cast
+    | EXTRACT '(' (name | STRING) FROM condition ')'                  # extract
+    | POSITION '(' sought=value IN text=value ')'                     # position
+    | SUBSTRING '(' condition ((',' condition)+ | FROM condition (FOR condition)? | FOR length=condition) ')' # substring
+    | TRIM '(' side=(BOTH | LEADING | TRAILING)?
+      (FROM condition | condition (from=FROM condition | ',' condition)?) ')' # trim
+    | CAST '(' condition AS type ')'                                  # cast
     | CASE compared=condition? branch+ (ELSE otherwise=condition)? END # choice
-    | (IDENTIFIER | REPLACE) '(' (star='*' | DISTINCT? condition (',' condition)*)? ')' withinGroup? filter? over? # call
+    | (IDENTIFIER | REPLACE | LEFT | RIGHT) '(' (star='*' | DISTINCT? condition (',' condition)*)? ')' withinGroup? filter? over? # call
     | (qualifier=name '.')? columnName=name                           # reference
     | '(' condition ')'                                               # parenthesized
+    | value '::' type                                                 # postfixCast
     | sign=('-' | '+') value                                          # signed
+    | time=value AT TIME ZONE zone=value                              # atZone
+    | left=value operator='^' right=value                             # power
     | left=value operator=('*' | '/' | '%') right=value               # arithmetic
     | left=value operator=('+' | '-') right=value                     # arithmetic
-    | left=value operator='||' right=value                            # concatenation
+    | '~' value                                                       # complement
+    | left=value operator=('||' | '&' | '|' | '#' | '<<' | '>>' | '~' | '~*' | '!~' | '!~*') right=value # infix
     ;
 
 withinGroup : WITHIN GROUP '(' ORDER BY condition ASC? ')' ;
@@ -161,6 +178,8 @@ name
     | CROSS | DELETE | ENFORCED | FULL | INNER | INSERT | INTO | JOIN | KEY | LEFT | NATURAL | ON | OUTER | PRIMARY | RIGHT
     | SET | UPDATE | UPSERT | USING | VALUES
     | WATERMARK
+    | AT | BOTH | DATE | EXTRACT | ILIKE | LEADING | POSITION | PRECISION | SUBSTRING | TIME | TIMESTAMPTZ | TRAILING
+    | EXISTS | IF | TRIM | UNKNOWN | VARYING | WITHOUT | ZONE
     | ADD | ALL | ALTER | CASCADE | COLUMN | DESC | DESCRIBE | EXPLAIN | LIMIT | REPLACE | SHOW
     | ASC | FILTER | NULLS | ORDER | PURGE | UNION | WITHIN | IGNORE | OVER | PARTITION
     ;
@@ -205,8 +224,10 @@ DESCRIPTOR : 'DESCRIPTOR' ;
 DROP : 'DROP' ;
 END : 'END' ;
 ESCAPE : 'ESCAPE' ;
+EXISTS : 'EXISTS' ;
 EXPLAIN : 'EXPLAIN' ;
 FILTER : 'FILTER' ;
+IF : 'IF' ;
 INTERVAL : 'INTERVAL' ;
 LIMIT : 'LIMIT' ;
 NULLS : 'NULLS' ;
@@ -219,12 +240,31 @@ STREAM : 'STREAM' ;
 TABLE : 'TABLE' ;
 TIMESTAMP : 'TIMESTAMP' ;
 WATERMARK : 'WATERMARK' ;
-UNIT : ('MILLISECOND' | 'SECOND' | 'MINUTE' | 'HOUR' | 'DAY' | 'WEEK' | 'MONTH') 'S'? ;
+UNIT : ('MILLISECOND' | 'SECOND' | 'MINUTE' | 'HOUR' | 'DAY' | 'WEEK' | 'MONTH' | 'YEAR') 'S'? ;
 UNION : 'UNION' ;
 IGNORE : 'IGNORE' ;
 OVER : 'OVER' ;
 PARTITION : 'PARTITION' ;
 WITHIN : 'WITHIN' ;
+
+// Words of functions and types, which work as names too.
+AT : 'AT' ;
+BOTH : 'BOTH' ;
+DATE : 'DATE' ;
+EXTRACT : 'EXTRACT' ;
+ILIKE : 'ILIKE' ;
+LEADING : 'LEADING' ;
+POSITION : 'POSITION' ;
+PRECISION : 'PRECISION' ;
+SUBSTRING : 'SUBSTRING' ;
+TIME : 'TIME' ;
+TIMESTAMPTZ : 'TIMESTAMPTZ' ;
+TRAILING : 'TRAILING' ;
+TRIM : 'TRIM' ;
+UNKNOWN : 'UNKNOWN' ;
+VARYING : 'VARYING' ;
+WITHOUT : 'WITHOUT' ;
+ZONE : 'ZONE' ;
 
 // Words of alarms, which work as names too.
 ALARM : 'ALARM' ;

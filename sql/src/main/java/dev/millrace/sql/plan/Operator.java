@@ -69,7 +69,9 @@ public enum Operator {
      * into a {@link QueryPlan.Sequence} and its reader.
      */
     LAG,
-    LAG_KNOWN;
+    LAG_KNOWN,
+    /** See {@link Scalar}. */
+    FUNCTION;
 
     /** Whether the operator is associative, and takes any number of operands. */
     public boolean isFlat() {

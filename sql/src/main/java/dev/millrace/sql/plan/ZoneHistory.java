@@ -1,5 +1,7 @@
 package dev.millrace.sql.plan;
 
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.records.wire.Codec;
 import java.time.DayOfWeek;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -11,6 +13,7 @@ import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneOffsetTransitionRule;
 import java.time.zone.ZoneRules;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -78,6 +81,16 @@ public record ZoneHistory(String id, int firstOffset, List<Shift> shifts, List<Y
                                 shift.toEpochSecond(), shift.getOffsetAfter().getTotalSeconds()))
                         .toList(),
                 rules.getTransitionRules().stream().map(YearlyShift::of).toList());
+    }
+
+    /** The form in which an expression holds it. */
+    public String toText() {
+        return Base64.getEncoder()
+                .encodeToString(Codec.of(ZoneHistory.class).encode(this).toArray());
+    }
+
+    public static ZoneHistory fromText(String text) {
+        return Codec.of(ZoneHistory.class).decode(Bytes.of(Base64.getDecoder().decode(text)));
     }
 
     /** Built from this record alone. */

@@ -2,6 +2,7 @@ package dev.millrace.sql.planner;
 
 import dev.millrace.records.ColumnType;
 import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.LetterCase;
 import dev.millrace.sql.plan.Operator;
 import dev.millrace.sql.syntax.SqlErrors;
 import java.util.ArrayList;
@@ -43,6 +44,20 @@ final class Calls {
         return new Expr.Call(operator, List.copyOf(flattened), type);
     }
 
+    /** ILIKE compares small letters. */
+    static Expr likeInAnyCase(Expr text, Expr pattern, @Nullable String escape, Token place) {
+        return like(lower(text, place), lower(pattern, place), escape == null ? null : LetterCase.lower(escape), place);
+    }
+
+    private static Expr lower(Expr text, Token place) {
+        return text instanceof Expr.TextLiteral literal
+                ? new Expr.TextLiteral(LetterCase.lower(literal.value()))
+                : new Expr.Call(
+                        Operator.LOWER,
+                        List.of(Types.require(text, ColumnType.VARCHAR, "ILIKE", place)),
+                        ColumnType.VARCHAR);
+    }
+
     static Expr like(Expr text, Expr pattern, @Nullable String escape, Token place) {
         List<Expr> operands = new ArrayList<>();
         operands.add(Types.require(text, ColumnType.VARCHAR, "LIKE", place));
@@ -76,15 +91,27 @@ final class Calls {
         return new Expr.Call(Operator.NEGATE, List.of(number), Types.widened(number.type()));
     }
 
-    /** A TIMESTAMP counts as its epoch milliseconds, and stays a TIMESTAMP when it is moved by a length of time. */
-    static Expr arithmetic(Expr left, Expr right, Token symbol) {
-        Operator operator = switch (symbol.getText()) {
+    /** The second value where the first is NULL. */
+    static Expr orElse(Expr value, Expr otherwise) {
+        return new Expr.Call(Operator.COALESCE, List.of(value, otherwise), value.type());
+    }
+
+    static Expr isNull(Expr value) {
+        return new Expr.Call(Operator.IS_NULL, List.of(value), ColumnType.BOOLEAN);
+    }
+
+    static Operator arithmeticSpelt(Token symbol) {
+        return switch (symbol.getText()) {
             case "+" -> Operator.ADD;
             case "-" -> Operator.SUBTRACT;
             case "*" -> Operator.MULTIPLY;
             case "/" -> Operator.DIVIDE;
             default -> Operator.REMAINDER;
         };
+    }
+
+    /** A TIMESTAMP counts as its epoch milliseconds, and stays a TIMESTAMP when it is moved by a length of time. */
+    static Expr arithmetic(Operator operator, Expr left, Expr right, Token symbol) {
         boolean leftIsTime = left.type() == ColumnType.TIMESTAMP;
         boolean rightIsTime = right.type() == ColumnType.TIMESTAMP;
         Expr first = leftIsTime ? left : Types.requireNumber(left, symbol.getText(), symbol);

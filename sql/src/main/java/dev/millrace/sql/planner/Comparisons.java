@@ -33,6 +33,19 @@ final class Comparisons {
         return new Expr.Call(comparison, comparable(left, right, place), ColumnType.BOOLEAN);
     }
 
+    /** IS DISTINCT FROM, in which NULL is a value like any other. */
+    static Expr distinct(Expr left, Expr right, Token place) {
+        Expr differ = compare(Operator.NOT_EQUAL, left, right, place);
+        if (right instanceof Expr.NullLiteral) {
+            return Calls.not(Calls.isNull(left), place);
+        }
+        return Calls.orElse(
+                differ,
+                Literals.isLiteral(right)
+                        ? Literals.TRUE
+                        : compare(Operator.NOT_EQUAL, Calls.isNull(left), Calls.isNull(right), place));
+    }
+
     static Expr between(Expr value, Expr low, Expr high, Token place) {
         Expr notBelow = compare(Operator.GREATER_OR_EQUAL, value, low, place);
         Expr notAbove = compare(Operator.LESS_OR_EQUAL, value, high, place);

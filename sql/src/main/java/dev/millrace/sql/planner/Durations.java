@@ -52,8 +52,8 @@ final class Durations {
     private static long unitMs(String unit, Token place) {
         return switch (unit.toLowerCase(Locale.ROOT)) {
             case "millisecond", "milliseconds", "ms" -> 1;
-            case "second", "seconds", "s" -> 1_000;
-            case "minute", "minutes", "min", "m" -> 60_000;
+            case "second", "seconds", "sec", "secs", "s" -> 1_000;
+            case "minute", "minutes", "min", "mins", "m" -> 60_000;
             case "hour", "hours", "h" -> 3_600_000;
             case "day", "days", "d" -> 86_400_000;
             case "week", "weeks" -> 604_800_000;

@@ -5,11 +5,11 @@ import dev.millrace.sql.plan.Aggregate;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.Operator;
+import dev.millrace.sql.plan.Scalar;
 import dev.millrace.sql.syntax.SqlBaseVisitor;
 import dev.millrace.sql.syntax.SqlErrors;
 import dev.millrace.sql.syntax.SqlLexer;
 import dev.millrace.sql.syntax.SqlParser;
-import dev.millrace.sql.syntax.SqlParser.ConcatenationContext;
 import dev.millrace.sql.syntax.SqlParser.ConditionContext;
 import dev.millrace.sql.syntax.SqlParser.ConnectiveContext;
 import dev.millrace.sql.syntax.StatementReader;
@@ -17,8 +17,10 @@ import dev.millrace.sql.syntax.Tokens;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
 
@@ -65,15 +67,22 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
     }
 
     @Override
-    public Expr visitConcatenation(ConcatenationContext chain) {
+    public Expr visitInfix(SqlParser.InfixContext chain) {
+        if (!isConcatenation(chain)) {
+            return Scalars.infix(bind(chain.left), bind(chain.right), chain.operator);
+        }
         Deque<SqlParser.ValueContext> operands = new ArrayDeque<>();
         SqlParser.ValueContext rest = chain;
-        while (rest instanceof ConcatenationContext link) {
+        while (rest instanceof SqlParser.InfixContext link && isConcatenation(link)) {
             operands.push(link.right);
             rest = link.left;
         }
         operands.push(rest);
         return Calls.concatenate(bindAll(operands));
+    }
+
+    private static boolean isConcatenation(SqlParser.InfixContext infix) {
+        return infix.operator.getText().equals("||");
     }
 
     @Override
@@ -102,9 +111,18 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
             return Comparisons.in(value, bindAll(in.condition()), place);
         } else if (test instanceof SqlParser.LikeContext like) {
             String escape = like.STRING() == null ? null : Tokens.unquote(like.stop);
-            return Calls.like(value, bind(like.value()), escape, place);
+            return like.ILIKE() == null
+                    ? Calls.like(value, bind(like.value()), escape, place)
+                    : Calls.likeInAnyCase(value, bind(like.value()), escape, place);
+        } else if (test instanceof SqlParser.DistinctTestContext distinct) {
+            return Comparisons.distinct(value, bind(distinct.value()), place);
+        } else if (test instanceof SqlParser.TruthTestContext truth) {
+            Expr condition = Types.require(value, ColumnType.BOOLEAN, "IS " + Tokens.keyword(truth.truth), place);
+            return truth.UNKNOWN() != null
+                    ? Calls.isNull(condition)
+                    : Calls.orElse(truth.TRUE() != null ? condition : Calls.not(condition, place), Literals.FALSE);
         }
-        return new Expr.Call(Operator.IS_NULL, List.of(value), ColumnType.BOOLEAN);
+        return Calls.isNull(value);
     }
 
     @Override
@@ -127,17 +145,75 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
 
     @Override
     public Expr visitTimestampLiteral(SqlParser.TimestampLiteralContext literal) {
-        return Types.parse(Tokens.unquote(literal.stop), ColumnType.TIMESTAMP, literal.stop);
+        Expr time = Types.parse(Tokens.unquote(literal.stop), ColumnType.TIMESTAMP, literal.stop);
+        return literal.DATE() == null ? time : Calendar.startOfDay(time);
     }
 
     @Override
     public Expr visitIntervalLiteral(SqlParser.IntervalLiteralContext literal) {
-        return new Expr.LongLiteral(Durations.millis(literal.interval()), ColumnType.BIGINT);
+        return Objects.requireNonNull(Span.of(literal)).asLength(literal.start);
     }
 
     @Override
     public Expr visitCast(SqlParser.CastContext cast) {
-        return Types.cast(bind(cast.condition()), Tokens.type(cast.name()));
+        return TypeNames.cast(bind(cast.condition()), cast.type());
+    }
+
+    @Override
+    public Expr visitPostfixCast(SqlParser.PostfixCastContext cast) {
+        return TypeNames.cast(bind(cast.value()), cast.type());
+    }
+
+    @Override
+    public Expr visitExtract(SqlParser.ExtractContext extract) {
+        String field = extract.name() == null
+                ? Tokens.unquote(extract.STRING().getSymbol())
+                : Tokens.name(extract.name()).written();
+        return Calendar.extract(field, bind(extract.condition()), extract.start);
+    }
+
+    @Override
+    public Expr visitAtZone(SqlParser.AtZoneContext at) {
+        return Calendar.atZone(
+                bind(at.time),
+                TypeNames.isWrittenWithoutZone(at.time),
+                bind(at.zone),
+                at.ZONE().getSymbol());
+    }
+
+    @Override
+    public Expr visitPosition(SqlParser.PositionContext position) {
+        return Scalars.checked(Scalar.STRPOS, bindAll(List.of(position.text, position.sought)), position.start);
+    }
+
+    @Override
+    public Expr visitSubstring(SqlParser.SubstringContext substring) {
+        List<Expr> arguments = bindAll(substring.condition());
+        if (substring.length != null) {
+            arguments.add(1, Scalars.integer(1));
+        }
+        return Functions.call("SUBSTRING", arguments, substring.start);
+    }
+
+    @Override
+    public Expr visitTrim(SqlParser.TrimContext trim) {
+        List<Expr> arguments = bindAll(trim.condition());
+        if (trim.from != null) {
+            Collections.reverse(arguments);
+        }
+        return Functions.call(
+                trim.LEADING() != null ? "LTRIM" : trim.TRAILING() != null ? "RTRIM" : "BTRIM", arguments, trim.start);
+    }
+
+    @Override
+    public Expr visitPower(SqlParser.PowerContext power) {
+        return Functions.call("POWER", bindAll(power.value()), power.operator);
+    }
+
+    @Override
+    public Expr visitComplement(SqlParser.ComplementContext complement) {
+        return Scalars.checked(
+                Scalar.BIT_XOR, List.of(bind(complement.value()), Scalars.integer(-1)), complement.start);
     }
 
     @Override
@@ -214,7 +290,7 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
     public Expr visitSigned(SqlParser.SignedContext signed) {
         SqlParser.ValueContext operand = signed.value();
         String sign = signed.sign.getText();
-        if (operand.start.getType() == SqlLexer.INTEGER) {
+        if (operand instanceof SqlParser.LiteralContext literal && literal.INTEGER() != null) {
             // The least BIGINT has no positive twin, so the sign is read with the digits.
             return Types.parse(sign + operand.start.getText(), ColumnType.BIGINT, signed.sign);
         }
@@ -224,6 +300,10 @@ final class ExpressionBinder extends SqlBaseVisitor<Expr> {
 
     @Override
     public Expr visitArithmetic(SqlParser.ArithmeticContext arithmetic) {
-        return Calls.arithmetic(bind(arithmetic.left), bind(arithmetic.right), arithmetic.operator);
+        Operator operator = Calls.arithmeticSpelt(arithmetic.operator);
+        Span span = operator == Operator.ADD || operator == Operator.SUBTRACT ? Span.of(arithmetic.right) : null;
+        return span != null && span.months() != 0
+                ? span.move(bind(arithmetic.left), operator, arithmetic.operator)
+                : Calls.arithmetic(operator, bind(arithmetic.left), bind(arithmetic.right), arithmetic.operator);
     }
 }

@@ -5,6 +5,7 @@ import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Operator;
 import dev.millrace.sql.syntax.SqlErrors;
 import java.util.List;
+import java.util.Optional;
 import org.antlr.v4.runtime.Token;
 
 /** Checks and builds a call of a scalar function. */
@@ -21,18 +22,25 @@ final class Functions {
             case "CEIL", "CEILING" -> toWhole(Operator.CEIL, only(name, arguments, place), place);
             case "ROUND" -> round(arguments, place);
             case "SQRT" -> ofDoubles(Operator.SQRT, 1, arguments, place);
-            case "POWER" -> ofDoubles(Operator.POWER, 2, arguments, place);
+            case "POWER", "POW" -> ofDoubles(Operator.POWER, 2, arguments, place);
             case "LOWER" -> ofText(Operator.LOWER, only(name, arguments, place), place);
             case "UPPER" -> ofText(Operator.UPPER, only(name, arguments, place), place);
             case "COALESCE" -> coalesce(arguments, place);
             case "NULLIF" -> nullIf(arguments, place);
-            default -> throw SqlErrors.bad(place, "unknown function " + SqlErrors.quote(place.getText()));
+            default ->
+                Optional.ofNullable(Scalars.call(name, arguments, place))
+                        .orElseThrow(
+                                () -> SqlErrors.bad(place, "unknown function " + SqlErrors.quote(place.getText())));
         };
     }
 
     static void checkArity(String name, List<Expr> arguments, int least, int most, Token place) {
         if (arguments.size() < least || arguments.size() > most) {
-            String wanted = least == most ? "" + least : least + " or " + (most == least + 1 ? most : "more");
+            String wanted = least == most
+                    ? "" + least
+                    : most == Integer.MAX_VALUE
+                            ? least + " or more"
+                            : least + (most == least + 1 ? " or " : " to ") + most;
             throw SqlErrors.bad(
                     place,
                     name + " takes " + wanted + (most == 1 ? " argument" : " arguments") + ", not " + arguments.size());

@@ -3,6 +3,7 @@ package dev.millrace.sql.planner;
 import dev.millrace.records.EncodedRows;
 import dev.millrace.records.Limits;
 import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Operator;
 import dev.millrace.sql.syntax.SqlErrors;
 import org.antlr.v4.runtime.Token;
 
@@ -11,6 +12,8 @@ import org.antlr.v4.runtime.Token;
  * BETWEEN, IN, CASE and aliases repeat an operand. So an expression is charged before anything else walks it.
  */
 final class PlanBudget {
+    private static final int CHARS_PER_TERM = 16;
+
     private int statementTerms;
     private int requestTerms;
     private int requestRows;
@@ -51,6 +54,10 @@ final class PlanBudget {
                 throw SqlErrors.tooDeep(place);
             }
             for (Expr operand : call.operands()) {
+                if (call.operator() == Operator.FUNCTION && operand instanceof Expr.TextLiteral text) {
+                    // A zone's name stands for all its rules.
+                    requestTerms += text.value().length() / CHARS_PER_TERM;
+                }
                 walk(operand, depth + 1, place);
             }
         }

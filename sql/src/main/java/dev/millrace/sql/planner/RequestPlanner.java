@@ -10,6 +10,8 @@ import dev.millrace.sql.Inquiry;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.ResultSchema;
 import dev.millrace.sql.syntax.SqlErrors;
+import dev.millrace.sql.syntax.SqlLexer;
+import dev.millrace.sql.syntax.SqlParser;
 import dev.millrace.sql.syntax.SqlParser.AlterStreamContext;
 import dev.millrace.sql.syntax.SqlParser.AskContext;
 import dev.millrace.sql.syntax.SqlParser.CreateAlarmContext;
@@ -55,6 +57,36 @@ public final class RequestPlanner {
     }
 
     public Statement plan(StatementContext statement, String text) {
+        ParserRuleContext ifAbsent = statement.getRuleContext(SqlParser.IfAbsentContext.class, 0);
+        if (ifAbsent == null && statement.getRuleContext(SqlParser.IfPresentContext.class, 0) == null) {
+            return planAlways(statement, text);
+        }
+        NameContext written = statement.getRuleContext(NameContext.class, 0);
+        Name name = Tokens.name(written);
+        boolean ofQuery =
+                statement.getToken(SqlLexer.QUERY, 0) != null || statement.getToken(SqlLexer.ALARM, 0) != null;
+        if (ifAbsent == null) {
+            return new Statement.Guarded(new Statement.Guard(name, ofQuery, true), planAlways(statement, text));
+        } else if (statement.getToken(SqlLexer.REPLACE, 0) != null) {
+            throw SqlErrors.bad(ifAbsent.start, "write either OR REPLACE or IF NOT EXISTS");
+        }
+        StreamColumns stream = ofQuery ? null : streams.find(name);
+        ResultSchema results = ofQuery ? resultsOf(name) : null;
+        int start = statement.start.getStartIndex();
+        Statement create = planAlways(
+                statement,
+                text.substring(0, ifAbsent.start.getStartIndex() - start)
+                        + text.substring(written.start.getStartIndex() - start));
+        // Later statements see what is there already, and not what this one would have made.
+        if (stream != null) {
+            streams.put(name, stream.schema());
+        } else if (results != null) {
+            resultsByKey.put(name.key(), () -> results);
+        }
+        return new Statement.Guarded(new Statement.Guard(name, ofQuery, false), create);
+    }
+
+    private Statement planAlways(StatementContext statement, String text) {
         inquiries += statement instanceof AskContext ? 1 : 0;
         if (++statements > inquiries && inquiries > 0) {
             throw SqlErrors.bad(

@@ -81,7 +81,7 @@ final class StreamColumns {
         if (BUILT_IN_NAMES.contains(name.key())) {
             throw SqlErrors.bad(column.start, name.key() + " is built in, so a stream cannot declare it");
         }
-        return new Column(name, Tokens.type(column.type));
+        return new Column(name, TypeNames.of(column.type()));
     }
 
     Schema schema() {

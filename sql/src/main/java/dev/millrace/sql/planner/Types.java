@@ -26,7 +26,7 @@ final class Types {
         return isInteger(type) || type == ColumnType.DOUBLE;
     }
 
-    private static boolean isInteger(ColumnType type) {
+    static boolean isInteger(ColumnType type) {
         return type == ColumnType.BIGINT || type == ColumnType.INT;
     }
 

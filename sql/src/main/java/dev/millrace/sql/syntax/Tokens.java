@@ -1,9 +1,7 @@
 package dev.millrace.sql.syntax;
 
-import dev.millrace.records.ColumnType;
 import dev.millrace.records.Limits;
 import dev.millrace.records.Name;
-import java.util.Arrays;
 import java.util.Locale;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
@@ -36,19 +34,6 @@ public final class Tokens {
     /** A word of the language, in which case never matters. */
     public static String keyword(Token token) {
         return token.getText().toUpperCase(Locale.ROOT);
-    }
-
-    public static ColumnType type(SqlParser.NameContext context) {
-        String word = keyword(context.start);
-        for (ColumnType type : ColumnType.values()) {
-            if (type.name().equals(word.equals("INTEGER") ? "INT" : word)) {
-                return type;
-            }
-        }
-        throw SqlErrors.bad(
-                context.start,
-                "unknown type " + SqlErrors.quote(context.getText()) + "; the types are "
-                        + Arrays.toString(ColumnType.values()));
     }
 
     /** A part of the statement as written. */

@@ -1,4 +1,4 @@
-package dev.millrace.engine.expression;
+package dev.millrace.sql.plan;
 
 import java.util.Arrays;
 
@@ -6,7 +6,7 @@ import java.util.Arrays;
  * The case pairs of Unicode 13, whatever the JDK knows, so that nodes on different JDKs agree. Unicode never changes a pair, and
  * a new one has a new letter on at least one side.
  */
-final class LetterCase {
+public final class LetterCase {
     /** Each span's first code point, and the one after its last. They hold all of Unicode 13's pairs, and no later letter. */
     private static final int[] SPANS = {
         0, 0x1C89, 0x1C90, 0x2C2F, 0x2C30, 0x2C5F, 0x2C60, 0xA7C0, 0xA7C2, 0xA7CB, 0xA7F5, 0xA7F7, 0xAB53, 0xAB54,
@@ -16,11 +16,17 @@ final class LetterCase {
 
     private LetterCase() {}
 
-    static int lower(int codePoint) {
+    public static int lower(int codePoint) {
         return ifPaired(codePoint, Character.toLowerCase(codePoint));
     }
 
-    static int upper(int codePoint) {
+    public static String lower(String text) {
+        StringBuilder lower = new StringBuilder(text.length());
+        text.codePoints().forEach(point -> lower.appendCodePoint(lower(point)));
+        return lower.toString();
+    }
+
+    public static int upper(int codePoint) {
         return ifPaired(codePoint, Character.toUpperCase(codePoint));
     }
 

@@ -1,4 +1,4 @@
-package dev.millrace.engine.expression;
+package dev.millrace.sql.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

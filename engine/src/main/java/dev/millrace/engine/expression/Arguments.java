@@ -1,0 +1,68 @@
+package dev.millrace.engine.expression;
+
+import dev.millrace.records.ColumnVector;
+import dev.millrace.records.Limits;
+
+/** One row's arguments to a function, and what the function has spent on them. */
+final class Arguments {
+    /** No value may cost more steps than this, whether or not its evaluation has a limit. */
+    private static final long MOST_STEPS = 1L << 26;
+
+    /** Thrown where there is no value, which becomes NULL and counts as a fault. */
+    @SuppressWarnings("StaticAssignmentOfThrowable") // It has no stack trace, and is caught one call up.
+    static final NoValue NO_VALUE = new NoValue();
+
+    static final class NoValue extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        private NoValue() {
+            super(null, null, false, false);
+        }
+    }
+
+    private final ColumnVector[] values;
+    private int row;
+    private long steps;
+
+    Arguments(ColumnVector[] values) {
+        this.values = values;
+    }
+
+    void moveTo(int newRow) {
+        row = newRow;
+        steps = 0;
+    }
+
+    String text(int index) {
+        return values[index].texts[row];
+    }
+
+    long integer(int index) {
+        return values[index].longs[row];
+    }
+
+    double real(int index) {
+        return values[index].doubles[row];
+    }
+
+    /** Call it before the work is done. */
+    void spend(long more) {
+        require(steps + more <= MOST_STEPS);
+        steps += more;
+    }
+
+    long steps() {
+        return steps;
+    }
+
+    /** A function may give text as long as its first argument, or as long as {@code ||} may. */
+    void checkLength(long chars) {
+        require(chars <= Math.max(Limits.CONCATENATED_CHARS, text(0).length()));
+    }
+
+    static void require(boolean hasValue) {
+        if (!hasValue) {
+            throw NO_VALUE;
+        }
+    }
+}

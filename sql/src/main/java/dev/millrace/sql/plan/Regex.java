@@ -1,0 +1,56 @@
+package dev.millrace.sql.plan;
+
+import com.google.re2j.Matcher;
+import com.google.re2j.Pattern;
+import com.google.re2j.PatternSyntaxException;
+
+/** A regular expression of PostgreSQL's, which RE2/J matches in linear time. Safe from any thread. */
+public final class Regex {
+    /** The most steps that a character of text may cost. */
+    public static final int MOST_SIZE = 2000;
+
+    private static final int MOST_GROUPS = 32;
+
+    private final Pattern pattern;
+    private final boolean ignoresCase;
+    private final int size;
+
+    /** @throws IllegalArgumentException with a message for whoever wrote the pattern */
+    public Regex(String source, String flags) {
+        if (!flags.matches("[gic]{0,8}")) {
+            throw new IllegalArgumentException("the only flags are i, c and g");
+        }
+        boolean embedded = source.startsWith("(?i)");
+        ignoresCase = embedded || flags.lastIndexOf('i') > flags.lastIndexOf('c');
+        RegexDialect dialect = new RegexDialect(embedded ? source.substring("(?i)".length()) : source, ignoresCase);
+        size = dialect.size();
+        try {
+            pattern = Pattern.compile(dialect.inRe2(), Pattern.DOTALL | (dialect.isLazy() ? 0 : Pattern.LONGEST_MATCH));
+        } catch (PatternSyntaxException mistake) {
+            throw new IllegalArgumentException(
+                    "this is not a regular expression: " + mistake.getDescription(), mistake);
+        }
+        if (groups() > MOST_GROUPS) {
+            throw new IllegalArgumentException("a regular expression may capture at most " + MOST_GROUPS + " groups");
+        }
+    }
+
+    /** Its length, with each counted repeat written out. */
+    public int size() {
+        return size;
+    }
+
+    public int groups() {
+        return pattern.groupCount();
+    }
+
+    /** Matches over what {@link #prepare} gave. */
+    public Matcher matcher(CharSequence prepared) {
+        return pattern.matcher(prepared);
+    }
+
+    /** Keeps every position. RE2/J's own way to ignore case would follow the JDK's version of Unicode. */
+    public String prepare(String text) {
+        return ignoresCase ? LetterCase.lower(text) : text;
+    }
+}

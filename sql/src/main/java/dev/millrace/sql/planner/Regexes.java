@@ -1,0 +1,58 @@
+package dev.millrace.sql.planner;
+
+import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.Regex;
+import dev.millrace.sql.plan.Scalar;
+import dev.millrace.sql.syntax.SqlErrors;
+import java.util.ArrayList;
+import java.util.List;
+import org.antlr.v4.runtime.Token;
+
+/** Checks and builds the functions of regular expressions. */
+final class Regexes {
+    private static final Expr NO_FLAGS = new Expr.TextLiteral("");
+    private static final Expr ONE = Scalars.integer(1);
+
+    private Regexes() {}
+
+    /** Takes the arguments in PostgreSQL's order. */
+    static Expr call(Scalar function, List<Expr> arguments, Token place) {
+        List<Expr> all = new ArrayList<>(
+                switch (function) {
+                    case REGEXP_LIKE -> Scalars.withDefaults(arguments, 3, place, NO_FLAGS);
+                    case REGEXP_COUNT -> Scalars.withDefaults(arguments, 4, place, ONE, NO_FLAGS);
+                    case REGEXP_REPLACE -> Scalars.withDefaults(arguments, 4, place, NO_FLAGS);
+                    default -> Scalars.withDefaults(arguments, 6, place, ONE, ONE, NO_FLAGS, Scalars.integer(0));
+                });
+        Expr flags = all.remove(all.size() - (function == Scalar.REGEXP_SUBSTR ? 2 : 1));
+        if (function != Scalar.REGEXP_REPLACE
+                && Scalars.constant(flags, "flags", place).contains("g")) {
+            throw SqlErrors.bad(place, "only REGEXP_REPLACE takes the flag g");
+        }
+        compile(all.get(1), flags, place);
+        all.add(2, flags);
+        return Scalars.checked(function, all, place);
+    }
+
+    /** One of {@code ~}, {@code ~*}, {@code !~} and {@code !~*}. */
+    static Expr match(Expr text, Expr pattern, Token symbol) {
+        Expr flags = symbol.getText().endsWith("*") ? new Expr.TextLiteral("i") : NO_FLAGS;
+        Expr matches = call(Scalar.REGEXP_LIKE, List.of(text, pattern, flags), symbol);
+        return symbol.getText().startsWith("!") ? Calls.not(matches, symbol) : matches;
+    }
+
+    /** The first group of the first match, or all of the match if there are no groups. */
+    static Expr substring(Expr text, Expr pattern, Token place) {
+        Expr group =
+                Scalars.integer(Math.min(1, compile(pattern, NO_FLAGS, place).groups()));
+        return Scalars.checked(Scalar.REGEXP_SUBSTR, List.of(text, pattern, NO_FLAGS, ONE, ONE, group), place);
+    }
+
+    private static Regex compile(Expr pattern, Expr flags, Token place) {
+        try {
+            return new Regex(Scalars.constant(pattern, "pattern", place), Scalars.constant(flags, "flags", place));
+        } catch (IllegalArgumentException mistake) {
+            throw SqlErrors.bad(place, String.valueOf(mistake.getMessage()));
+        }
+    }
+}
