@@ -192,7 +192,7 @@ final class GroupTable extends FoldTable {
         ColumnVector by = evaluate(ordered.by(), block, rows, entries, count, work);
         ColumnVector values = evaluate(ordered.value(), block, rows, entries, count, work);
         long inversion = ordered.isFalling() ? -1 : 0;
-        noteText(values, rows, count);
+        noteText(values, rows, count, work);
         Pairs known = work.known;
         known.selectKnown(by, rows, work.cells, count);
         known.selectKnown(values, known.rows, known.ids, known.count);
