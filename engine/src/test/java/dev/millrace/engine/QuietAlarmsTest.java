@@ -21,7 +21,7 @@ class QuietAlarmsTest {
 
     private static final class Model {
         final int site;
-        final int level;
+        int level;
         final Set<Long> raised = new HashSet<>();
         final List<String> changes = new ArrayList<>();
         long faults;
@@ -63,6 +63,11 @@ class QuietAlarmsTest {
                 }
             }
             Window.collect(shard.advanceTo(time + 1), windows);
+            if (!models.isEmpty() && random.nextInt(10) == 0) {
+                int id = random.nextInt(models.size());
+                models.get(id).level = 10 + random.nextInt(100);
+                shard.changeRule(id, time + 1, alarmOf(models.get(id), id, 0).encodedPlan());
+            }
         }
 
         for (long id = 0; id < models.size(); id++) {
@@ -79,16 +84,20 @@ class QuietAlarmsTest {
 
     private void addAlarm(long startsAt, Random random) {
         Model model = new Model(random.nextInt(SITES), 30 + random.nextInt(100));
-        RegisteredQuery alarm = stream.query(
-                models.size(),
+        RegisteredQuery alarm = alarmOf(model, models.size(), startsAt);
+        models.add(model);
+        graph.add(alarm);
+        shard.add(alarm);
+    }
+
+    private RegisteredQuery alarmOf(Model model, int id, long startsAt) {
+        return stream.query(
+                id,
                 startsAt,
                 1,
                 "ON s PER k WHERE site = %d RAISE WHEN 1000 / v > %d CLEAR WHEN v > 500"
                         .formatted(model.site, model.level),
                 name -> stream.schema());
-        models.add(model);
-        graph.add(alarm);
-        shard.add(alarm);
     }
 
     /** It is folded, and taken by the models, before any alarm that starts later is added. */

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * start, whatever their stamps, so those that started apart cannot share a pane.
  */
 final class Cohort {
+    static final int WARMING_STEPS = 4;
+
     /** To the inner shard, each cohort is a stream of its own. */
     final int number;
 
@@ -27,6 +29,12 @@ final class Cohort {
     final Long2ObjectMap<PaneGroups> panesByEnd = new Long2ObjectOpenHashMap<>(2);
     long waitingGroups;
 
+    /** The pane that was last made, while it waits, and its end. Most rows go to it. */
+    @Nullable
+    PaneGroups newestPane;
+
+    long newestEnd;
+
     /** Of its waiting panes. */
     long bytes;
 
@@ -39,6 +47,20 @@ final class Cohort {
         this.identity = identity;
         this.kin = kin;
         this.sorter = sorter;
+    }
+
+    /** Reads something that the next rows will need, this many references away, and returns it. */
+    long warm(int step) {
+        PaneGroups pane = newestPane;
+        return switch (step) {
+            case 1 -> bytes + work;
+            case 2 -> (long) kin.size() + queries.size() + panesByEnd.size() + (pane == null ? 0 : pane.size());
+            default ->
+                kin.get(0).number
+                        + queries.get(0).id
+                        + (panesByEnd.containsKey(newestEnd) ? 1 : 0)
+                        + (pane == null ? 0 : pane.capacity());
+        };
     }
 
     /** A query that may yet give a window which holds this pane. */

@@ -91,6 +91,9 @@ final class MeasuredStream {
     /** The windows that have closed since the last advance, at their places. */
     private BlockBuilder placed = new BlockBuilder();
 
+    /** Only written, so that the compiler keeps the reads that warm the cache. */
+    long warmed;
+
     private long mergedEpochEnd;
     private long watermark;
 
@@ -202,17 +205,26 @@ final class MeasuredStream {
     }
 
     /** A fold's cohorts are apart in the inner shard, and together here. */
-    void addCosts(List<FoldCost> costs) {
-        Long2ObjectMap<FoldCost> innerCosts = new Long2ObjectOpenHashMap<>();
-        inner.costs(0, 0).forEach(cost -> innerCosts.put(cost.queryIds()[0], cost));
+    void addCosts(List<FoldCost> costs, long leastWork, long leastStateBytes) {
+        boolean innerAreSmall = inner.costs(leastWork / 2, leastStateBytes / 2).isEmpty();
         for (List<Cohort> kin : panes.cohorts()) {
+            if (innerAreSmall
+                    && kin.size() == 1
+                    && kin.get(0).work < leastWork / 2
+                    && kin.get(0).bytes < leastStateBytes / 2) {
+                continue;
+            }
             long[] ids = kin.stream()
                     .flatMap(cohort -> cohort.queries.stream())
                     .filter(query -> !query.shed)
                     .mapToLong(query -> query.id)
                     .toArray();
             List<FoldCost> parts = Arrays.stream(ids)
-                    .mapToObj(innerCosts::get)
+                    .mapToObj(id -> {
+                        FoldCost part = inner.costOf(id);
+                        // A cohort's queries have one fold there, which counts for the first.
+                        return part != null && part.queryIds().length > 0 && part.queryIds()[0] == id ? part : null;
+                    })
                     .filter(Objects::nonNull)
                     .toList();
             FoldCost cost = new FoldCost(
@@ -266,9 +278,24 @@ final class MeasuredStream {
         return queries.isEmpty();
     }
 
-    void merge(long epochEnd, PartialEntry entry) {
+    /** Reaching a cohort's pane takes several dependent cache misses. A run of entries takes each together. */
+    void merge(long epochEnd, List<PartialEntry> run) {
         mergedEpochEnd = epochEnd;
-        Cohort newest = queries.get(entry.queryId()).cohort;
+        MeasuredQuery[] named = new MeasuredQuery[run.size()];
+        Arrays.setAll(named, at -> queries.get(run.get(at).queryId()));
+        long read = 0;
+        for (int step = 0; step < Cohort.WARMING_STEPS; step++) {
+            for (MeasuredQuery query : named) {
+                read += step == 0 ? query.lastEnd : query.cohort.warm(step);
+            }
+        }
+        warmed = read;
+        for (int at = 0; at < named.length; at++) {
+            merge(run.get(at), named[at].cohort);
+        }
+    }
+
+    private void merge(PartialEntry entry, Cohort newest) {
         Bytes body = BodySlices.cut(entry.body(), keys, 1);
         for (Cohort cohort : newest.kin) {
             if (cohort.startsAt <= newest.startsAt) {

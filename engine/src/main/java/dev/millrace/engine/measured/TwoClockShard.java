@@ -35,6 +35,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,6 +45,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A shard for queries on {@code accepted_at} and on measured time. With none of the second kind, it only passes calls on. */
 public final class TwoClockShard implements WindowShard {
+    private static final int RUN = 64;
     private static final int PARTS_OF_AN_OUTGROWTH = 8;
 
     private record Saved(List<MeasuredStream.Saved> streams) {}
@@ -194,14 +196,18 @@ public final class TwoClockShard implements WindowShard {
         }
         advanceMeasured(lane.epochStart(epochEnd - 1));
         ByteWriter others = new ByteWriter();
-        for (ByteReader in = new ByteReader(partial); in.remaining() > 0; ) {
-            PartialEntry entry = PartialEntry.read(in);
-            MeasuredStream stream = streamsByQuery.get(entry.queryId());
-            if (stream == null) {
-                entry.write(others);
-            } else {
-                stream.merge(epochEnd, entry);
+        Map<MeasuredStream, List<PartialEntry>> runs = new LinkedHashMap<>();
+        for (ByteReader in = new ByteReader(partial); in.remaining() > 0; runs.clear()) {
+            for (int read = 0; read < RUN && in.remaining() > 0; read++) {
+                PartialEntry entry = PartialEntry.read(in);
+                MeasuredStream stream = streamsByQuery.get(entry.queryId());
+                if (stream == null) {
+                    entry.write(others);
+                } else {
+                    runs.computeIfAbsent(stream, absent -> new ArrayList<>(RUN)).add(entry);
+                }
             }
+            runs.forEach((stream, run) -> stream.merge(epochEnd, run));
         }
         onArrival.merge(epochEnd, others.view());
     }
@@ -268,7 +274,7 @@ public final class TwoClockShard implements WindowShard {
     @Override
     public List<FoldCost> costs(long leastWork, long leastStateBytes) {
         List<FoldCost> costs = new ArrayList<>(onArrival.costs(leastWork, leastStateBytes));
-        streams.values().forEach(stream -> stream.addCosts(costs));
+        streams.values().forEach(stream -> stream.addCosts(costs, leastWork, leastStateBytes));
         costs.removeIf(cost -> cost.work() < leastWork && cost.stateBytes() < leastStateBytes);
         return costs;
     }

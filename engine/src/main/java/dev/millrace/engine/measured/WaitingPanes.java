@@ -48,6 +48,7 @@ final class WaitingPanes {
 
     void drop(Cohort cohort) {
         cohort.panesByEnd.clear();
+        cohort.newestPane = null;
         cohort.waitingGroups = 0;
         charge(cohort, -cohort.bytes);
     }
@@ -92,6 +93,9 @@ final class WaitingPanes {
         ByteWriter body = new ByteWriter();
         for (Cohort cohort : first.getValue()) {
             PaneGroups pane = cohort.panesByEnd.remove(end);
+            if (cohort.newestEnd == end) {
+                cohort.newestPane = null;
+            }
             MeasuredQuery reader = cohort.readerOf(end);
             cohort.waitingGroups -= pane == null ? 0 : pane.size();
             charge(cohort, pane == null ? 0 : -BYTES_BESIDE_A_PANE - pane.retainedBytes());
@@ -136,10 +140,13 @@ final class WaitingPanes {
     }
 
     private PaneGroups paneOf(Cohort cohort, long end) {
-        PaneGroups pane = cohort.panesByEnd.get(end);
+        PaneGroups pane =
+                cohort.newestEnd == end && cohort.newestPane != null ? cohort.newestPane : cohort.panesByEnd.get(end);
         if (pane == null) {
             pane = new PaneGroups(cohort.sorter.layout());
             cohort.panesByEnd.put(end, pane);
+            cohort.newestPane = pane;
+            cohort.newestEnd = end;
             charge(cohort, BYTES_BESIDE_A_PANE + pane.retainedBytes());
             byEnd.computeIfAbsent(end, absent -> new ArrayList<>()).add(cohort);
         }

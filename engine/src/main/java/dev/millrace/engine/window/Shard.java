@@ -137,7 +137,12 @@ public final class Shard {
 
     /** For the results that have yet to close. It passes over an id that is not its own. */
     public void changeRule(long queryId, QueryPlan.Alarm plan) {
-        results.alarms.changeRule(queryId, plan, closedThrough);
+        StandingQuery query = queries.get(queryId);
+        if (query != null) {
+            unwatch(query.fold);
+            results.alarms.changeRule(queryId, plan, closedThrough);
+            watch(query.fold);
+        }
     }
 
     public void gap(Gap gap) {
@@ -273,6 +278,12 @@ public final class Shard {
                 .map(FoldState::cost)
                 .filter(cost -> cost.queryIds().length > 0)
                 .toList();
+    }
+
+    /** Of the fold that the query has, unless it has left. */
+    public @Nullable FoldCost costOf(long queryId) {
+        StandingQuery query = queries.get(queryId);
+        return query == null ? null : query.fold.cost();
     }
 
     public void restartCosts() {

@@ -29,7 +29,8 @@ final class StandingAlarm {
     Alarm keys;
 
     /** Null unless it does nothing, while it keeps no key, with a record that fails this condition. */
-    final @Nullable Expr onlyWakesOn;
+    @Nullable
+    Expr onlyWakesOn;
 
     /** The next result time at which it must be closed. {@link Alarms} sets both. */
     long timerEnd = Alarm.NEVER;
@@ -55,18 +56,18 @@ final class StandingAlarm {
         readsPartialWindows = plan instanceof QueryPlan.Sequence;
         AlarmRule.Measured measured =
                 plan instanceof QueryPlan.Alarm alarm ? alarm.rule().measured() : null;
-        onlyWakesOn = plan instanceof QueryPlan.Alarm alarm
-                        && plan.source() instanceof QueryPlan.Alert
-                        && alarm.rule() instanceof AlarmRule.OnCondition rule
-                        && measured == null
-                        && filter == null
-                ? rule.raise().condition()
-                : null;
         stampColumn = measured == null ? OptionalInt.empty() : OptionalInt.of(measured.column());
     }
 
     void follow(QueryPlan plan, Alarm newKeys) {
         keys = newKeys;
+        onlyWakesOn = plan instanceof QueryPlan.Alarm whole
+                        && plan.source() instanceof QueryPlan.Alert
+                        && whole.rule() instanceof AlarmRule.OnCondition onRecords
+                        && onRecords.measured() == null
+                        && filter == null
+                ? onRecords.raise().condition()
+                : null;
         timesRecords = plan instanceof QueryPlan.Alarm alarm
                 && !(plan.source() instanceof QueryPlan.Windowed)
                 && (!(alarm.rule() instanceof AlarmRule.OnCondition rule)
