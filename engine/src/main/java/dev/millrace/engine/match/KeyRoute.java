@@ -162,17 +162,27 @@ final class KeyRoute {
         }
     }
 
+    /** All rows take each step of the search together, so that none waits for its last. */
     private void climbOne(long[] ladder, long[] keys, int[] rows, int count, Pairs found) {
         int[] keptRows = found.rows;
-        int[] slots = found.ids;
+        int[] places = found.ids;
         long flip = shape.flip;
+        long loosest = ladder[1];
         int kept = 0;
         for (int i = 0; i < count; i++) {
             long key = keys[rows[i]];
-            int passed = rungsPassed(ladder, key ^ flip);
             keptRows[kept] = rows[i];
-            slots[kept] = (int) ladder[2 * passed];
-            kept += key < Keys.LOWEST ? 0 : -passed >>> 31;
+            kept += 1 + (OrderedLongs.maskIfLess(key, Keys.LOWEST) | OrderedLongs.maskIfLess(key ^ flip, loosest));
+        }
+        Arrays.fill(places, 0, kept, 2);
+        for (int left = (int) ladder[0]; left > 1; left -= left / 2) {
+            int step = 2 * (left / 2);
+            for (int i = 0; i < kept; i++) {
+                places[i] += step & ~OrderedLongs.maskIfLess(keys[keptRows[i]] ^ flip, ladder[places[i] + step - 1]);
+            }
+        }
+        for (int i = 0; i < kept; i++) {
+            places[i] = (int) ladder[places[i]];
         }
         found.count = kept;
     }
@@ -201,7 +211,7 @@ final class KeyRoute {
         int passed = 0;
         for (int left = (int) ladder[0] + 1; left > 1; left -= left >> 1) {
             int next = passed + (left >> 1);
-            passed = value < ladder[2 * next - 1] ? passed : next;
+            passed += (left >> 1) & ~OrderedLongs.maskIfLess(value, ladder[2 * next - 1]);
         }
         return passed;
     }
