@@ -13,7 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Nexmark's queries in our dialect, over 200 s of each of four days. {@code docs/sql.md} says how they differ, and which are left out. */
+/** Nexmark's queries in our dialect, over four stretches of 200 s, 31 hours apart. {@code docs/sql.md} says how they differ, and which are left out. */
 class NexmarkTest {
     private static final String DEFINITIONS = """
             CREATE STREAM person (id BIGINT, name VARCHAR, city VARCHAR, state VARCHAR, dt TIMESTAMP, WATERMARK FOR dt AS dt - INTERVAL '4' SECOND);
@@ -27,15 +27,15 @@ class NexmarkTest {
     private static final List<Map.Entry<String, String>> TABLES = List.of(
             Map.entry("person", """
         SELECT i AS id, 'p' || i AS name, 'c' || draw(i, 1, 9) AS city, ['OR', 'ID', 'CA', 'WA', 'AZ'][1 + draw(i, 2, 5)] AS state,
-        TIMESTAMP '2027-03-01' + to_days((i * 4000 // 200000)::INT) + to_milliseconds(i * 4000 % 200000) AS dt FROM range(200) t(i)"""),
+        TIMESTAMP '2027-03-01' + to_hours(31 * (i * 4000 // 200000)::INT) + to_milliseconds(i * 4000 % 200000) AS dt FROM range(200) t(i)"""),
             Map.entry("auction", """
         SELECT i AS id, GREATEST(0, i // 4 - draw(i, 3, 6)) AS seller, 10 + draw(i, 4, 5) AS category,
-        TIMESTAMP '2027-03-01' + to_days((i * 1000 // 200000)::INT) + to_milliseconds(i * 1000 % 200000) AS dt FROM range(800) t(i)"""),
+        TIMESTAMP '2027-03-01' + to_hours(31 * (i * 1000 // 200000)::INT) + to_milliseconds(i * 1000 % 200000) AS dt FROM range(800) t(i)"""),
             Map.entry("bid", """
         SELECT GREATEST(0, i // 5 - draw(i, 5, 12)) AS auction, draw(i, 6, 40) AS bidder, (pow(10, 2 + draw(i, 7, 600) / 100))::BIGINT AS price,
         ['Apple', 'Google', 'Facebook', 'Baidu', 'ch7', 'ch8'][1 + draw(i, 8, 6)] AS channel,
         'https://example.com/a' || draw(i, 9, 5) || '/b' || draw(i, 10, 5) || '/c/item?q=1' || ['', '&channel_id=' || i][1 + draw(i, 11, 2)] AS url,
-        TIMESTAMP '2027-03-01' + to_days((i * 200 // 200000)::INT) + to_milliseconds(i * 200 % 200000) + to_milliseconds(draw(i, 12, 200)) AS dt, 'xc' || repeat('ac', draw(i, 13, 4)) AS extra FROM range(4000) t(i)"""),
+        TIMESTAMP '2027-03-01' + to_hours(31 * (i * 200 // 200000)::INT) + to_milliseconds(i * 200 % 200000) + to_milliseconds(draw(i, 12, 200)) AS dt, 'xc' || repeat('ac', draw(i, 13, 4)) AS extra FROM range(4000) t(i)"""),
             Map.entry("people", """
         SELECT * EXCLUDE dt FROM person"""),
             Map.entry("auctions", """
@@ -97,6 +97,9 @@ class NexmarkTest {
         ON p.id = a.seller AND p.starts = a.starts AND p.ends = a.ends""", """
         SELECT DISTINCT p.id, p.name, time_bucket(INTERVAL 10 SECOND, p.dt) AS starts FROM person p JOIN auction a
         ON p.id = a.seller AND time_bucket(INTERVAL 10 SECOND, p.dt) = time_bucket(INTERVAL 10 SECOND, a.dt)"""),
+                Arguments.of("q10 log by day and minute", """
+        SELECT auction, bidder, price, dt, extra, to_char(dt, 'YYYY-MM-DD') AS day, to_char(dt, 'HH24:MI') AS minute FROM bid""", """
+        SELECT auction, bidder, price, dt, extra, strftime(dt, '%Y-%m-%d') AS day, strftime(dt, '%H:%M') AS minute FROM bid"""),
                 Arguments.of("q11 user sessions", """
         SELECT bidder, COUNT(*) AS bids, window_start AS starts, window_end AS ends
         FROM SESSION(bid, dt, INTERVAL '10' SECOND) GROUP BY bidder, window_start, window_end""", """
@@ -109,6 +112,11 @@ class NexmarkTest {
         SELECT time_bucket(INTERVAL 10 SECOND, dt) AS window_start, bidder, COUNT(*) AS bids FROM bid GROUP BY ALL"""),
                 alike("q13 side input", """
         SELECT auction, bidder, price, dt, s.label FROM bid b JOIN side s ON b.auction % 100 = s.id"""),
+                alike("q14 calculation", """
+        SELECT auction, bidder, 0.908 * price AS price, dt,
+        CASE WHEN EXTRACT(HOUR FROM dt) BETWEEN 8 AND 18 THEN 'dayTime'
+        WHEN EXTRACT(HOUR FROM dt) <= 6 OR EXTRACT(HOUR FROM dt) >= 20 THEN 'nightTime' ELSE 'otherTime' END AS time_type,
+        LENGTH(extra) - LENGTH(REPLACE(extra, 'c', '')) AS c_counts FROM bid WHERE 0.908 * price > 1000000 AND 0.908 * price < 50000000"""),
                 Arguments.of("q15 bidding statistics", """
         SELECT %s
         FROM TUMBLE(bid, dt, INTERVAL '1' DAY) GROUP BY window_end""".formatted(STATISTICS), """
@@ -128,7 +136,17 @@ class NexmarkTest {
         COUNT(*) FILTER (WHERE price >= 10000 AND price < 1000000) AS middle_bids, COUNT(*) FILTER (WHERE price >= 1000000) AS high_bids,
         MIN(price) AS least, MAX(price) AS most, AVG(price) AS mean, SUM(price) AS total FROM bid GROUP BY ALL"""),
                 alike("q20 bids with their auctions", """
-        SELECT auction, bidder, price, b.dt, a.seller, a.category FROM bid b JOIN auctions a ON b.auction = a.id WHERE a.category = 10"""));
+        SELECT auction, bidder, price, b.dt, a.seller, a.category FROM bid b JOIN auctions a ON b.auction = a.id WHERE a.category = 10"""),
+                Arguments.of("q21 channel ids", """
+        SELECT auction, bidder, price, channel, CASE LOWER(channel) WHEN 'apple' THEN '0' WHEN 'google' THEN '1'
+        WHEN 'facebook' THEN '2' WHEN 'baidu' THEN '3' ELSE substring(url FROM '&channel_id=([^&]*)') END AS channel_id
+        FROM bid WHERE url ~ '&channel_id=' OR LOWER(channel) IN ('apple', 'google', 'facebook', 'baidu')""", """
+        SELECT auction, bidder, price, channel, CASE LOWER(channel) WHEN 'apple' THEN '0' WHEN 'google' THEN '1'
+        WHEN 'facebook' THEN '2' WHEN 'baidu' THEN '3' ELSE regexp_extract(url, '&channel_id=([^&]*)', 1) END AS channel_id
+        FROM bid WHERE url LIKE '%&channel_id=%' OR LOWER(channel) IN ('apple', 'google', 'facebook', 'baidu')"""),
+                alike("q22 directories", """
+        SELECT auction, bidder, price, channel, split_part(url, '/', 4) AS dir1, split_part(url, '/', 5) AS dir2,
+        split_part(url, '/', 6) AS dir3 FROM bid"""));
     }
 
     @ParameterizedTest(name = "{0}")

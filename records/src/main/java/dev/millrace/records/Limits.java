@@ -41,6 +41,9 @@ public final class Limits {
     /** How many queries may lie under one that reads results, each reading the next. */
     public static final int LAYERS = 16;
 
+    /** They have limits of their own, so that queries cannot keep a stream from being created. {@link #STREAMS_EVER} holds for each kind. */
+    public static final int DERIVED_STREAMS = 2_000;
+
     public static final int UNION_BRANCHES = 64;
 
     /** The rows that a join of results may make of one window. */

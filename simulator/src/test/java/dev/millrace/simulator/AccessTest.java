@@ -103,6 +103,18 @@ class AccessTest {
     }
 
     @Test
+    void anothersReaderCannotKeepAnOwnerFromDroppingAQuery() {
+        Session ana = user("ana", Role.DEFINE);
+        Session bob = user("bob", Role.DEFINE);
+        scene.await(ana.sql("CREATE QUERY a AS SELECT id FROM s", null));
+        scene.await(bob.sql("CREATE QUERY b AS SELECT id FROM (SELECT id FROM a)", null));
+        assertRefused(ana.sql("DROP QUERY b CASCADE", null), ErrorCode.FORBIDDEN);
+        assertRefused(bob.sql("DROP QUERY a CASCADE", null), ErrorCode.FORBIDDEN);
+        assertThat(scene.await(ana.sql("DROP QUERY a CASCADE", null)).get(0).droppedQueries())
+                .containsExactly("b");
+    }
+
+    @Test
     void onlyItsOwnerOrAnAdministratorPurgesAQuery() {
         Session ana = user("ana", Role.DEFINE);
         Session bob = user("bob", Role.DEFINE);

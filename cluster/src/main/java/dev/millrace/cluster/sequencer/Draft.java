@@ -41,7 +41,7 @@ final class Draft {
 
     Draft(ClusterView view, Registry registry, long time) {
         Catalog catalog = view.catalog();
-        streams = new StreamDrafts(catalog, registry, time, steps::add);
+        streams = new StreamDrafts(view, registry, time, steps::add);
         derived = new DerivedDrafts(view, streams, steps::add);
         queries = new QueryDrafts(catalog, registry, streams, derived, time, steps::add);
         tables = new TableDrafts(view, streams, steps::add);
@@ -125,6 +125,12 @@ final class Draft {
 
     private StatementResult dropQuery(Name name, int line, boolean cascade) {
         QueryInfo dropped = queries.drop(name, line);
+        if (dropped.name().isInternal()) {
+            throw refusal(
+                    ErrorCode.BAD_SQL,
+                    line,
+                    name.written() + " is a subquery, and goes with the last query that reads it");
+        }
         List<Name> readers = queries.dropReadersOf(List.of(name), line);
         if (!cascade) {
             checkUnread(dropped.name(), readers, line, "drop those first, or add CASCADE");

@@ -16,6 +16,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Which user each live query belongs to. One that was made without a token is the administrators' alone. Subqueries and derived streams are nobody's: they go only with their last reader. */
 public final class Owners {
@@ -31,6 +33,12 @@ public final class Owners {
     public void admit(Caller caller, List<Change> changes, Catalog catalog) {
         List<String> droppedKeys = new ArrayList<>();
         Set<Integer> derivedIds = new HashSet<>();
+        Set<Integer> cutOff = changes.stream()
+                .flatMap(change ->
+                        change instanceof Change.StreamDropped dropped && isDerived(dropped.streamId(), catalog)
+                                ? Stream.of(dropped.streamId())
+                                : Stream.empty())
+                .collect(Collectors.toSet());
         Map<Long, String> createdKeys = new LinkedHashMap<>();
         for (Change change : changes) {
             if (change instanceof Change.StreamDerived derived) {
@@ -60,7 +68,10 @@ public final class Owners {
                 createdKeys.remove(dropped.queryId());
                 QueryInfo query = catalog.query(dropped.queryId());
                 if (query != null && !query.name().isInternal()) {
-                    requireOwner(caller, query.name());
+                    // Reading a query must not keep its owner from dropping it.
+                    if (!cutOff.contains(query.registration().streamId())) {
+                        requireOwner(caller, query.name());
+                    }
                     if (!query.isUnderstudy()) {
                         droppedKeys.add(query.name().key());
                     }

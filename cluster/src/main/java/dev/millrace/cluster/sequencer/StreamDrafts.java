@@ -4,11 +4,13 @@ import dev.millrace.cluster.sequencer.Draft.Step;
 import dev.millrace.cluster.sequencer.Draft.Written;
 import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.Change;
+import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Definition;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.Name;
+import dev.millrace.records.Schema;
 import dev.millrace.records.Watermark;
 import dev.millrace.sql.Statement;
 import java.util.HashMap;
@@ -29,15 +31,19 @@ final class StreamDrafts {
     private final Map<String, Optional<Written<StreamInfo>>> touched = new HashMap<>();
 
     private int nextId;
-    private int liveCount;
+    private final Quota declared;
+    private final Quota derived;
 
-    StreamDrafts(Catalog catalog, Registry registry, long time, Consumer<Step> steps) {
-        this.catalog = catalog;
+    StreamDrafts(ClusterView view, Registry registry, long time, Consumer<Step> steps) {
+        catalog = view.catalog();
         this.registry = registry;
         this.time = time;
         this.steps = steps;
         nextId = catalog.streams().size();
-        liveCount = catalog.liveStreams().size();
+        int liveDerived = view.derived().all().size();
+        declared = new Quota(
+                "streams", Limits.STREAMS, catalog.liveStreams().size() - liveDerived, nextId - catalog.derivedEver());
+        derived = new Quota("derived streams", Limits.DERIVED_STREAMS, liveDerived, catalog.derivedEver());
     }
 
     StreamInfo create(Statement.CreateStream create) {
@@ -47,16 +53,7 @@ final class StreamDrafts {
                     create.text(), create.line(), "stream " + create.name().written());
         }
         checkCompanion(create);
-        if (++liveCount > Limits.STREAMS) {
-            throw Draft.refusal(
-                    ErrorCode.LIMIT_EXCEEDED, create.line(), "past the limit of " + Limits.STREAMS + " streams");
-        }
-        if (nextId >= Limits.STREAMS_EVER) {
-            throw Draft.refusal(
-                    ErrorCode.LIMIT_EXCEEDED,
-                    create.line(),
-                    "past the limit of " + Limits.STREAMS_EVER + " streams ever created");
-        }
+        quotaOf(create.schema()).take(create.line());
         StreamInfo stream =
                 new StreamInfo(nextId++, create.name(), create.schema(), time, create.retentionMs(), create.priority());
         touched.put(create.name().key(), Optional.of(new Written<>(stream, create.text())));
@@ -75,7 +72,7 @@ final class StreamDrafts {
     }
 
     void drop(StreamInfo stream) {
-        liveCount--;
+        quotaOf(stream.schema()).live--;
         touched.put(stream.name().key(), Optional.empty());
         steps.accept(new Step(new Change.StreamDropped(stream.id()), ""));
     }
@@ -107,6 +104,10 @@ final class StreamDrafts {
         return stream;
     }
 
+    private Quota quotaOf(Schema schema) {
+        return schema.isDerived() ? derived : declared;
+    }
+
     private void checkCompanion(Statement.CreateStream create) {
         Name companion = Watermark.companionOf(create.name());
         if (create.schema().watermark() != null && find(companion) != null) {
@@ -133,5 +134,31 @@ final class StreamDrafts {
         }
         StreamInfo stream = catalog.stream(name);
         return stream == null ? null : new Written<>(stream, registry.streamText(stream.id()));
+    }
+
+    private static final class Quota {
+        final String kind;
+        final int mostLive;
+        int live;
+        int ever;
+
+        Quota(String kind, int mostLive, int live, int ever) {
+            this.kind = kind;
+            this.mostLive = mostLive;
+            this.live = live;
+            this.ever = ever;
+        }
+
+        void take(int line) {
+            if (++live > mostLive) {
+                throw Draft.refusal(ErrorCode.LIMIT_EXCEEDED, line, "past the limit of " + mostLive + " " + kind);
+            }
+            if (++ever > Limits.STREAMS_EVER) {
+                throw Draft.refusal(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        line,
+                        "past the limit of " + Limits.STREAMS_EVER + " " + kind + " ever created");
+            }
+        }
     }
 }

@@ -46,6 +46,7 @@ public final class Catalog {
     private final Map<List<String>, WeakReference<List<String>>> columnLists = new WeakHashMap<>();
     private final Map<Long, Change.QueryStopped> stops = new TreeMap<>();
     private final ReplacedRules replacedRules = new ReplacedRules();
+    private int derivedEver;
     private int liveQueryCount;
     private long queryVersion;
     private long queryBytes;
@@ -58,6 +59,11 @@ public final class Catalog {
     /** In order of id. */
     public Collection<StreamInfo> liveStreams() {
         return Collections.unmodifiableCollection(streamsByKey.values());
+    }
+
+    /** How many of {@link #streams} are derived. */
+    public int derivedEver() {
+        return derivedEver;
     }
 
     public boolean isLive(StreamInfo stream) {
@@ -212,6 +218,7 @@ public final class Catalog {
 
     void add(StreamInfo stream) {
         Invariants.check(stream.id() == streams.size(), "streams come in order of id");
+        derivedEver += stream.schema().isDerived() ? 1 : 0;
         streams.add(stream);
         streamsByKey.put(stream.name().key(), stream);
     }

@@ -7,9 +7,11 @@ import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.DerivedStream;
+import dev.millrace.records.Limits;
 import dev.millrace.simulator.measured.Desk.Seen;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +54,9 @@ final class QueriesOverQueriesTest {
         Desk desk = new Desk(STREAM + "CREATE QUERY one AS " + over + "; CREATE QUERY two AS " + over);
         assertThat(rows(desk, "SHOW QUERIES")).hasSize(3);
         assertThat(rows(desk, "SHOW STREAMS")).hasSize(1);
+        assertThatThrownBy(() -> desk.sql(
+                        "DROP QUERY \"" + rows(desk, "SHOW QUERIES").get(0).get(0) + "\" CASCADE"))
+                .hasMessageContaining("is a subquery");
         desk.sql("DROP QUERY one");
         desk.send(T, T + 10_000);
         assertThat(desk.windows("two")).containsExactly(new Seen(T, T + 10_000, List.of(1L)));
@@ -137,6 +142,16 @@ final class QueriesOverQueriesTest {
         assertThatThrownBy(() -> desk.send(name, null, "{\"kw\":1}")).hasMessageContaining("takes no records");
         assertThatThrownBy(() -> desk.sql("DROP STREAM \"" + name + "\" CASCADE"))
                 .hasMessageContaining("no such stream");
+    }
+
+    @Test
+    void derivedStreamsHaveALimitOfTheirOwn() {
+        Desk desk = new Desk(STREAM);
+        String tooMany = IntStream.rangeClosed(0, Limits.DERIVED_STREAMS)
+                .mapToObj(n -> "CREATE QUERY q%d AS SELECT * FROM (SELECT kw FROM s WHERE kw = %d);".formatted(n, n))
+                .collect(Collectors.joining());
+        assertThatThrownBy(() -> desk.sql(tooMany)).hasMessageContaining("past the limit of 2000 derived streams");
+        assertNothingIsLeft(desk);
     }
 
     private static void assertNothingIsLeft(Desk desk) {
