@@ -88,3 +88,13 @@ The first form took effect at the end of the epoch, and so judged a reading that
 |---|---|---|
 | `lbnl-pmu-b90-sag.csv`: Open PMU Event Dataset, Lawrence Berkeley National Laboratory (Swenson, Vrettos, Mueller and Gehbauer) | Phase 3 `< 0.9 * 277 FOR 50 MILLISECONDS` | One raise, since the first flagged row, and a clear at the row after the last |
 | `uci-household-power.txt`: the first 15,922 rows of Individual Household Electric Power Consumption, UCI (Hebrail and Berard) | `RAISE WHEN v > 245` | 357 raises, and 104 with `CLEAR WHEN v < 243` |
+
+## Acknowledging, shelving and clearing
+
+| Where to keep it | Verdict |
+|---|---|
+| As rows of the alarm's results | One ordered history for free. But controllers were promised only `raised` and `cleared`, and would take any other word for a clear |
+| As conditions in the view, tested on each reading of what is raised | Nobody there knows when a key has cleared, so they pile up, and each costs a pass over every key |
+| **Beside the keys, in the shard's state** | Built. A tick carries the condition, and the shard tests it once |
+
+Shelving hides nothing from subscribers, since a controller must not go blind because a person found a key noisy. These statements have staged tests through restarts, and the random simulator does not draw them.

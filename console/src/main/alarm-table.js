@@ -1,5 +1,6 @@
 // Lists what is raised.
 
+import { actionsFor } from "./alarm-actions.js";
 import { empty, html, render, table } from "./dom.js";
 import { clock, day } from "./format.js";
 import { partsOf } from "./raised.js";
@@ -13,7 +14,9 @@ const COLUMNS = [{ title: "Alarm" }, { title: "Key" }, { title: "Raised", number
 export function drawAlarms(parent, alarms, entries, { brief, note }) {
   const stopped = [...alarms.raised.stopped].slice(0, MOST_STOPPED);
   const lost = [...alarms.raised.lost].slice(0, MOST_STOPPED);
-  const columns = brief ? COLUMNS : [...COLUMNS, { title: "Since", number: true }, { title: "Report" }];
+  const columns = brief
+    ? COLUMNS
+    : [...COLUMNS, { title: "Since", number: true }, { title: "Report" }, { title: "Handling" }];
   const rows = entries.map((entry) => cellsOf(entry, alarms.typesOf(entry.alarm)).slice(0, columns.length));
   const noneBecause = !alarms.isKnown || alarms.doubt ? "Not known yet." : "Nothing is raised.";
   render(
@@ -34,7 +37,8 @@ export function drawAlarms(parent, alarms, entries, { brief, note }) {
   );
 }
 
-function cellsOf({ alarm, row, gap }, types) {
+function cellsOf(entry, types) {
+  const { alarm, row, gap } = entry;
   const { keys, report } = partsOf(row);
   const pairs = (columns) => columns.map(([name, value]) => `${name} ${text(value, types.get(name))}`).join(", ");
   return [
@@ -43,6 +47,7 @@ function cellsOf({ alarm, row, gap }, types) {
     when(row.at),
     when(row.since),
     pairs(report),
+    actionsFor(entry, Date.now()),
   ];
 }
 

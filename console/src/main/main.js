@@ -1,5 +1,6 @@
 // Connects the console's parts, and draws the page that is showing.
 
+import { setUpActions } from "./alarm-actions.js";
 import { AlarmsPage } from "./alarms-page.js";
 import { Alarms } from "./alarms.js";
 import { drawBanner } from "./banner.js";
@@ -76,6 +77,7 @@ function searchOnSlash(event) {
 
 setUpSignIn();
 setUpEditor();
+setUpActions();
 const { signal } = signedIn;
 addEventListener("hashchange", navigate, { signal });
 addEventListener("keydown", searchOnSlash, { signal });

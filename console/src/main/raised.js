@@ -3,12 +3,16 @@
 import { identity, text } from "./values.js";
 
 export const MOST_KEPT = 10_000;
+const HANDLING = ["_acknowledged_at", "_shelved_until"];
 
 /** An alarm's row has its keys, then `alarm`, `at` and `since`, and then what it reports. */
 export function partsOf(row) {
   const columns = Object.entries(row);
   const keyCount = columns.findIndex(([name]) => name === "alarm");
-  return { keys: columns.slice(0, keyCount), report: columns.slice(keyCount + 3) };
+  return {
+    keys: columns.slice(0, keyCount),
+    report: columns.slice(keyCount + 3).filter(([name]) => !HANDLING.includes(name)),
+  };
 }
 
 export class Raised {
@@ -22,6 +26,8 @@ export class Raised {
   /** The rows that have all these words in their alarm's name or their key are the last to be let go. */
   words = [];
   #entries = new Map();
+  /** Until when each key is shelved, which outlasts its raise. */
+  #shelves = new Map();
 
   /** Whether every raised key has its row here. */
   get isWhole() {
@@ -42,7 +48,7 @@ export class Raised {
     }
   }
 
-  /** Newest first, after those whose key is one of the words. Each is `{alarm, row, gap}`. */
+  /** Newest first, after those whose key is one of the words. Each is `{alarm, row, gap, shelvedUntil}`. */
   matching(words) {
     const isExact = ({ values }) => words.some((word) => values.includes(word));
     return this.#newestFirst()
@@ -73,7 +79,13 @@ export class Raised {
     }
     const values = keys.map(([, value]) => text(value).toLowerCase());
     const sought = [alarm, ...keys.map(([name]) => name), ...values].join(" ").toLowerCase();
-    if (this.#entries.set(id, { id, alarm, row, gap, values, sought }).size > 2 * MOST_KEPT) {
+    if (row._shelved_until) {
+      this.#shelves.set(id, row._shelved_until);
+    }
+    if (
+      this.#entries.set(id, { id, alarm, row, gap, values, sought, shelvedUntil: this.#shelves.get(id) ?? 0 }).size >
+      2 * MOST_KEPT
+    ) {
       const kept = this.byTurns().sort((one, other) => matches(other, this.words) - matches(one, this.words));
       this.#keep(kept.slice(0, MOST_KEPT));
     }
@@ -91,8 +103,12 @@ export class Raised {
     this.#entries = new Map(entries.map((entry) => [entry.id, entry]));
   }
 
+  /** Those that are shelved go last. */
   #newestFirst() {
-    return [...this.#entries.values()].sort((one, other) => other.row.at - one.row.at);
+    const isShelved = (entry) => entry.shelvedUntil > Date.now();
+    return [...this.#entries.values()].sort(
+      (one, other) => isShelved(one) - isShelved(other) || other.row.at - one.row.at,
+    );
   }
 }
 

@@ -134,7 +134,13 @@ describe("the pages", { concurrency: true }, () => {
 
     await cluster.ingest("volts", { id: 17, v: 230 });
     await page.locator("#all-alarms tr", { hasText: "id 17" }).waitFor({ state: "detached" });
-    await sees(page, "#all-alarms tr", "id 18");
+    const row = page.locator("#all-alarms tr", { hasText: "sagid 18" });
+    await row.getByText("Acknowledge").click();
+    await row.getByText("acknowledged").waitFor();
+    await row.getByText("Shelve 1 h").click();
+    await row.getByText("shelved until").waitFor();
+    await row.getByText("Clear").click();
+    await row.waitFor({ state: "detached" });
   });
 
   test("the keyboard alone finds one query among 40,000", async (context) => {

@@ -1,7 +1,10 @@
 package dev.millrace.engine;
 
 import dev.millrace.records.ResultValues;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
+import java.util.List;
 
 /**
  * The keys that one alarm has raised, in order. Each is the row that raised it.
@@ -10,19 +13,45 @@ import dev.millrace.records.wire.Bytes;
  * @param watermark for an alarm on measured time, no change that ends after this is in the rows
  * @param gap whether any of the rows rests on a window with a gap
  * @param heldBack how many keys the latest window would have taken towards a change, had a gap not been able to explain it
+ * @param handling for each row, the values of {@link #HANDLING_COLUMNS}. Empty if no operator has handled any key
  */
-public record RaisedNow(int rowCount, Bytes rows, long watermark, boolean gap, int heldBack) {
+public record RaisedNow(int rowCount, Bytes rows, long watermark, boolean gap, int heldBack, Bytes handling) {
+    public static final List<String> HANDLING_COLUMNS = List.of("_acknowledged_at", "_shelved_until");
+
     public static final RaisedNow NONE = new RaisedNow(0, Bytes.EMPTY);
 
     public RaisedNow(int rowCount, Bytes rows) {
-        this(rowCount, rows, 0, false, 0);
+        this(rowCount, rows, 0, false, 0, Bytes.EMPTY);
     }
 
     public RaisedNow atWatermark(long newWatermark) {
-        return new RaisedNow(rowCount, rows, newWatermark, gap, heldBack);
+        return new RaisedNow(rowCount, rows, newWatermark, gap, heldBack, handling);
     }
 
     public RaisedNow holdingBack(int keys) {
-        return new RaisedNow(rowCount, rows, watermark, gap, keys);
+        return new RaisedNow(rowCount, rows, watermark, gap, keys, handling);
+    }
+
+    public RaisedNow withHandling(Bytes values) {
+        return new RaisedNow(rowCount, rows, watermark, gap, heldBack, values);
+    }
+
+    /** Each row of so many columns, and then its handling. */
+    public Bytes rowsWithHandling(int columnCount) {
+        ByteWriter all = new ByteWriter(rows.length() + handling.length());
+        ByteReader own = new ByteReader(rows);
+        ByteReader added = new ByteReader(handling);
+        for (int row = 0; row < rowCount; row++) {
+            all.putRaw(next(columnCount, own, rows)).putRaw(next(HANDLING_COLUMNS.size(), added, handling));
+        }
+        return all.view();
+    }
+
+    private static Bytes next(int valueCount, ByteReader in, Bytes whole) {
+        int from = whole.length() - in.remaining();
+        for (int value = 0; value < valueCount; value++) {
+            ResultValues.read(in);
+        }
+        return whole.slice(from, whole.length() - in.remaining() - from);
     }
 }

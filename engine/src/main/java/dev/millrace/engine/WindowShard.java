@@ -4,6 +4,7 @@ import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.records.wire.Bytes;
+import dev.millrace.sql.plan.AlarmAction;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,9 @@ public interface WindowShard {
      * stay, and its holds begin again. A checkpoint keeps no rule, so before a restore the alarm is added with the one in force.
      */
     void changeRule(long queryId, long time, byte[] encodedPlan);
+
+    /** Acts on the keys that the alarm has raised in the results that close by this time. */
+    void handle(long queryId, long time, AlarmAction action);
 
     /**
      * Frees the query at any moment, with the windows that it has not given yet, and reports no stop. Until its {@link #end}, entries that

@@ -33,6 +33,9 @@ public final class Limits {
     /** SHOW, DESCRIBE and EXPLAIN statements in one request, and the size of their answers. */
     public static final int INQUIRIES = 100;
 
+    /** In one request. Each goes through all that its alarm has raised. */
+    public static final int ALARM_ACTIONS = 100;
+
     public static final int LISTING_BYTES = 64 << 20;
 
     public static final int TABLES = 256;

@@ -134,6 +134,27 @@ class AccessTest {
     }
 
     @Test
+    void anyoneWhoDefinesMayAcknowledgeAnAlarmButOnlyItsOwnerChangesItsResults() {
+        Session ana = user("ana", Role.DEFINE);
+        Session bob = user("bob", Role.DEFINE);
+        String replace = "CREATE OR REPLACE ALARM a ON s PER id RAISE WHEN id > ";
+        scene.await(ana.sql(replace + 1, null));
+        assertRefused(user("cy", Role.READ).sql("ACKNOWLEDGE ALARM a", null), ErrorCode.FORBIDDEN);
+        assertRefused(bob.sql("CLEAR ALARM a", null), ErrorCode.FORBIDDEN);
+        assertRefused(bob.sql(replace + 2, null), ErrorCode.FORBIDDEN);
+        scene.await(bob.sql("ACKNOWLEDGE ALARM a WHERE id = 2; SHELVE ALARM a FOR 1 HOUR", null));
+        scene.await(ana.sql("CLEAR ALARM a", null));
+
+        assertThat(scene.await(admit(0, FIRST).audit(1)))
+                .filteredOn(entry -> entry.action().endsWith("_alarm"))
+                .map(entry -> entry.user() + " " + entry.subjects())
+                .containsExactly(
+                        "bob [ACKNOWLEDGE ALARM a WHERE id = 2]",
+                        "bob [SHELVE ALARM a FOR 1 HOUR]",
+                        "ana [CLEAR ALARM a]");
+    }
+
+    @Test
     void theAuditRecordNamesWhatWasDoneToTablesAndByReplacing() {
         Session admin = admit(0, FIRST);
         for (String statement : List.of(

@@ -8,6 +8,7 @@ import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.StatementResult;
+import dev.millrace.engine.RaisedNow;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.ByteReader;
@@ -17,6 +18,8 @@ import dev.millrace.simulator.world.Machine;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -124,6 +127,75 @@ final class AlarmsTest {
                 .contains("> 50");
         assertThatThrownBy(() -> sql("CREATE OR REPLACE " + alarm.replace("PER id", "") + " > 50"))
                 .hasMessageContaining("DROP and CREATE");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+            m PER id TIMED BY accepted_at; v
+            m PER id; v
+            TUMBLE(m, accepted_at, INTERVAL '1 s') PER id; MAX(v)
+            TUMBLE(m, ts, INTERVAL '1 s') PER id; MAX(v)""")
+    void anAcknowledgmentEndsWithItsRaiseAndAShelfOutlastsIt(String source, String value) {
+        sql("CREATE STREAM m (id INT, v INT, ts TIMESTAMP, WATERMARK FOR ts AS accepted_at - INTERVAL '2' SECOND)");
+        sql("CREATE ALARM high ON " + source + " RAISE WHEN " + value + " > 10");
+        scene.world.runFor(3000);
+        IntStream.rangeClosed(1, 4).forEach(id -> measure(id, 20));
+        sql(
+                "ACKNOWLEDGE ALARM high WHERE id <= 2; SHELVE ALARM high WHERE id IN (2, 3) FOR 1 HOUR; CLEAR ALARM high WHERE id = 4");
+        stopAllFor(100);
+        scene.world.runFor(30_000);
+        assertThat(handling()).containsExactly("acknowledged", "acknowledged shelved", "shelved");
+
+        measure(2, 0);
+        measure(2, 20);
+        measure(4, 20);
+        sql("SHELVE ALARM high WHERE id = 3 FOR 0 SECONDS");
+        scene.world.runFor(30_000);
+        stopAllFor(100);
+        scene.world.runFor(5000);
+        assertThat(handling()).containsExactly("acknowledged", "shelved", "", "");
+        follow(new Cursor("high", 0L));
+        scene.world.runFor(500);
+        assertThat(heard)
+                .containsExactly(
+                        "1 raised",
+                        "2 raised",
+                        "3 raised",
+                        "4 raised",
+                        "4 cleared",
+                        "2 cleared",
+                        "2 raised",
+                        "4 raised");
+    }
+
+    @Test
+    void aSilentKeyThatIsClearedByHandIsForgottenUnlessItIsExpected() {
+        sql("CREATE TABLE meters (id BIGINT PRIMARY KEY); INSERT INTO meters VALUES (7)");
+        sql(DEAD + ";" + DEAD.replace("dead", "missing") + " EXPECTING meters");
+        follow(new Cursor("dead", 0L));
+        follow(new Cursor("missing", 0L));
+        sendFor(100, 1);
+        scene.world.runFor(5000);
+        heard.clear();
+        sql("CLEAR ALARM dead; CLEAR ALARM missing");
+        scene.world.runFor(5000);
+
+        assertThat(heard).containsExactlyInAnyOrder("1 cleared", "7 cleared", "7 raised");
+        assertThatThrownBy(() -> sql("CLEAR ALARM dead WHERE accepted_at IS NULL"))
+                .hasMessageContaining("only the alarm's keys");
+        assertThatThrownBy(() -> sql("ACKNOWLEDGE ALARM q")).hasMessageContaining("no such alarm");
+    }
+
+    private List<String> handling() {
+        RaisedNow raised = ((ResultLine.Raised)
+                        scene.await(scene.node(1).raised(List.of("high"))).get(0))
+                .keys();
+        ByteReader values = new ByteReader(raised.handling());
+        return Stream.generate(() -> (ResultValues.read(values) == null ? "" : "acknowledged ")
+                        + (ResultValues.read(values) == null ? "" : "shelved"))
+                .limit(raised.rowCount())
+                .map(String::strip)
+                .toList();
     }
 
     @Test

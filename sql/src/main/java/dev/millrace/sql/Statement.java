@@ -4,6 +4,7 @@ import dev.millrace.records.Name;
 import dev.millrace.records.Priority;
 import dev.millrace.records.Schema;
 import dev.millrace.records.wire.Bytes;
+import dev.millrace.sql.plan.AlarmAction;
 import dev.millrace.sql.plan.Derivation;
 import dev.millrace.sql.plan.QueryPlan;
 import java.util.List;
@@ -24,7 +25,8 @@ public sealed interface Statement
                 Statement.PurgeQuery,
                 Statement.DropWithReaders,
                 Statement.RepeatQuery,
-                Statement.Guarded {
+                Statement.Guarded,
+                Statement.HandleAlarm {
 
     int line();
 
@@ -95,4 +97,8 @@ public sealed interface Statement
      * if it has that query's text, and is otherwise refused for its fault.
      */
     record RepeatQuery(Name name, int line, String text, String fault) implements Statement {}
+
+    /** ACKNOWLEDGE, SHELVE or CLEAR ALARM. It is valid only for an alarm whose results have this checksum. */
+    record HandleAlarm(Name name, int line, String text, int resultsChecksum, AlarmAction action)
+            implements Statement {}
 }

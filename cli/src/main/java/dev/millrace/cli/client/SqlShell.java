@@ -31,8 +31,8 @@ final class SqlShell {
               SHOW STREAMS;  SHOW QUERIES;  SHOW ALARMS;  DESCRIBE name;  SHOW CREATE ALL;
               CREATE STREAM readings (feeder_id INT, voltage DOUBLE);
               CREATE ALARM sag ON readings PER feeder_id RAISE WHEN voltage < 207;""";
-    private static final List<String> KEYWORDS =
-            List.of(("ALARM ALARMS ALTER BIGINT BOOLEAN CASCADE CLEAR CREATE DELETE DESCRIBE DOUBLE DROP PURGE"
+    private static final List<String> KEYWORDS = List.of(
+            ("ACKNOWLEDGE SHELVE ALARM ALARMS ALTER BIGINT BOOLEAN CASCADE CLEAR CREATE DELETE DESCRIBE DOUBLE DROP PURGE"
                             + " EXPECTING EXPLAIN FROM GROUP HAVING HOP INSERT INTERVAL JOIN MINUTE ORDER QUERIES QUERY RAISE REPLACE REPORT"
                             + " SECOND SELECT SHOW SILENT STREAM STREAMS TABLE TABLES TIMESTAMP TUMBLE UPDATE UPSERT VALUES VARCHAR WATERMARK"
                             + " WHEN WHERE accepted_at window_end window_start")

@@ -5,6 +5,7 @@ import dev.millrace.cli.output.JsonText;
 import dev.millrace.cli.output.Terminal;
 import dev.millrace.client.Raised;
 import dev.millrace.client.Window;
+import dev.millrace.engine.RaisedNow;
 import dev.millrace.records.text.WindowJson;
 import java.io.IOException;
 import java.util.List;
@@ -47,7 +48,8 @@ final class WindowText {
                     .append(column)
                     .append('=')
                     .append(
-                            value instanceof Long time && times.contains(column)
+                            value instanceof Long time
+                                            && (times.contains(column) || RaisedNow.HANDLING_COLUMNS.contains(column))
                                     ? Terminal.time(time)
                                     : JsonText.of(out -> out.writeObject(value))));
             text.append(Terminal.plain(line.toString())).append('\n');

@@ -60,6 +60,8 @@ final class Definitions {
                     write.name(), write.line(), checksumOf(write.schema()), write.rows(), write.kept());
         } else if (statement instanceof Statement.RepeatQuery repeat) {
             return new Definition.OfRepeat(repeat);
+        } else if (statement instanceof Statement.HandleAlarm handle) {
+            return new Definition.OfAction(handle);
         } else if (statement instanceof Statement.PurgeQuery purge) {
             return new Definition.OfPurge(purge);
         } else if (statement instanceof Statement.DropWithReaders drop) {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tickAgeMs how long the leader had gone without a tick. One that is cut off still answers, from an old view
  * @param behindMs how far the slowest ordinary shard's results are behind the ticks, in whole epochs
- * @param newestAlarm when the newest live alarm starts, or 0. With {@code alarms}, it changes whenever the set of them does
+ * @param newestAlarm when an alarm was last created or handled, or 0. With {@code alarms}, it tells when to read them again
  * @param queryVersion changes whenever any query's definition or state does
  */
 public record Overview(

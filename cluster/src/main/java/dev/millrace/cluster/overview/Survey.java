@@ -70,7 +70,7 @@ final class Survey {
                 cluster.streams(),
                 cluster.queries(),
                 alarmStarts.length,
-                Arrays.stream(alarmStarts).max().orElse(0),
+                Math.max(view.alarmHandledAt(), Arrays.stream(alarmStarts).max().orElse(0)),
                 view.catalog().queryVersion(),
                 behindMs(),
                 rates.takeDelays(),

@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -146,6 +147,8 @@ public final class AuditLog {
                     Objects.requireNonNull(view.catalog().query(rule.queryId()))
                             .name()
                             .written());
+        } else if (change instanceof Change.AlarmHandled handled) {
+            return new Deed(handled.action().kind().name().toLowerCase(Locale.ROOT) + "_alarm", handled.statement());
         } else if (change instanceof Change.ResultsPurged purged) {
             return new Deed(
                     "purge_query",

@@ -76,6 +76,8 @@ final class Draft {
             results.add(dropQuery(drop.statement().name(), drop.statement().line(), true));
         } else if (definition instanceof Definition.OfRepeat repeat) {
             results.add(resultOf(queries.repeat(repeat.statement())));
+        } else if (definition instanceof Definition.OfAction action) {
+            results.add(new StatementResult(queries.handle(action.statement()).written(), null, null));
         } else if (definition instanceof Definition.OfPurge purge) {
             results.add(new StatementResult(queries.purge(purge.statement()).written(), null, null));
         } else if (definition instanceof Definition.OfRefusal refusal) {

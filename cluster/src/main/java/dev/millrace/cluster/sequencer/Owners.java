@@ -8,6 +8,7 @@ import dev.millrace.cluster.view.Role;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
+import dev.millrace.sql.plan.AlarmAction;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -56,6 +57,11 @@ public final class Owners {
                 createdKeys.put(created.query().id(), created.query().name().key());
             } else if (change instanceof Change.RuleReplaced rule) {
                 Optional.ofNullable(catalog.query(rule.queryId()))
+                        .ifPresent(alarm -> requireOwner(caller, alarm.name()));
+            } else if (change instanceof Change.AlarmHandled handled
+                    && handled.action().kind() == AlarmAction.Kind.CLEAR) {
+                // Only clearing changes what its subscribers get.
+                Optional.ofNullable(catalog.query(handled.queryId()))
                         .ifPresent(alarm -> requireOwner(caller, alarm.name()));
             } else if (change instanceof Change.ResultsPurged purged) {
                 // A name's earlier lives may have been somebody else's.

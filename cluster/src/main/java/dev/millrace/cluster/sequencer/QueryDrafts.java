@@ -145,6 +145,28 @@ final class QueryDrafts {
         return dropped;
     }
 
+    /** Gives the alarm's name as it was written. */
+    Name handle(Statement.HandleAlarm handle) {
+        Standing existing = find(handle.name());
+        if (existing == null
+                || !existing.isLive()
+                || !existing.life().definition().registration().isAlarm()) {
+            throw Draft.refusal(
+                    ErrorCode.UNKNOWN_QUERY,
+                    handle.line(),
+                    "no such alarm: " + handle.name().written());
+        }
+        QueryInfo alarm = existing.life().definition();
+        if (ResultSchema.of(alarm.registration().wholePlan(), alarm.columnNames())
+                        .checksum()
+                != handle.resultsChecksum()) {
+            throw Draft.refusal(
+                    ErrorCode.UNAVAILABLE, handle.line(), "the alarm changed meanwhile; nothing was applied");
+        }
+        steps.accept(new Step(new Change.AlarmHandled(alarm.id(), time, handle.action(), handle.text()), ""));
+        return alarm.name();
+    }
+
     /** Covers every life of the name that has results, and gives the name as it was written. */
     Name purge(Statement.PurgeQuery purge) {
         Standing existing = find(purge.name());

@@ -345,8 +345,10 @@ final class ShardRun {
             } else if (change instanceof Change.QueryStopped stop && isOurs(stop.queryId(), stop.shard())) {
                 windows.stop(stop);
                 ended.add(stop.queryId());
-            } else if (change instanceof Change.RuleReplaced rule) {
+            } else if (change instanceof Change.RuleReplaced rule && isOurs(rule.queryId())) {
                 windows.changeRule(rule);
+            } else if (change instanceof Change.AlarmHandled handled && isOurs(handled.queryId())) {
+                windows.handle(handled);
             } else if (change instanceof Change.TimeSkipped skipped) {
                 windows.gap(skipped.gap());
             } else if (change instanceof Change.TimeBent bent) {
@@ -486,6 +488,11 @@ final class ShardRun {
         inbox.closeThrough(time);
         windows.advance(from, time, alarmGrowth(0), checkpointTickIndex);
         return true;
+    }
+
+    private boolean isOurs(long queryId) {
+        QueryInfo query = ticks.view().catalog().query(queryId);
+        return query != null && isOurs(queryId, query.shard());
     }
 
     private boolean isOurs(long queryId, ShardId foundingShard) {

@@ -116,6 +116,10 @@ final class Windows {
         step(() -> shard.changeRule(rule.queryId(), rule.time(), rule.encodedPlan()));
     }
 
+    void handle(Change.AlarmHandled handled) {
+        step(() -> shard.handle(handled.queryId(), handled.time(), handled.action()));
+    }
+
     void shed(long queryId) {
         step(() -> shard.shed(queryId));
     }

@@ -5,6 +5,7 @@ import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.records.Schema;
 import dev.millrace.records.wire.Bytes;
+import dev.millrace.sql.plan.AlarmAction;
 import java.util.List;
 
 /** A change to the {@link ClusterView}. Stored by position, so new kinds go last. */
@@ -49,7 +50,8 @@ public sealed interface Change
                 Change.StreamDerived,
                 Change.DerivedMoved,
                 Change.WindowsLost,
-                Change.RuleReplaced {
+                Change.RuleReplaced,
+                Change.AlarmHandled {
     record StreamCreated(StreamInfo stream) implements Change {}
 
     record QueryCreated(QueryInfo query) implements Change {}
@@ -179,4 +181,7 @@ public sealed interface Change
 
     /** As {@link WindowsMarked}, for a derived stream whose inputs have lost records. */
     record WindowsLost(int streamId, long time, long startsBefore) implements Change {}
+
+    /** The statement is for the audit record. */
+    record AlarmHandled(long queryId, long time, AlarmAction action, String statement) implements Change {}
 }

@@ -51,6 +51,7 @@ public final class ClusterView {
     private Change.Cut cut = new Change.Cut(0, 1);
     private long shardsLateMs;
     private long lossAcceptedThrough;
+    private long alarmHandledAt;
     private long rulesChangedAt = RuleChange.NOT_YET;
     private long layoutVersion;
     private long standingsSinceTick;
@@ -223,6 +224,11 @@ public final class ClusterView {
         return standingsSinceTick;
     }
 
+    /** When this node last saw an operator handle an alarm, or 0. It is only a hint, and no snapshot has it. */
+    public long alarmHandledAt() {
+        return alarmHandledAt;
+    }
+
     public void apply(Tick tick) {
         Invariants.check(tick.index() == tickIndex + 1 && tick.time() > time, "ticks come in order");
         for (TickBatch batch : tick.batches()) {
@@ -259,6 +265,8 @@ public final class ClusterView {
             shardMap.noteChange(stopped.time());
         } else if (change instanceof Change.RuleReplaced rule) {
             catalog.put(rule);
+        } else if (change instanceof Change.AlarmHandled handled) {
+            alarmHandledAt = handled.time();
         } else if (change instanceof Change.FloorRaised raised) {
             shardMap.raiseFloor(raised.shard(), raised.time());
         } else if (change instanceof Change.QueryHandedOver handover) {

@@ -24,7 +24,8 @@ public sealed interface Definition
                 Definition.OfDropWithReaders,
                 Definition.OfInstalment,
                 Definition.OfRepeat,
-                Definition.OfGuard {
+                Definition.OfGuard,
+                Definition.OfAction {
     static int checksumOf(Schema schema) {
         return Codec.of(Schema.class).encode(schema).checksum();
     }
@@ -76,4 +77,6 @@ public sealed interface Definition
 
     /** Comes before the definitions of one statement, which are so many. */
     record OfGuard(Statement.Guard guard, int definitions) implements Definition {}
+
+    record OfAction(Statement.HandleAlarm statement) implements Definition {}
 }

@@ -3,6 +3,7 @@ package dev.millrace.engine.alarm;
 import dev.millrace.engine.RaisedNow;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
 
 /**
  * One alarm's keys. For each result time in turn, its shard calls {@link #take} with every reading in order, and then {@link
@@ -35,6 +36,9 @@ public interface Alarm {
 
     /** After a restore: every result through this time has been given. */
     default void resumeAt(long time) {}
+
+    /** Clears a raised key in the result that ends here, which has yet to be closed. */
+    default void clearByHand(Bytes key, long end) {}
 
     /** Takes each key off hold, since another rule put it there. */
     default void breakHolds() {}

@@ -58,6 +58,10 @@ public final class AlarmMaker {
                 : new RecordAlarm((AlarmRule.OnCondition) plan.rule(), changes, judge, clock, reviews, log.rules());
     }
 
+    public Handling handlingFor(QueryPlan.Alarm plan) {
+        return new Handling(readingsFor(plan).keys, plan.resultTypes().size(), judge);
+    }
+
     /** How often the arithmetic of conditions and reports gave NULL since the last call. */
     public long takeFaults() {
         return judge.takeFaults();

@@ -22,7 +22,8 @@ public final class Changes {
 
     private static final Bytes RAISED = text("raised");
     private static final Bytes CLEARED = text("cleared");
-    private static final Bytes SHUT_OUT = text("a table change took the key out of the alarm's filter");
+    static final Bytes SHUT_OUT = text("a table change took the key out of the alarm's filter");
+    static final Bytes BY_HAND = text("an operator cleared it");
     private static final Bytes NO_REASON =
             new ByteWriter().putByte(ResultValues.NULL).view();
 
@@ -69,11 +70,11 @@ public final class Changes {
         return add(key, raised, at, since, report, NO_REASON);
     }
 
-    /** Clears a key that a table has shut out. No reading did that, so each reported value is NULL. */
-    void addShutOut(byte[] key, long at, long since, int reportedCount) {
+    /** Clears a key for some reason other than a reading, so each reported value is NULL. */
+    void addCleared(byte[] key, long at, long since, int reportedCount, Bytes reason) {
         byte[] nulls = new byte[reportedCount];
         Arrays.fill(nulls, (byte) ResultValues.NULL);
-        add(key, false, at, since, Bytes.of(nulls), SHUT_OUT);
+        add(key, false, at, since, Bytes.of(nulls), reason);
     }
 
     /** The {@code at} of a row. */
@@ -117,7 +118,7 @@ public final class Changes {
     }
 
     RaisedNow asRaised() {
-        return new RaisedNow(count, rows(), 0, gap, 0);
+        return new RaisedNow(count, rows(), 0, gap, 0, Bytes.EMPTY);
     }
 
     private static Bytes text(String value) {

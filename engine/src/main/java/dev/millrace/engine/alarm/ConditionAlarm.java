@@ -259,12 +259,12 @@ abstract class ConditionAlarm implements Alarm {
         forgetIfQuiet(state);
     }
 
-    /** Forgets a key that a table has shut out, and clears it if it is raised. */
-    final void leave(Key key, long time) {
+    /** Forgets a key, and clears it for this reason if it is raised. */
+    final void leave(Key key, long time, Bytes reason) {
         KeyState state = Objects.requireNonNull(states.get(key));
         if (state.isRaised()) {
             long at = Math.max(time, timeOf(state));
-            changes.addShutOut(key.bytes, at, at, rule.report().size());
+            changes.addCleared(key.bytes, at, at, rule.report().size(), reason);
         }
         leaveHold(state);
         forget(state);

@@ -3,6 +3,7 @@ package dev.millrace.engine.alarm;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.AlarmRule;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -69,7 +70,8 @@ final class RecordAlarm extends ConditionAlarm {
     @Override
     void finish(long end) {
         if (reviews != null) {
-            reviews.leaving(end, key -> stateOf(key) != null, this::keptKeys).forEach(key -> leave(key, end - 1));
+            reviews.leaving(end, key -> stateOf(key) != null, this::keptKeys)
+                    .forEach(key -> leave(key, end - 1, Changes.SHUT_OUT));
         }
         newest.sweep(end);
         if (raising.isEmpty() && clearing.isEmpty()) {
@@ -87,6 +89,11 @@ final class RecordAlarm extends ConditionAlarm {
         }
         over.sort(Comparator.comparingLong(this::dueAt).thenComparing(state -> state.key));
         over.forEach(state -> change(state, dueAt(state)));
+    }
+
+    @Override
+    public void clearByHand(Bytes key, long end) {
+        leave(new Key(key.toArray()), clock.reached(end) - 1, Changes.BY_HAND);
     }
 
     @Override

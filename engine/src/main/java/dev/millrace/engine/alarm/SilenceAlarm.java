@@ -119,7 +119,7 @@ public final class SilenceAlarm implements Alarm {
     public Changes close(long end) {
         if (reviews != null) {
             reviews.leaving(end, key -> heardAt.get(codeOf(key)) != UNKNOWN, this::keptKeys)
-                    .forEach(key -> leave(codeOf(key), end));
+                    .forEach(key -> leave(codeOf(key), end - 1, Changes.SHUT_OUT));
         }
         long reached = clock.reached(end);
         if (firstDueAt() < reached) {
@@ -142,6 +142,16 @@ public final class SilenceAlarm implements Alarm {
         resumedAt = time;
         if (reviews != null) {
             reviews.passTime(time);
+        }
+    }
+
+    /** A key that is watched only because it was heard is forgotten. Any other's silence begins again. */
+    @Override
+    public void clearByHand(Bytes key, long end) {
+        long now = clock.reached(end) - 1;
+        leave(codes.find(key), now, Changes.BY_HAND);
+        if (roster != null || key.length() == 0) {
+            expect(codes.codeOf(key), now);
         }
     }
 
@@ -261,12 +271,11 @@ public final class SilenceAlarm implements Alarm {
         }
     }
 
-    /** For a key that a joined table has shut out. */
-    private void leave(long code, long end) {
+    private void leave(long code, long time, Bytes reason) {
         long heard = heardAt.remove(code);
         if (raisedAt.containsKey(code)) {
-            long at = Math.max(raisedAt.remove(code), end - 1);
-            changes.addShutOut(codes.keyOf(code), at, heard, 0);
+            long at = Math.max(raisedAt.remove(code), time);
+            changes.addCleared(codes.keyOf(code), at, heard, 0, reason);
             codes.release(code);
         } else {
             departed.add(code);

@@ -8,6 +8,7 @@ import dev.millrace.engine.time.WindowGrid;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.AlarmRule;
 import dev.millrace.sql.plan.QueryPlan;
 import java.util.Comparator;
@@ -119,7 +120,7 @@ final class WindowAlarm extends ConditionAlarm {
         if (newRules && filter != null) {
             long time = log.closeTimes().of(end);
             if (!filter.isUnchanged(filteredAt, time)) {
-                filter.shutOut(keptKeys(), time).forEach(key -> leave(key, end));
+                filter.shutOut(keptKeys(), time).forEach(key -> leave(key, end, Changes.SHUT_OUT));
             }
             filteredAt = time;
         }
@@ -140,6 +141,14 @@ final class WindowAlarm extends ConditionAlarm {
                 ? log.closeTimes().sameThrough(end)
                 // The windows that end inside an outage would all be judged alike.
                 : Math.max(end, grid.lastEndAtOrBefore(log.outages().endOfGapAt(end)) - 1);
+    }
+
+    /** The key is kept, as one that this window has cleared, so that an empty window can raise it again. */
+    @Override
+    public void clearByHand(Bytes key, long end) {
+        Key cleared = new Key(key.toArray());
+        leave(cleared, end, Changes.BY_HAND);
+        keep(cleared).heardAt = end;
     }
 
     @Override

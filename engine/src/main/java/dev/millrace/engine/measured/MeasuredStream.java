@@ -42,6 +42,7 @@ import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -162,8 +163,8 @@ final class MeasuredStream {
         }
     }
 
-    void changeRule(long queryId, QueryPlan.Alarm plan) {
-        inner.changeRule(queryId, plan);
+    void order(Consumer<Shard> order) {
+        order.accept(inner);
     }
 
     void moveWatermark(long time, long to) {

@@ -25,6 +25,7 @@ import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
+import dev.millrace.sql.plan.AlarmAction;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.Timing;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -41,6 +42,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A shard for queries on {@code accepted_at} and on measured time. With none of the second kind, it only passes calls on. */
@@ -50,7 +52,8 @@ public final class TwoClockShard implements WindowShard {
 
     private record Saved(List<MeasuredStream.Saved> streams) {}
 
-    private record NewRule(long queryId, long edge, QueryPlan.Alarm plan) {}
+    /** Something to do to an alarm, between the results that close by this edge and the rest. */
+    private record Order(long queryId, long edge, Consumer<Shard> action) {}
 
     private final Lane lane;
     private final Room room = new Room(this::makeRoom);
@@ -65,7 +68,7 @@ public final class TwoClockShard implements WindowShard {
     private final List<QueryStop> endedStops = new ArrayList<>();
 
     private final List<Outgrowth> outgrown = new ArrayList<>();
-    private final Queue<NewRule> newRules = new ArrayDeque<>();
+    private final Queue<Order> orders = new ArrayDeque<>();
     private long measuredThrough = Long.MIN_VALUE;
 
     /** The last checkpoint's size over the state's, so that the next need not be grown and copied. */
@@ -118,7 +121,13 @@ public final class TwoClockShard implements WindowShard {
     @Override
     public void changeRule(long queryId, long time, byte[] encodedPlan) {
         QueryPlan plan = Codec.of(QueryPlan.class).decode(Bytes.of(encodedPlan));
-        newRules.add(new NewRule(queryId, lane.epochStart(time), (QueryPlan.Alarm) plan));
+        orders.add(
+                new Order(queryId, lane.epochStart(time), shard -> shard.changeRule(queryId, (QueryPlan.Alarm) plan)));
+    }
+
+    @Override
+    public void handle(long queryId, long time, AlarmAction action) {
+        orders.add(new Order(queryId, lane.epochStart(time), shard -> shard.handle(queryId, action, time)));
     }
 
     @Override
@@ -138,7 +147,7 @@ public final class TwoClockShard implements WindowShard {
 
     @Override
     public void markLoss(int streamId, Gap accepted) {
-        adoptRulesThrough(lane.epochStart(accepted.from()));
+        carryOutOrdersThrough(lane.epochStart(accepted.from()));
         onArrival.markLoss(streamId, accepted);
         advanceMeasured(lane.epochStart(accepted.from()));
         MeasuredStream stream = streams.get(streamId);
@@ -189,7 +198,7 @@ public final class TwoClockShard implements WindowShard {
 
     @Override
     public void merge(long epochEnd, Bytes partial) {
-        adoptRulesThrough(lane.epochStart(epochEnd - 1));
+        carryOutOrdersThrough(lane.epochStart(epochEnd - 1));
         if (streams.isEmpty()) {
             onArrival.merge(epochEnd, partial);
             return;
@@ -214,14 +223,14 @@ public final class TwoClockShard implements WindowShard {
 
     @Override
     public void prepare(long epochEnd) {
-        if (newRules.isEmpty()) {
+        if (orders.isEmpty()) {
             onArrival.prepare(epochEnd);
         }
     }
 
     @Override
     public ResultBlock advanceTo(long time) {
-        adoptRulesThrough(time);
+        carryOutOrdersThrough(time);
         onArrival.advanceTo(time);
         advanceMeasured(time);
         room.clearOutput();
@@ -242,7 +251,7 @@ public final class TwoClockShard implements WindowShard {
         for (MeasuredStream stream : streams.values()) {
             due = Math.min(due, stream.hasWindows() ? measuredThrough : stream.nextDue());
         }
-        return newRules.isEmpty() ? due : Math.min(due, newRules.element().edge);
+        return orders.isEmpty() ? due : Math.min(due, orders.element().edge);
     }
 
     @Override
@@ -338,19 +347,19 @@ public final class TwoClockShard implements WindowShard {
         onArrival.restore(in.getRaw(in.remaining()));
     }
 
-    private void adoptRulesThrough(long time) {
-        while (!newRules.isEmpty() && newRules.element().edge <= time) {
-            NewRule rule = newRules.remove();
-            // The rule may be heard of after its epoch's first partials, which must stay unsettled.
-            if (rule.edge > onArrival.closedThrough()) {
-                onArrival.advanceTo(rule.edge);
+    private void carryOutOrdersThrough(long time) {
+        while (!orders.isEmpty() && orders.element().edge <= time) {
+            Order order = orders.remove();
+            // It may be heard of after its epoch's first partials, which must stay unsettled.
+            if (order.edge > onArrival.closedThrough()) {
+                onArrival.advanceTo(order.edge);
             }
-            advanceMeasured(rule.edge);
-            MeasuredStream stream = streamsByQuery.get(rule.queryId);
+            advanceMeasured(order.edge);
+            MeasuredStream stream = streamsByQuery.get(order.queryId);
             if (stream == null) {
-                onArrival.changeRule(rule.queryId, rule.plan);
+                order.action.accept(onArrival);
             } else {
-                stream.changeRule(rule.queryId, rule.plan);
+                stream.order(order.action);
             }
         }
     }

@@ -6,6 +6,7 @@ import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.alarm.Alarm;
 import dev.millrace.engine.alarm.AlarmMaker;
 import dev.millrace.engine.alarm.Changes;
+import dev.millrace.engine.alarm.Handling;
 import dev.millrace.engine.alarm.KeyFilter;
 import dev.millrace.engine.alarm.Outages;
 import dev.millrace.engine.alarm.Readings;
@@ -16,6 +17,7 @@ import dev.millrace.engine.time.Holds;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
+import dev.millrace.sql.plan.AlarmAction;
 import dev.millrace.sql.plan.AlarmRule;
 import dev.millrace.sql.plan.QueryPlan;
 import java.util.ArrayList;
@@ -32,11 +34,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A shard's alarms. It feeds them their sources' rows, wakes them for their timers, and gives out their changes. */
 final class Alarms {
-    /** The states are, for each alarm that has keys: its id, then the length and bytes of its state */
+    /** The states are, for each alarm that has keys: its id, then the length and bytes of its state. Its {@link Handling} is a further entry */
     record Saved(List<Gap> outages, Bytes states) {}
 
     /** A stream's watermark, the alarms whose timers wait for it to move, and the spells that no timer waited for. */
     private record Measured(WatermarkMoves moves, Set<StandingAlarm> alarms, Holds unawaited) {}
+
+    /** Set in the id of a saved {@link Handling}. */
+    private static final long HANDLING = 1L << 60;
 
     final Outages outages = new Outages();
     final Rosters rosters = new Rosters();
@@ -105,6 +110,25 @@ final class Alarms {
                 plan,
                 registered);
         byId.put(query.id, query.alarm);
+    }
+
+    /** A key is cleared in the alarm's next result. */
+    void handle(long queryId, AlarmAction action, long time, long closedThrough) {
+        StandingAlarm alarm = byId.get(queryId);
+        if (alarm != null) {
+            RaisedNow raised = alarm.keys.raised();
+            handlingOf(alarm).apply(action, time, raised);
+            alarm.query.fold.work += raised.rowCount();
+            alarm.handledAt = closedThrough;
+            noteState(alarm);
+        }
+    }
+
+    private Handling handlingOf(StandingAlarm alarm) {
+        if (alarm.handling == null) {
+            alarm.handling = maker().handlingFor((QueryPlan.Alarm) alarm.registered.wholePlan());
+        }
+        return alarm.handling;
     }
 
     /** Frees the query's keys, if it is an alarm. */
@@ -263,7 +287,10 @@ final class Alarms {
     @Nullable
     RaisedNow raised(long queryId) {
         StandingAlarm alarm = byId.get(queryId);
-        return alarm == null || alarm.query.stopped ? null : alarm.keys.raised();
+        if (alarm == null || alarm.query.stopped) {
+            return null;
+        }
+        return alarm.handling == null ? alarm.keys.raised() : alarm.handling.addTo(alarm.keys.raised());
     }
 
     Saved checkpoint(long time) {
@@ -273,6 +300,9 @@ final class Alarms {
         for (StandingAlarm alarm : byId.values()) {
             if (alarm.keys.keyCount() > 0) {
                 Sections.write(out.putUnsigned(alarm.query.id), alarm.keys::write);
+            }
+            if (alarm.handling != null) {
+                Sections.write(out.putUnsigned(alarm.query.id | HANDLING), alarm.handling::write);
             }
         }
         return new Saved(outages.begun(), out.view());
@@ -284,10 +314,14 @@ final class Alarms {
         saved.outages().forEach(outages::add);
         List.copyOf(byId.values()).stream().filter(alarm -> alarm.query.stopped).forEach(alarm -> remove(alarm.query));
         for (ByteReader in = new ByteReader(saved.states()); in.remaining() > 0; ) {
-            StandingAlarm alarm = byId.get(in.getUnsigned());
-            Bytes state = in.getBytes();
-            if (alarm != null) {
-                alarm.keys.read(new ByteReader(state));
+            long id = in.getUnsigned();
+            StandingAlarm alarm = byId.get(id & ~HANDLING);
+            ByteReader state = new ByteReader(in.getBytes());
+            if (alarm != null && (id & HANDLING) != 0) {
+                handlingOf(alarm).read(state);
+                alarm.handledAt = time;
+            } else if (alarm != null) {
+                alarm.keys.read(state);
             }
         }
         for (StandingAlarm alarm : byId.values()) {
@@ -306,7 +340,7 @@ final class Alarms {
         }
         alarm.query.fold.work += alarm.readings.count();
         results.addFaults(alarm.query, maker().takeFaults());
-        charge(alarm, alarm.keys.retainedBytes());
+        charge(alarm, alarm.retainedBytes());
     }
 
     private void charge(StandingAlarm alarm, long bytes) {
@@ -323,6 +357,9 @@ final class Alarms {
 
     /** Returns whether the alarm is within its limits. */
     private boolean give(StandingAlarm alarm, long end) {
+        if (alarm.handling != null && alarm.handling.clearsAny()) {
+            alarm.handling.clear(alarm.keys, end);
+        }
         Changes changes = alarm.keys.close(end);
         WindowLimits limits = results.limitsAt(end);
         if (alarm.keys.keyCount() > limits.groups()) {
@@ -340,7 +377,7 @@ final class Alarms {
     }
 
     private void noteState(StandingAlarm alarm) {
-        charge(alarm, alarm.keys.retainedBytes());
+        charge(alarm, alarm.retainedBytes());
         if (alarm.keys.heldBack() > 0) {
             holdingBack.add(alarm.query.id);
         } else {
@@ -351,6 +388,9 @@ final class Alarms {
 
     private void resetTimer(StandingAlarm alarm) {
         long end = alarm.keys.nextEnd();
+        if (alarm.handling != null && alarm.handling.clearsAny()) {
+            end = Math.min(end, alarm.query.grid.firstEndAfter(alarm.handledAt));
+        }
         if (end != alarm.timerEnd) {
             byTimer.remove(alarm);
             alarm.timerEnd = end;

@@ -21,6 +21,7 @@ import dev.millrace.records.Invariants;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
+import dev.millrace.sql.plan.AlarmAction;
 import dev.millrace.sql.plan.QueryPlan;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -143,6 +144,11 @@ public final class Shard {
             results.alarms.changeRule(queryId, plan, closedThrough);
             watch(query.fold);
         }
+    }
+
+    /** As {@link #changeRule}. The time is the log's. */
+    public void handle(long queryId, AlarmAction action, long time) {
+        results.alarms.handle(queryId, action, time, closedThrough);
     }
 
     public void gap(Gap gap) {

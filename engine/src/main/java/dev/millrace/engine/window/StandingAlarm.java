@@ -2,6 +2,7 @@ package dev.millrace.engine.window;
 
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.alarm.Alarm;
+import dev.millrace.engine.alarm.Handling;
 import dev.millrace.engine.alarm.KeyFilter;
 import dev.millrace.engine.alarm.Readings;
 import dev.millrace.sql.plan.AlarmRule;
@@ -27,6 +28,13 @@ final class StandingAlarm {
     boolean timesRecords;
 
     Alarm keys;
+
+    /** Null until an operator handles a key. */
+    @Nullable
+    Handling handling;
+
+    /** The keys that wait to be cleared by hand go in the first result after this. */
+    long handledAt;
 
     /** Null unless it does nothing, while it keeps no key, with a record that fails this condition. */
     @Nullable
@@ -73,5 +81,9 @@ final class StandingAlarm {
                 && (!(alarm.rule() instanceof AlarmRule.OnCondition rule)
                         || rule.raise().holdMs() > 0
                         || rule.clear().holdMs() > 0);
+    }
+
+    long retainedBytes() {
+        return keys.retainedBytes() + (handling == null ? 0 : handling.retainedBytes());
     }
 }

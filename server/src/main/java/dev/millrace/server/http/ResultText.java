@@ -4,7 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.SerializableString;
 import com.fasterxml.jackson.core.io.SerializedString;
 import dev.millrace.cluster.delivery.ResultLine;
-import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.engine.RaisedNow;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.RowPieces;
@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Renders the lines of a subscription. A window is written row by row, as it may hold millions, and may come in several deliveries. */
@@ -92,7 +93,7 @@ final class ResultText {
                     window.gap(),
                     out);
             out.writeFieldName(ROWS);
-            beginRows(window.query(), window.rows(), window.moreBytes(), out);
+            beginRows(window.query().columnNames(), window.rows(), window.moreBytes(), out);
         } else if (line instanceof ResultLine.Raised raised) {
             WindowJson.startRaised(
                     raised.query().name().written(),
@@ -101,7 +102,7 @@ final class ResultText {
                     raised.keys().heldBack(),
                     out);
             out.writeFieldName("raised");
-            beginRows(raised.query(), raised.keys().rows(), 0, out);
+            beginRaised(raised.query().columnNames(), raised.keys(), out);
         } else if (line instanceof ResultLine.Lost lost) {
             WindowJson.writeLoss(lost.query().name().written(), lost.from(), lost.to(), out);
             out.writeRaw('\n');
@@ -116,9 +117,22 @@ final class ResultText {
         }
     }
 
-    private void beginRows(QueryInfo query, Bytes rows, long moreBytes, JsonGenerator out) throws IOException {
+    private void beginRaised(List<String> names, RaisedNow keys, JsonGenerator out) throws IOException {
+        if (keys.handling().length() == 0) {
+            beginRows(names, keys.rows(), 0, out);
+        } else {
+            beginRows(
+                    Stream.concat(names.stream(), RaisedNow.HANDLING_COLUMNS.stream())
+                            .toList(),
+                    keys.rowsWithHandling(names.size()),
+                    0,
+                    out);
+        }
+    }
+
+    private void beginRows(List<String> names, Bytes rows, long moreBytes, JsonGenerator out) throws IOException {
         out.writeStartArray();
-        columns = escapedNames.computeIfAbsent(query.columnNames(), JsonValues::fieldNames);
+        columns = escapedNames.computeIfAbsent(names, JsonValues::fieldNames);
         pieces = new RowPieces(columns.length, rows.length() + moreBytes);
         values = new ByteReader(pieces.add(rows));
     }

@@ -11,6 +11,8 @@ statement
     | DROP (QUERY | ALARM) ifPresent? name CASCADE? EOF                   # dropQuery
     | PURGE (QUERY | ALARM) name EOF                                      # purgeQuery
     | DROP (STREAM | TABLE) ifPresent? name CASCADE? EOF                  # dropStream
+    | (ACKNOWLEDGE | CLEAR) ALARM name (WHERE where=condition)? EOF       # handleAlarm
+    | SHELVE ALARM name (WHERE where=condition)? hold EOF                 # handleAlarm
     | ALTER STREAM name ADD COLUMN? column (',' ADD COLUMN? column)* EOF  # alterStream
     | CREATE TABLE ifAbsent? table=name '(' tableColumn (',' tableColumn)*
       (',' PRIMARY KEY '(' key+=name (',' key+=name)* ')' (NOT ENFORCED)?)? ')' settings? EOF # createTable
@@ -173,6 +175,7 @@ branch : WHEN when=condition THEN then=condition ;
 
 name
     : IDENTIFIER | QUOTED_NAME
+    | ACKNOWLEDGE | SHELVE
     | ALARM | CLEAR | EXPECTING | FOR | ON | PER | RAISE | REPORT | SILENT | TIMED
     | BY | CAST | CREATE | DESCRIPTOR | DROP | END | ESCAPE | INTERVAL | QUERY | STREAM | TABLE | TIMESTAMP | UNIT
     | CROSS | DELETE | ENFORCED | FULL | INNER | INSERT | INTO | JOIN | KEY | LEFT | NATURAL | ON | OUTER | PRIMARY | RIGHT
@@ -268,7 +271,9 @@ ZONE : 'ZONE' ;
 
 // Words of alarms, which work as names too.
 ALARM : 'ALARM' ;
+ACKNOWLEDGE : 'ACKNOWLEDGE' ;
 CLEAR : 'CLEAR' ;
+SHELVE : 'SHELVE' ;
 EXPECTING : 'EXPECTING' ;
 FOR : 'FOR' ;
 ON : 'ON' ;

@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AlarmPlanner {
     /** The columns that every change has, after its key. */
-    private static final List<String> CHANGE_COLUMNS = List.of("alarm", "at", "since");
+    static final List<String> CHANGE_COLUMNS = List.of("alarm", "at", "since");
 
     private final AlarmContext alarm;
     private final PlanBudget budget;
@@ -179,7 +179,7 @@ final class AlarmPlanner {
                 written == null || written.hold() == null ? 0 : holdMs(written.hold()));
     }
 
-    private static long holdMs(HoldContext hold) {
+    static long holdMs(HoldContext hold) {
         long millis = hold.interval() != null
                 ? Durations.millis(hold.interval())
                 : Durations.millis(hold.amount.getText() + " " + hold.UNIT().getText(), hold.amount);

@@ -20,6 +20,7 @@ import dev.millrace.sql.syntax.SqlParser.CreateStreamContext;
 import dev.millrace.sql.syntax.SqlParser.CreateTableContext;
 import dev.millrace.sql.syntax.SqlParser.DropQueryContext;
 import dev.millrace.sql.syntax.SqlParser.DropStreamContext;
+import dev.millrace.sql.syntax.SqlParser.HandleAlarmContext;
 import dev.millrace.sql.syntax.SqlParser.NameContext;
 import dev.millrace.sql.syntax.SqlParser.PurgeQueryContext;
 import dev.millrace.sql.syntax.SqlParser.SelectsContext;
@@ -48,6 +49,7 @@ public final class RequestPlanner {
     private int queriesDropped;
     private int streamsChanged;
     private int inquiries;
+    private int alarmActions;
     private int statements;
 
     public RequestPlanner(
@@ -123,6 +125,9 @@ public final class RequestPlanner {
                     create.settings(),
                     create.REPLACE() != null,
                     layers -> layers.plan(create.selects()));
+        } else if (statement instanceof HandleAlarmContext handle) {
+            checkCount(++alarmActions, Limits.ALARM_ACTIONS, "actions on alarms", handle.start);
+            return ActionPlanner.plan(handle, text, this::resultsOf, budget);
         } else if (statement instanceof CreateAlarmContext create) {
             checkCount(++queriesCreated, Limits.QUERIES, "queries", create.start);
             return create(

@@ -1,0 +1,152 @@
+package dev.millrace.engine.alarm;
+
+import dev.millrace.engine.RaisedNow;
+import dev.millrace.records.ColumnBatch;
+import dev.millrace.records.ResultValues;
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
+import dev.millrace.records.wire.Bytes;
+import dev.millrace.sql.plan.AlarmAction;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.ObjLongConsumer;
+
+/** What operators have done to one alarm's keys. It changes no result, but for the keys that they clear. */
+public final class Handling {
+    private static final long NONE = 0;
+    private static final int BYTES_BESIDE_A_KEY = 130;
+
+    /** A shelf outlasts the raise with this {@code at}. The rest is about that raise alone. */
+    private record Note(long raisedAt, long acknowledgedAt, long shelvedUntil, boolean clears) {
+        Note about(long otherRaisedAt) {
+            return otherRaisedAt == raisedAt ? this : new Note(otherRaisedAt, NONE, shelvedUntil, false);
+        }
+
+        Note after(AlarmAction action, long time) {
+            return switch (action.kind()) {
+                case ACKNOWLEDGE ->
+                    new Note(raisedAt, acknowledgedAt == NONE ? time : acknowledgedAt, shelvedUntil, clears);
+                case SHELVE ->
+                    new Note(raisedAt, acknowledgedAt, action.forMs() == 0 ? NONE : time + action.forMs(), clears);
+                case CLEAR -> new Note(raisedAt, acknowledgedAt, shelvedUntil, true);
+            };
+        }
+
+        boolean saysAnythingAt(long time) {
+            return acknowledgedAt != NONE || shelvedUntil > time || clears;
+        }
+    }
+
+    private static final Note BLANK = new Note(Long.MIN_VALUE, NONE, NONE, false);
+
+    private final KeyFormat keys;
+    private final int columnCount;
+    private final Judge judge;
+    private final ColumnBatch keyRow;
+    private final Map<Key, Note> notes = new TreeMap<>();
+    private long bytes;
+    private boolean clearsAny;
+
+    Handling(KeyFormat keys, int columnCount, Judge judge) {
+        this.keys = keys;
+        this.columnCount = columnCount;
+        this.judge = judge;
+        keyRow = new ColumnBatch(keys.types(), 1);
+    }
+
+    public long retainedBytes() {
+        return bytes;
+    }
+
+    public boolean clearsAny() {
+        return clearsAny;
+    }
+
+    /** It also forgets what is over. Doing it twice is as doing it once, since a restored shard may. */
+    public void apply(AlarmAction action, long time, RaisedNow raised) {
+        Map<Key, Note> before = new TreeMap<>(notes);
+        notes.values().removeIf(note -> note.shelvedUntil <= time);
+        notes.replaceAll((key, note) -> note.about(BLANK.raisedAt));
+        forEach(raised, (key, at) -> {
+            Note note = before.getOrDefault(key, BLANK).about(at);
+            boolean meets = judge.uncounted(() -> judge.find(action.keys(), keyRow) > 0);
+            Note next = meets ? note.after(action, time) : note;
+            notes.compute(key, (same, old) -> next.saysAnythingAt(time) ? next : null);
+        });
+        recount();
+    }
+
+    /** Clears the keys that wait for it, unless a reading has done so first. Call it just before the close. */
+    public void clear(Alarm alarm, long end) {
+        forEach(alarm.raised(), (key, at) -> {
+            if (notes.getOrDefault(key, BLANK).about(at).clears) {
+                alarm.clearByHand(Bytes.of(key.bytes), end);
+            }
+        });
+        notes.replaceAll((key, note) -> note.clears ? note.about(BLANK.raisedAt) : note);
+        recount();
+    }
+
+    /** See {@link RaisedNow#handling}. */
+    public RaisedNow addTo(RaisedNow raised) {
+        ByteWriter values = new ByteWriter(0);
+        forEach(raised, (key, at) -> {
+            Note note = notes.getOrDefault(key, BLANK).about(at);
+            put(note.acknowledgedAt, values);
+            put(note.shelvedUntil, values);
+        });
+        return raised.withHandling(values.view());
+    }
+
+    public void write(ByteWriter out) {
+        notes.forEach((key, note) -> out.putBytes(Bytes.of(key.bytes))
+                .putSigned(note.raisedAt)
+                .putSigned(note.acknowledgedAt)
+                .putSigned(note.shelvedUntil)
+                .putByte(note.clears ? 1 : 0));
+    }
+
+    public void read(ByteReader in) {
+        while (in.remaining() > 0) {
+            notes.put(
+                    new Key(in.getBytes().toArray()),
+                    new Note(in.getSigned(), in.getSigned(), in.getSigned(), in.getByte() != 0));
+        }
+        recount();
+    }
+
+    private void recount() {
+        bytes = notes.keySet().stream()
+                .mapToLong(key -> key.bytes.length + BYTES_BESIDE_A_KEY)
+                .sum();
+        clearsAny = notes.values().stream().anyMatch(Note::clears);
+    }
+
+    /** Gives each row's key and {@code at}, with the key's values in {@link #keyRow}. */
+    private void forEach(RaisedNow raised, ObjLongConsumer<Key> action) {
+        int keyCount = keys.types().size();
+        ByteReader in = new ByteReader(raised.rows());
+        for (int row = 0; row < raised.rowCount(); row++) {
+            keyRow.clear();
+            for (int column = 0; column < keyCount; column++) {
+                ResultValues.read(in, keyRow.column(column), 0);
+            }
+            keyRow.setRowCount(1);
+            ResultValues.read(in);
+            long at = (Long) Objects.requireNonNull(ResultValues.read(in));
+            for (int column = keyCount + 2; column < columnCount; column++) {
+                ResultValues.read(in);
+            }
+            action.accept(new Key(keys.encode(keyRow, 0).toArray()), at);
+        }
+    }
+
+    private static void put(long time, ByteWriter out) {
+        if (time == NONE) {
+            out.putByte(ResultValues.NULL);
+        } else {
+            out.putByte(ResultValues.INTEGER).putSigned(time);
+        }
+    }
+}
