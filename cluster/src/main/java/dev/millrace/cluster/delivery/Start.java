@@ -68,12 +68,10 @@ record Start(List<QueryInfo> lives, long after, boolean fromNow) {
         List<QueryInfo> lives = catalog.rememberedLives(kept.get(0).name());
         int first = lives.size() - kept.size();
         while (first > 0
-                && (catalog.stream(lives.get(first).registration().streamId())
+                && (lives.get(first).clock().mayFollow(lives.get(first - 1).clock())
+                        || catalog.stream(lives.get(first).registration().streamId())
                                 .schema()
-                                .isDerived()
-                        || lives.get(first)
-                                .clock()
-                                .mayFollow(lives.get(first - 1).clock()))) {
+                                .isDerived())) {
             first--;
         }
         return lives.subList(first, lives.size());
