@@ -55,10 +55,12 @@ public final class RunningNode implements AutoCloseable {
 
         disk = FileDisk.lock(config.dataDir());
         checkFormat(disk, config);
-        loop = new NettyLoop(newLoops("loop", 1).next(), onFailure);
-        NettyLoop bulkLoop =
-                cores == 1 ? loop : new NettyLoop(newLoops("bulk", 1).next(), onFailure);
-        EventLoopGroup httpLoops = cores == 1 ? loop.thread() : newLoops("http", Math.min((cores + 1) / 2, 8));
+        loop = new NettyLoop(own(Sockets.newLoops("loop", 1)).next(), onFailure);
+        NettyLoop bulkLoop = cores == 1
+                ? loop
+                : new NettyLoop(own(Sockets.newLoops("bulk", 1)).next(), onFailure);
+        EventLoopGroup httpLoops =
+                cores == 1 ? loop.thread() : own(Sockets.newSpacedLoops("http", Math.min((cores + 1) / 2, 8)));
         HttpServer http = new HttpServer(config.address(), httpLoops, HttpLimits.within(memory), tls);
         Environment environment = new Environment(
                 config.address().toString(),
@@ -107,8 +109,7 @@ public final class RunningNode implements AutoCloseable {
         }
     }
 
-    private EventLoopGroup newLoops(String name, int count) {
-        EventLoopGroup group = Sockets.newLoops(name, count);
+    private EventLoopGroup own(EventLoopGroup group) {
         loops.add(group);
         return group;
     }

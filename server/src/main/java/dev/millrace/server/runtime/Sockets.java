@@ -45,10 +45,20 @@ public final class Sockets {
     private Sockets() {}
 
     public static EventLoopGroup newLoops(String name, int count) {
-        return new MultiThreadIoEventLoopGroup(
-                count,
-                new DefaultThreadFactory(name),
-                EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()) {
+        return newLoops(name, count, handlers());
+    }
+
+    /** For clients' many small requests. See {@link SpacedPolling}. */
+    public static EventLoopGroup newSpacedLoops(String name, int count) {
+        return newLoops(name, count, thread -> new SpacedPolling(handlers().newHandler(thread)));
+    }
+
+    private static IoHandlerFactory handlers() {
+        return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    }
+
+    private static EventLoopGroup newLoops(String name, int count, IoHandlerFactory polling) {
+        return new MultiThreadIoEventLoopGroup(count, new DefaultThreadFactory(name), polling) {
             @Override
             protected IoEventLoop newChild(Executor executor, IoHandlerFactory handlers, Object... unused) {
                 return new SingleThreadIoEventLoop(
@@ -69,10 +79,12 @@ public final class Sockets {
                 .channelFactory(() -> EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel())
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
-                // Netty would accept 16 at each poll, so a newcomer behind a crowd would wait for many polls.
+                // Netty would accept one at each poll, so a newcomer behind a crowd would wait for many polls.
                 .option(
                         ChannelOption.RECVBUF_ALLOCATOR,
-                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPT_BACKLOG))
+                        new ServerChannelRecvByteBufAllocator()
+                                .respectMaybeMoreData(false)
+                                .maxMessagesPerRead(ACCEPT_BACKLOG))
                 .option(ChannelOption.AUTO_READ, false)
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childOption(ChannelOption.RECVBUF_ALLOCATOR, READ_SIZES)

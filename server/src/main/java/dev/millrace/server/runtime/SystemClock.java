@@ -2,9 +2,15 @@ package dev.millrace.server.runtime;
 
 import dev.millrace.cluster.runtime.Clock;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 
 public final class SystemClock implements Clock {
+    /** Looking it up costs more than reading it, and loading it is left until it is needed. */
+    private static final class Threads {
+        static final ThreadMXBean BEAN = ManagementFactory.getThreadMXBean();
+    }
+
     @Override
     public long wallMs() {
         return System.currentTimeMillis();
@@ -26,6 +32,6 @@ public final class SystemClock implements Clock {
 
     @Override
     public long threadCpuNanos() {
-        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        return Threads.BEAN.getCurrentThreadCpuTime();
     }
 }

@@ -26,7 +26,7 @@ abstract class HttpFixture {
     final FakeNode node = new FakeNode();
     RawClient client;
 
-    private final EventLoopGroup threads = Sockets.newLoops("http", 1);
+    private final EventLoopGroup threads = Sockets.newSpacedLoops("http", 1);
     private final List<RawClient> clients = new ArrayList<>();
     private Address address;
 
