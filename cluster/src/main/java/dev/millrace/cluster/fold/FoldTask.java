@@ -158,7 +158,13 @@ final class FoldTask {
         }
         next++;
         boolean full = Workbench.bytesIn(open(bench)) >= orders.sendAtBytes();
-        finish(bench, partial -> full || (!orders.spare() && bench.isWorthSending(partial)));
+        finish(bench, partial -> full || (!orders.spare() && goesEarly(bench, partial, input)));
+    }
+
+    private boolean goesEarly(Workbench bench, OpenPartial partial, Input input) {
+        return (next == inputs.size()
+                        && bench.takeTurnToGoAhead(partial, input.ref().acceptedAt() + 1))
+                || bench.isWorthSending(partial);
     }
 
     /** A batch is blamed only for bytes that are its own, so one that shared its partials is first tried alone. */

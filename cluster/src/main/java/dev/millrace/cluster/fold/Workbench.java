@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** What a worker's queue alone may touch: a copy of the mega graph, and the partials that live batches are being added to. */
 final class Workbench {
@@ -17,11 +18,17 @@ final class Workbench {
     /** Or once it holds about ten times the work of finishing, sending and merging it, if that is more. */
     private static final long UNSENT_WORK_FOR_A_BYTE = 100;
 
+    /** In a millisecond about so much of a partial is finished, sent and merged, on cores that have other work too. */
+    private static final long BYTES_PER_MS = 40_000;
+
     final MegaGraph graph;
     final List<OpenPartial> live = new ArrayList<>();
 
     /** By lane, the largest of the last few partials. */
     private final Map<Lane, Long> usualBytes = new EnumMap<>(Lane.class);
+
+    /** By lane, the end of the last epoch whose bulk went ahead. */
+    private final Map<Lane, Long> sentAheadOf = new EnumMap<>(Lane.class);
 
     Workbench(int partitions) {
         graph = Engine.newGraph(partitions);
@@ -30,6 +37,19 @@ final class Workbench {
     boolean isWorthSending(OpenPartial partial) {
         return partial.work >= MOST_UNSENT_WORK
                 && partial.work >= UNSENT_WORK_FOR_A_BYTE * usualBytes.getOrDefault(partial.lane, 0L);
+    }
+
+    /**
+     * True once in an epoch, when its end is as far off as the partial will take to reach the windows. Results then wait only for what
+     * the last few ticks add.
+     */
+    boolean takeTurnToGoAhead(OpenPartial partial, long tickTime) {
+        long leftMs = partial.epochEnd - tickTime;
+        long bytes = usualBytes.getOrDefault(partial.lane, 4 * partial.fold.bytes());
+        long takesMs = Math.min(bytes / BYTES_PER_MS, partial.lane.epochEnd(0) / 4);
+        return leftMs > 0
+                && leftMs <= takesMs
+                && !Objects.equals(sentAheadOf.put(partial.lane, partial.epochEnd), partial.epochEnd);
     }
 
     void onFinished(LanePartial partial) {

@@ -87,6 +87,21 @@ class FoldTaskTest {
     }
 
     @Test
+    void theBulkOfALargePartialGoesAheadOfItsEpochsEndOnce() {
+        add("SELECT k, COUNT(*)" + WINDOWS + ", k");
+        run(false, SECOND + 1000, batch(999, 14_000));
+        sent.clear();
+
+        run(false, SECOND + 1501, batch(1500, 10));
+        run(false, SECOND + 1998, batch(1997, 10));
+        run(false, SECOND + 1999, batch(1998, 10));
+        run(false, SECOND + 2000, batch(1999, 10));
+        assertThat(summary())
+                .filteredOn(partial -> partial.startsWith("WHOLE"))
+                .containsExactly("WHOLE_SECONDS [1500, 1997]", "WHOLE_SECONDS [1998, 1999]");
+    }
+
+    @Test
     void aBatchThatFitsAloneBlamesNobodyForWhatItJoined() {
         add("SELECT k, COUNT(*)" + WINDOWS + ", k");
         FoldTask task = run(false, SECOND + 1000, batch(1, 10_000), batch(2, 30_000));
