@@ -47,8 +47,8 @@ final class PaceTest {
     @ValueSource(ints = {3, 24})
     void aHealthyClusterAnswersWithinAPeriodAndAFewHops(int nodes) {
         begin(nodes);
-        assertThat(view().topology().tickPeriodMs()).isEqualTo(5);
-        assertThat(longestWaitIn(1000)).isLessThan(20);
+        assertThat(view().topology().tickPeriodMs()).isEqualTo(10);
+        assertThat(longestWaitIn(1000)).isLessThan(10 + 15);
     }
 
     @Test

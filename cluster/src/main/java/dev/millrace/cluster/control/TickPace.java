@@ -17,11 +17,11 @@ final class TickPace {
     /** Every node reads every batch's entry in a tick, so this bounds their work as well as the leader's. */
     private static final long MOST_BATCHES_A_SECOND = 12_000;
 
-    /** A period costs a busy node about a dozen messages. With this much CPU to each, they take under a tenth of it. */
+    /** A period's messages, syncs and wake-ups cost a busy node 2 to 4 ms of CPU, which is a quarter of this at most. */
     private static final long CORE_MS_A_PERIOD = 15;
 
-    /** Late windows gain nothing from quick ticks, and may need the CPU that those take. */
-    private static final long WHILE_LATE_MS = 25;
+    /** Late windows and slow nodes may need the CPU that quick ticks take. A longer period would spare them little more. */
+    private static final long WHILE_STRAINED_MS = 25;
 
     private static final long QUICKEN_AFTER_MS = 2000;
 
@@ -41,14 +41,11 @@ final class TickPace {
 
     /** Call a few times a second. It slows down at once, and speeds up only after a while. */
     void review(Consumer<Change> make) {
-        long periodMs = periodFor(
-                senders.size(),
-                reports.median(view, NodeReport::cores),
-                reports.median(view, report -> report.health().slownessMs()));
+        long slownessMs = view.shardsLateMs() > 0
+                ? WHILE_STRAINED_MS
+                : reports.median(view, report -> report.health().slownessMs());
+        long periodMs = periodFor(senders.size(), reports.median(view, NodeReport::cores), slownessMs);
         senders.clear();
-        if (view.shardsLateMs() > 0) {
-            periodMs = Math.max(periodMs, WHILE_LATE_MS);
-        }
         long currentMs = view.topology().tickPeriodMs();
         if (periodMs >= currentMs) {
             neededAt = view.time();
@@ -64,7 +61,7 @@ final class TickPace {
         return Topology.TICK_PERIODS_MS.stream()
                 .filter(periodMs -> senders * 1000L <= MOST_BATCHES_A_SECOND * periodMs
                         && periodMs * Math.max(1, cores) >= CORE_MS_A_PERIOD
-                        && periodMs >= slownessMs)
+                        && periodMs >= Math.min(slownessMs, WHILE_STRAINED_MS))
                 .findFirst()
                 .orElse(Topology.IDLE_TICK_MS);
     }

@@ -38,6 +38,9 @@ final class Packer {
     /** In tick time. It is well past the time that copying and submitting may take. */
     private static final long DEADLINE_MS = 15_000;
 
+    /** Rounds leave this long before a tick, which most then catch. All nodes' leave together, so they share syncs and wake-ups. */
+    private static final long LEAD_MS = 6;
+
     private static final BitSet NO_REPEATS = new BitSet(0);
 
     private static final class OpenBatch {
@@ -123,7 +126,8 @@ final class Packer {
 
     private void sendRound() {
         roundComing = false;
-        nextRoundMs = clock.steadyMs() + ticks.view().topology().tickPeriodMs();
+        long periodMs = ticks.view().topology().tickPeriodMs();
+        nextRoundMs = clock.steadyMs() + periodMs - Math.floorMod(clock.wallMs() + LEAD_MS, periodMs);
         List<OpenBatch> batches = List.copyOf(openByStream.values());
         openByStream.clear();
         batches.forEach(this::send);

@@ -13,7 +13,7 @@ public final class Topology {
     public static final long IDLE_TICK_MS = 50;
 
     /** The periods that the leader chooses from, the shortest first. Each divides the idle one. */
-    public static final List<Long> TICK_PERIODS_MS = List.of(5L, 10L, 25L, IDLE_TICK_MS);
+    public static final List<Long> TICK_PERIODS_MS = List.of(10L, 25L, IDLE_TICK_MS);
 
     /** How much later each turn closes an epoch. It is about as long as the first takes to close and deliver it. */
     public static final long TURN_MS = 80;
