@@ -54,17 +54,17 @@ public record Settings(
     }
 
     /** A plain storm that any machine can carry, with the same kind of input and results. */
-    public Settings inSmall(long lengthMs) {
+    public Settings inSmall() {
         // A high rate comes in large requests, which take other paths through the client.
         long rate = Math.max(200_000, Math.min(1_000_000, load.peakRate() / 10));
-        Load small = new Load(rate, 1000, lengthMs / 2, 0, 0, 200, 20, 100, load.shuffled());
+        Load small = new Load(rate, 2000, 8000, 0, 0, Math.min(load.producers(), 600), 20, 100, load.shuffled());
         return new Settings(
                 Scenario.named("storm"),
                 seed + 1,
                 small,
                 Math.min(queries, 4000),
                 churnPerSecond,
-                60,
+                Math.min(subscribers, 300),
                 format,
                 null,
                 null,

@@ -52,6 +52,10 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
         return flags;
     }
 
+    static JvmProfile forShortLife() {
+        return small(256 * MIB).with(List.of("-Xmn64m"));
+    }
+
     /** The user's own flags go last, so that they win. */
     private JvmProfile with(List<String> userFlags) {
         List<String> flags = new ArrayList<>(this.flags);

@@ -39,6 +39,7 @@ public final class LocalCluster {
     private final NodeFlags flags;
     private final int racks;
     private boolean coreEach;
+    private boolean shortLived;
 
     /**
      * Describes a cluster, and starts nothing.
@@ -74,6 +75,11 @@ public final class LocalCluster {
                     size + " nodes with a core each need that many cores in --cpus; try fewer --nodes");
         }
         coreEach = true;
+    }
+
+    /** From the next start on, the nodes start at once and stay small, at the price of their top speed. */
+    public void expectShortLife() {
+        shortLived = true;
     }
 
     /** Gives the cluster certificates and a first token. From then on, its nodes always start with them. */
@@ -164,7 +170,9 @@ public final class LocalCluster {
                 .boxed()
                 .toList();
         int cores = Machine.cores(cpus);
-        JvmProfile profile = JvmProfile.choose(size, cores, Machine.memoryBytes(), chosenJvmFlags());
+        JvmProfile profile = shortLived
+                ? JvmProfile.forShortLife()
+                : JvmProfile.choose(size, cores, Machine.memoryBytes(), chosenJvmFlags());
         check(before, missing, profile);
 
         Map<Integer, LocalNode> nodes = new TreeMap<>();

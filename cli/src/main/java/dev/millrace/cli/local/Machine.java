@@ -1,6 +1,7 @@
 package dev.millrace.cli.local;
 
 import com.sun.management.OperatingSystemMXBean;
+import com.sun.management.UnixOperatingSystemMXBean;
 import dev.millrace.cli.CommandFailure;
 import dev.millrace.server.runtime.Address;
 import java.io.IOException;
@@ -8,6 +9,7 @@ import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,12 +22,15 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /** What this machine can spare. Where it does not say, as outside Linux, it is taken to have enough. */
 public final class Machine {
     /** A node that was just killed keeps its ports until its last thread has left the kernel. */
     private static final Duration PORT_PATIENCE = Duration.ofSeconds(2);
+
+    private static final int SOCKETS_EXPECTED = 4096;
 
     private Machine() {}
 
@@ -39,6 +44,26 @@ public final class Machine {
         return cpus == null
                 ? Runtime.getRuntime().availableProcessors()
                 : CoreList.parse(cpus).cardinality();
+    }
+
+    /**
+     * Linux doubles a process's table of open files when it is full, and each time no thread can open or accept anything for tens of
+     * milliseconds. It never shrinks, so filling it once keeps that from the first crowd of connections.
+     */
+    public static void makeRoomForSockets() {
+        List<SocketChannel> unconnected = new ArrayList<>();
+        try {
+            long most = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+                    ? Math.min(SOCKETS_EXPECTED, unix.getMaxFileDescriptorCount() / 4)
+                    : 0;
+            while (unconnected.size() < most) {
+                unconnected.add(SocketChannel.open());
+            }
+        } catch (IOException noMore) {
+            // Then the table is as large as it can be.
+        } finally {
+            unconnected.forEach(IOUtils::closeQuietly);
+        }
     }
 
     static boolean hasProgram(String name) {

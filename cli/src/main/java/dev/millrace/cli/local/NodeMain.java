@@ -31,6 +31,7 @@ public final class NodeMain {
         CompletableFuture<Void> warm = new CompletableFuture<>();
         starter.accept(config, warm);
         if (warmUpMs() > 0) {
+            Machine.makeRoomForSockets();
             ThrowawayCluster.use(config, NodeMain::warmUpOn)
                     .ifPresent(failure -> LOG.warn(
                             "The warm-up ended early, so this node may be slow at first: {}", failure.toString()));

@@ -32,34 +32,34 @@ final class WarmUpLoad {
     private static final int IDS = 50_000;
     private static final int PRODUCERS = 96;
     private static final int SUBSCRIBERS = 24;
-    private static final int MOST_ROWS = 700;
+    private static final int MOST_ROWS = 200;
     /** Without bursts of large requests, the first real one would throw away the compiled code of the whole way in. */
-    private static final int BURST_PRODUCERS = 6;
+    private static final int BURST_PRODUCERS = 4;
 
     private static final int BURST_ROWS = 16_000;
-    private static final int ROUNDS_BETWEEN_BURSTS = 400;
-    private static final long ROUND_MS = 2;
-    private static final int SENDS_IN_ROUND = 8;
-    private static final int ROUNDS_BETWEEN_CHANGES = 25;
+    private static final int ROUNDS_BETWEEN_BURSTS = 50;
+    private static final long ROUND_MS = 20;
+    private static final int SENDS_IN_ROUND = 64;
+    private static final int ROUNDS_BETWEEN_CHANGES = 5;
 
     /** Each has a key of its own in place of the #, and a bound in place of the ?. */
     private record Kind(int count, int keys, String sql) {}
 
     private static final List<Kind> KINDS = List.of(
-            new Kind(800, SITES, "AVG(amount) AS a FROM " + hop("1", "3") + " WHERE site = # GROUP BY window_end"),
-            new Kind(400, SITES, "AVG(level) AS a FROM " + hop("0.2", "1") + " WHERE site = # GROUP BY window_end"),
-            new Kind(600, SITES, "id, level FROM s WHERE site = # AND level < ?"),
+            new Kind(400, SITES, "AVG(amount) AS a FROM " + hop("1", "3") + " WHERE site = # GROUP BY window_end"),
+            new Kind(200, SITES, "AVG(level) AS a FROM " + hop("0.2", "1") + " WHERE site = # GROUP BY window_end"),
+            new Kind(300, SITES, "id, level FROM s WHERE site = # AND level < ?"),
             new Kind(
-                    200,
+                    100,
                     AREAS,
                     "site, SUM(amount) AS a FROM " + hop("1", "1") + " WHERE area = # GROUP BY window_end, site"),
             new Kind(
-                    200,
+                    100,
                     AREAS,
                     "AVG(level) AS a FROM " + hop("0.2", "2")
                             + " WHERE area = # GROUP BY window_end HAVING AVG(level) < ? + 490"),
             new Kind(
-                    40,
+                    20,
                     ZONES,
                     "site, COUNT(*) AS n, MAX(amount) AS a FROM " + hop("1", "2")
                             + " WHERE zone = # AND amount > ? GROUP BY window_end, site"),
@@ -69,18 +69,18 @@ final class WarmUpLoad {
                     "id, SUM(amount) AS a FROM " + hop("1", "1")
                             + " WHERE zone = # GROUP BY window_end, id HAVING SUM(amount) > 300"),
             new Kind(
-                    40,
+                    20,
                     AREAS,
                     "name, MIN(level) AS a FROM " + hop("0.4", "2")
                             + " WHERE name LIKE 'area/#/%' GROUP BY window_end, name"),
             new Kind(
-                    40,
+                    20,
                     AREAS,
                     "id, name, amount / level AS a FROM s WHERE amount BETWEEN # AND #.1 AND ABS(level - 500) < ?"),
-            new Kind(100, AREAS, "id FROM s WHERE POWER(amount - #, 2) + (level - ?) * 0.5 < 0.1"),
-            new Kind(100, SITES, "id FROM s WHERE id BETWEEN #00 AND #99 AND level + amount < ?"),
+            new Kind(50, AREAS, "id FROM s WHERE POWER(amount - #, 2) + (level - ?) * 0.5 < 0.1"),
+            new Kind(50, SITES, "id FROM s WHERE id BETWEEN #00 AND #99 AND level + amount < ?"),
             new Kind(
-                    40,
+                    20,
                     SITES,
                     "id FROM s WHERE (name LIKE '%/#' OR name LIKE '%/#/%' OR area IN (#, -1)) AND level < ?"));
 
@@ -125,12 +125,13 @@ final class WarmUpLoad {
         }
         Schema schema = client.schema("s");
         List<Sender> senders = new ArrayList<>();
+        while (senders.size() < PRODUCERS) {
+            int rows = 1 + (int) (MOST_ROWS * Math.pow(random.nextDouble(), 6));
+            senders.add(new Sender(client.producer("s"), body(senders.size(), rows, schema)));
+        }
         List<Sender> bursters = new ArrayList<>();
         for (int round = 0; goesOn.getAsBoolean(); round++) {
-            if (senders.size() < PRODUCERS) {
-                int rows = 1 + (int) (MOST_ROWS * Math.pow(random.nextDouble(), 6));
-                senders.add(new Sender(client.producer("s"), body(senders.size(), rows, schema)));
-            } else if (bursters.size() < BURST_PRODUCERS) {
+            if (bursters.size() < BURST_PRODUCERS) {
                 bursters.add(new Sender(client.producer("s"), body(bursters.size(), BURST_ROWS, schema)));
             } else if (round % ROUNDS_BETWEEN_BURSTS == 0) {
                 bursters.forEach(Sender::sendIfIdle);

@@ -212,7 +212,7 @@ final class StormCommand implements Callable<Integer> {
         String nodeCpus = Cores.divide(wanted, driverCpus, observer::say);
         try (Testbed testbed = new Testbed(dir, keep, observer)) {
             if (NodeMain.warmUpMs() > 0) {
-                testbed.warmDriver(settings.inSmall(NodeMain.warmUpMs()));
+                testbed.warmDriver(settings.inSmall());
             }
             if (urls.isEmpty()) {
                 List<String> nodeOptions = router == null ? List.of() : List.of("--router", router);

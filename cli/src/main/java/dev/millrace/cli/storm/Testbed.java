@@ -9,8 +9,8 @@ import dev.millrace.bench.StormRun;
 import dev.millrace.cli.CommandFailure;
 import dev.millrace.cli.local.LocalCluster;
 import dev.millrace.cli.local.Machine;
-import dev.millrace.cli.local.ThrowawayCluster;
 import dev.millrace.client.Credentials;
+import dev.millrace.records.MillraceException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -29,10 +29,11 @@ import org.jspecify.annotations.Nullable;
 /** A run's folder and cluster. Closing it stops the nodes and deletes the folder, and so does Ctrl-C. */
 final class Testbed implements AutoCloseable {
     /** Below the ports that systems hand to outgoing connections. */
-    private static final int FIRST_PORT = 20_000;
+    private static final int FIRST_PORT = 10_000;
 
-    private static final int PORTS = 10_000;
+    private static final int PORTS = 6000;
     private static final int PORT_TRIES = 100;
+    private static final int WARM_UP_NODES = 3;
     private static final long UNWIND_SECONDS = 3;
 
     private final Path folder;
@@ -86,14 +87,22 @@ final class Testbed implements AutoCloseable {
 
     /**
      * Runs a small storm on nodes of its own, so that the delays of the driver's first seconds are not taken for the cluster's. The
-     * cluster under test gets none of it.
+     * cluster under test gets none of it. They are processes, so that this one's compilers see only the driver's code.
      */
     void warmDriver(Settings small) {
-        ThrowawayCluster.use(
-                        null,
-                        nodes -> run(
-                                small, new GivenCluster(nodes.urls(), nodes.credentials()), "warm-up", Observer.NONE))
-                .ifPresent(failure -> observer.say("The driver's warm-up ended early: " + failure));
+        Machine.makeRoomForSockets();
+        LocalCluster local = new LocalCluster(
+                folder.resolve("warm-up-cluster"), WARM_UP_NODES, freePorts(2 * WARM_UP_NODES), null, List.of());
+        local.expectShortLife();
+        cluster = new OwnCluster(local, new Signals());
+        try {
+            local.start();
+            run(small, cluster, "warm-up", Observer.NONE);
+        } catch (MillraceException e) {
+            observer.say("The driver's warm-up ended early: " + e.getMessage());
+        } finally {
+            cluster.release();
+        }
     }
 
     Report run(Settings settings) {
