@@ -1,4 +1,4 @@
-# Example alert rules for Prometheus. docs/monitoring.md says what to do about each.
+# Example alert rules for Prometheus. Each description says what to do first.
 groups:
   - name: millrace
     rules:
@@ -10,6 +10,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Over 1% of results come later than 300 ms
+          description: Look in 'millrace status' for a slow node or a heavy query
 
       # Windows that never come are in no histogram.
       - alert: MillraceResultsStalled
@@ -20,6 +21,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} is over 5 s behind, or has lost the leader"
+          description: Look in 'millrace status' for a late fork. Then check that most voters are up and can reach each other
 
       - alert: MillraceRefusingRecords
         expr: sum by (job) (rate(millrace_http_replies_total{code="429"}[1m])) > 0
@@ -27,6 +29,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Clients are being refused for overload or a full disk
+          description: See docs/overload.md, and check the disks
 
       - alert: MillraceCopiesShort
         expr: millrace_copies_short > 0
@@ -34,6 +37,7 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: "{{ $labels.instance }} lacks copies that it should hold"
+          description: Retire no node until it clears. See docs/failures.md
 
       - alert: MillraceBacklog
         expr: avg_over_time(millrace_backlog_seconds[1m]) > 0.1
@@ -41,6 +45,7 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: "Work waits over 100 ms at {{ $labels.instance }}"
+          description: If it is one node, check its host. If it is all, add nodes
 
       - alert: MillraceNodeDown
         expr: max by (job) (millrace_nodes_down) > 0 or max by (job) (up{job="millrace"}) == 0
@@ -48,15 +53,18 @@ groups:
         labels: {severity: page}
         annotations:
           summary: A node is down, or none answers
+          description: Restart it, or declare it lost
 
       - alert: MillraceQueryStopped
         expr: max by (job) (millrace_queries_stopped) > 0
         labels: {severity: page}
         annotations:
           summary: A query or alarm has stopped
+          description: Read the reason in 'millrace status', and replace or drop the query
 
       - alert: MillraceCertificateExpiring
         expr: millrace_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warn}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 30 days"
+          description: Renew it

@@ -507,17 +507,32 @@ components:
     Status:
       type: object
       properties:
-        node: {type: string}
+        node: {type: string, description: The node that answered}
         leader: {type: string}
-        ready: {type: boolean}
+        ready: {type: boolean, description: "Every active node is up and has caught up, and no data is short of copies"}
         time: {$ref: "#/components/schemas/Time"}
         streams: {type: integer}
         queries: {type: integer}
-        nodes: {$ref: "#/components/schemas/Objects"}
-        shards: {$ref: "#/components/schemas/Objects"}
-        heavy_queries: {$ref: "#/components/schemas/Objects"}
-        stopped_queries: {$ref: "#/components/schemas/Objects"}
-        arithmetic_faults: {$ref: "#/components/schemas/Objects"}
+        nodes:
+          type: array
+          items: {type: object}
+          description: "For each: `address`, `rack`, `state`, `roles`, `backlog_ms`, `copies_short`, `records_entered`, `requests_refused`, `messages_sent`, `cpu_ms`, `peers`, `steps`, `memory` and `disk`. `steps`: for each `step` since the node started: the work that `ran_here`, was `routed_on`, or `ran_for_others`. `memory`: for each `use` of the memory account: `used_bytes` and `limit_bytes`. `disk`: `free_bytes`, the `reserve_bytes`, and for each of its `uses` the `used_bytes`"
+        shards:
+          type: array
+          items: {type: object}
+          description: "For each `shard`: its `replicas` and `lag_ms`"
+        heavy_queries:
+          type: array
+          items: {type: object}
+          description: "For each `query` in a fork, once for each slice: its `shard`, whether it is `moving` back or being replaced, its `cost` and its `lag_ms`"
+        stopped_queries:
+          type: array
+          items: {type: object}
+          description: "For each `query` that has stopped: `stopped_at`, the `reason`, and `ended_at` once it has been dropped or started again. It is listed until its results expire"
+        arithmetic_faults:
+          type: array
+          items: {type: object}
+          description: "For each `query` that had any: the `count` of overflows and divisions by zero, which gave NULL"
         problems: {$ref: "#/components/schemas/Texts"}
     Token:
       type: object
