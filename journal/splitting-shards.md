@@ -24,6 +24,10 @@ one tick every 10 s. So a checkpoint at or before the edge is always on two disk
 changes is ever handed over, and the child may start on any node. To the parent and the folders a split is a DROP with an earlier date.
 The price is that the child is late by the age of the floor. A shard that comes to be over budget saves at once, which makes that short.
 
+The parent frees the queries at once, and gives their windows through the edge. Until two of the child's replicas have saved a checkpoint, the parent's
+floor and the log's cut stay where they are. Budgets count only folds that are above a sixteenth of them, since a smaller one is never worth a shard.
+For the same reason, a full node stops nothing that is under a sixteenth of its largest query.
+
 None of these options but the last was built. They were ruled out by reading the code.
 
 ## What went wrong on the way
