@@ -134,7 +134,13 @@ final class ReplicaMoves {
         List<Member> next = new ArrayList<>(replicas);
         next.remove(leaving);
         Member added = Candidates.best(view, next, replicas, loads);
+        // A node that is still warming up would be handed a primary's work, only to even out the load.
+        boolean isTooSoon = added != null
+                && view.isDegraded(added)
+                && !view.isDegraded(leaving)
+                && !Candidates.isUnfit(leaving, evidence);
         if (added == null
+                || isTooSoon
                 || !Candidates.isBetter(
                         added, leaving, next, evidence, loads.of(leaving) - loads.of(added) >= 2 * NodeLoads.REPLICA)) {
             return replicas;
