@@ -25,6 +25,7 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -93,6 +94,11 @@ public final class RunningNode implements AutoCloseable {
     /** Completes once it serves requests. */
     CompletableFuture<Node> node() {
         return node;
+    }
+
+    /** Holds up its loop, as a long pause would. It returns at once. */
+    public void stall(Duration length) {
+        loop.execute(() -> LockSupport.parkNanos(length.toNanos()));
     }
 
     /** Stops it dead, as a crash would. Its pools' threads end when they have been idle for a while. */

@@ -50,7 +50,7 @@ public final class NodeMain {
                 ClientOptions.DEFAULTS.withThreads(1).withTimeout(length).withCredentials(cluster.credentials());
         try (MillraceClient client = MillraceClient.connect(cluster.urls(), options)) {
             CompilerWatch compiler = CompilerWatch.ofThisProcess();
-            new WarmUpLoad(client)
+            new WarmUpLoad(client, cluster::stallNext)
                     .runWhile(() -> System.nanoTime() < endNanos && !cluster.hasFailed() && compiler.isBusy());
         }
     }

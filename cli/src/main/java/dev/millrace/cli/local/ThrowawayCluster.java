@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -36,6 +37,7 @@ public final class ThrowawayCluster {
     private static final int MOST_CORES_EACH = 2;
     private static final long MOST_BYTES_EACH = 128 << 20;
     private static final int HEAP_PARTS = 16;
+    private static final Duration STALL = Duration.ofMillis(350);
 
     /** So low that a light load splits shards. The first real split would otherwise run cold code on every loop. */
     private static final long SHARD_BUDGET = 2000;
@@ -44,6 +46,7 @@ public final class ThrowawayCluster {
     private final List<URI> urls = new ArrayList<>();
     private final CompletableFuture<Optional<Throwable>> outcome = new CompletableFuture<>();
     private Credentials credentials = Credentials.NONE;
+    private int stalls;
 
     private ThrowawayCluster() {}
 
@@ -64,6 +67,11 @@ public final class ThrowawayCluster {
 
     public Credentials credentials() {
         return credentials;
+    }
+
+    /** Freezes each node in turn, for long enough that the others go round it, and replace it if it leads. */
+    void stallNext() {
+        nodes.get(stalls++ % nodes.size()).stall(STALL);
     }
 
     boolean hasFailed() {

@@ -42,6 +42,9 @@ final class WarmUpLoad {
     private static final int SENDS_IN_ROUND = 64;
     private static final int ROUNDS_BETWEEN_CHANGES = 5;
 
+    /** Code that was compiled without them would be thrown away at the first real fault, just when it is needed most. */
+    private static final int ROUNDS_BETWEEN_FAULTS = 500;
+
     /** Each has a key of its own in place of the #, and a bound in place of the ?. */
     private record Kind(int count, int keys, String sql) {}
 
@@ -104,11 +107,13 @@ final class WarmUpLoad {
     }
 
     private final MillraceClient client;
+    private final Runnable fault;
     private final SplittableRandom random = new SplittableRandom(1);
     private int queryCount;
 
-    WarmUpLoad(MillraceClient client) {
+    WarmUpLoad(MillraceClient client, Runnable fault) {
         this.client = client;
+        this.fault = fault;
     }
 
     void runWhile(BooleanSupplier goesOn) {
@@ -141,6 +146,9 @@ final class WarmUpLoad {
             }
             if (round % ROUNDS_BETWEEN_CHANGES == 0) {
                 client.sql("DROP QUERY q" + (queryCount - 1) + ";" + create(KINDS.get(random.nextInt(KINDS.size()))));
+            }
+            if (round % ROUNDS_BETWEEN_FAULTS == PRODUCERS) {
+                fault.run();
             }
             Machine.pause(ROUND_MS);
         }

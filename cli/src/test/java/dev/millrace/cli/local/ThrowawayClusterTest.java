@@ -24,7 +24,7 @@ class ThrowawayClusterTest {
         Optional<Throwable> failure = ThrowawayCluster.use(null, cluster -> {
             urls.addAll(cluster.urls());
             try (MillraceClient client = MillraceClient.connect(urls)) {
-                new WarmUpLoad(client).runWhile(() -> rounds.incrementAndGet() <= 100);
+                new WarmUpLoad(client, cluster::stallNext).runWhile(() -> rounds.incrementAndGet() <= 100);
                 assertThat(client.sql("SHOW QUERIES").get(0).toString()).contains("q2000");
             }
         });
