@@ -4,7 +4,7 @@ package dev.millrace.client.transport;
 final class Hedging {
     private static final long LEAST_DELAY_MS = 30;
     private static final long GREATEST_DELAY_MS = 2000;
-    private static final double USUAL_REPLIES_TO_WAIT = 3;
+    private static final double USUAL_REPLIES_TO_WAIT = 2;
     private static final double SMOOTHING = 0.01;
     private static final double COPIES_PER_REPLY = 0.05;
     private static final double MOST_SAVED_COPIES = 100;
