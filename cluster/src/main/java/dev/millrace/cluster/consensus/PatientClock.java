@@ -29,6 +29,9 @@ final class PatientClock extends java.time.Clock {
     /** Past this, an election is over sooner than the stall. */
     private static final double MOST_WARINESS = 2;
 
+    /** No patience would have outlasted a longer one, so it is no reason to be slower at the next failure. */
+    private static final long LONGEST_TELLING_STALL_MICROS = 300_000;
+
     private static final long BYTES_APPLIED_IN_A_TIMEOUT = 128 << 10;
 
     /** Far from zero, which the library takes for "never". */
@@ -79,9 +82,10 @@ final class PatientClock extends java.time.Clock {
         leaderHeardAtMicros = readAtMicros;
     }
 
-    /** A leader that was replaced has turned out to be alive. */
+    /** A leader that was replaced has turned out to be alive. It was silent for a timeout, and since the election. */
     void onNeedlessElection() {
-        noteStall(Long.MAX_VALUE);
+        advance();
+        noteStall((long) (MOST_WARINESS * HARMLESS_STALL_MICROS) + readAtMicros - electedAtMicros);
     }
 
     /** The leader is about to apply a command of this size, and will send nothing meanwhile. */
@@ -94,7 +98,7 @@ final class PatientClock extends java.time.Clock {
 
     private void noteStall(long micros) {
         double needed = Math.min(MOST_WARINESS, (double) micros / HARMLESS_STALL_MICROS);
-        if (needed >= wariness) {
+        if (needed >= wariness && micros <= LONGEST_TELLING_STALL_MICROS) {
             wariness = needed;
             waryUntilMicros = readAtMicros + WARY_MICROS;
         }
