@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 
 /** Fetches some batches, several at a time. A second of one node's batches may be hundreds, each a round trip away. */
 final class Loading {
-    private static final int MOST_AT_ONCE = 24;
+    private static final int MOST_AT_ONCE = 64;
 
     private final List<BatchRef> refs;
     private final BatchSource source;

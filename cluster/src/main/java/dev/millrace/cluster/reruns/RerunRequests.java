@@ -32,13 +32,14 @@ import org.jspecify.annotations.Nullable;
 public final class RerunRequests {
     private static final int MOST_ROWS_IN_RERUN = 200_000;
 
-    /** How long a holder that answers is given to deliver. It doubles with each holder that is passed over. */
+    /** How long a holder that answers is given to deliver. It doubles with each holder that has had its turn in vain. */
     private static final long TURN_MS = 500;
 
     /** A node whose own folds are stuck must still ask others. */
     private static final long MOST_ALLOWANCE_MS = 1000;
 
     private static final int MOST_DOUBLINGS = 3;
+    private static final int PATIENCES_IN_A_SHORT_TURN = 3;
     private static final int MOST_HELPERS = 48;
 
     private static final long NOT_AWAITED = Long.MAX_VALUE;
@@ -49,6 +50,7 @@ public final class RerunRequests {
         final Set<Integer> partitions = new TreeSet<>();
         List<BatchRef> batches = List.of();
         int passedOver;
+        int doublings;
         long turnBeganMs;
         long awaitedSinceMs = NOT_AWAITED;
         long askAtMs = Long.MIN_VALUE;
@@ -156,9 +158,13 @@ public final class RerunRequests {
     /** Null if it is not yet time to ask. Every replica comes to the same holder, which then folds once for all of them. */
     private @Nullable String holderToAsk(Chase chase, int slower) {
         long nowMs = clock.steadyMs();
-        long patience = 1L << Math.min(MOST_DOUBLINGS, chase.passedOver);
+        long patience = 1L << chase.doublings;
+        // What a silent folder owed is known to be needed, so a slow stand-in is not waited out.
+        boolean isOrphaned = slower == 1 && suspects.contains(chase.batches.get(0).entryNode());
+        long turnMs = isOrphaned ? PATIENCES_IN_A_SHORT_TURN * patienceMs() : slower * slower * turnMs();
         boolean silent = chase.awaitedSinceMs <= nowMs - patience * patienceMs();
-        if (silent || nowMs - chase.turnBeganMs >= patience * slower * slower * turnMs()) {
+        if (silent || nowMs - chase.turnBeganMs >= patience * turnMs) {
+            chase.doublings = Math.min(MOST_DOUBLINGS, chase.doublings + (chase.passedOver == 0 && silent ? 0 : 1));
             passOver(chase);
         }
         if (chase.awaitedSinceMs != NOT_AWAITED || nowMs < chase.askAtMs) {
