@@ -3,6 +3,7 @@ package dev.millrace.cluster.consensus;
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;
+import io.microraft.model.log.BaseLogEntry;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,6 +31,9 @@ final class Elections {
     private final Map<Seat, Ballot> votes = new LinkedHashMap<>();
     private int term;
     private long quietUntilMs;
+
+    /** Only once in a silence, or a rival that cannot win would keep everybody from standing. */
+    private boolean hasGivenWay;
 
     /** {@code onElected} gets the starts that the win lets through the gate. */
     Elections(
@@ -73,7 +77,25 @@ final class Elections {
         }
     }
 
+    /** Voters time out together, and would split the vote. So one that will back a rival's trial leaves it time to win. */
+    void onRival(Seat rival, RaftEnvelope.VoteWanted wanted) {
+        BaseLogEntry last = raft.log().lastLogOrSnapshotEntry();
+        int lead = wanted.lastTerm() != last.getTerm()
+                ? Integer.compare(wanted.lastTerm(), last.getTerm())
+                : Long.compare(wanted.lastIndex(), last.getIndex());
+        boolean goesFirst = raft.preCandidateState() == null
+                || rival.address().compareTo(host.messenger().address()) < 0;
+        if (wanted.trial()
+                && !hasGivenWay
+                && node.isLeaderHeartbeatTimeoutElapsed()
+                && (lead > 0 || (lead == 0 && goesFirst))) {
+            hasGivenWay = true;
+            quietUntilMs = Math.max(quietUntilMs, clock.nowMs() + MIN_ATTEMPT_MS);
+        }
+    }
+
     void onBeat(boolean mayStand) {
+        hasGivenWay &= node.isLeaderHeartbeatTimeoutElapsed();
         if (!node.isLeaderHeartbeatTimeoutElapsed() || clock.nowMs() < quietUntilMs) {
             trialVotes.clear();
             return;
@@ -103,7 +125,10 @@ final class Elections {
     }
 
     private void countTrial() {
-        if (raft.preCandidateState() != null && raft.role() == RaftRole.FOLLOWER && wins(validBallots(trialVotes))) {
+        if (raft.preCandidateState() != null
+                && clock.nowMs() >= quietUntilMs
+                && raft.role() == RaftRole.FOLLOWER
+                && wins(validBallots(trialVotes))) {
             node.toCandidate(true);
             noticeTerm();
             int ownTerm = term;

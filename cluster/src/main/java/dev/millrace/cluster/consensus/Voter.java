@@ -197,6 +197,7 @@ final class Voter {
         } else if (body instanceof RaftEnvelope.SnapshotOffer offer) {
             onSnapshotOffer(from, term, offer);
         } else if (body instanceof RaftEnvelope.VoteWanted wanted) {
+            elections.onRival(from, wanted);
             node.handle(RaftModels.voteWanted(from, term, wanted));
         } else if (body instanceof RaftEnvelope.TakeOver takeOver) {
             node.handle(RaftModels.takeOver(from, term, takeOver));
