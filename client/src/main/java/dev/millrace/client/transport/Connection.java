@@ -116,6 +116,10 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
                 failure.getMessage(), failure.getClass().getSimpleName());
     }
 
+    boolean isConnected() {
+        return connected.isSuccess();
+    }
+
     long idleForMs() {
         return Dispatcher.nowMs() - idleSinceMs;
     }

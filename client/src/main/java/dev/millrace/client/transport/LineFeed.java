@@ -172,7 +172,9 @@ public final class LineFeed {
                 doublings = 0;
             }
             // A rack's subscribers all move at once, and some to a node that the rest have only just found silent.
-            boolean isOpening = !begun && node.health() != Node.Health.SILENT;
+            // In that rush a request to connect may be dropped too, and the system would repeat it only after a second.
+            boolean isOpening =
+                    !begun && node.health() != Node.Health.SILENT && (failures == 0 || connection.isConnected());
             int allowed = isOpening ? Math.max(checksOfSilence, CHECKS_FOR_FIRST_LINE) : checksOfSilence;
             boolean isOverdue = checksSinceHeartbeat++ >= allowed << doublings;
             if (silentChecks++ >= CHECKS_BETWEEN_LINES << doublings && isOverdue) {
