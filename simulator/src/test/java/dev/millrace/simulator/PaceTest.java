@@ -71,6 +71,20 @@ final class PaceTest {
                 .allMatch(tick -> tick.changes().stream().noneMatch(Change.TimeBent.class::isInstance));
     }
 
+    /** It may win again before any other voter has stood, by when they have all given up on it. */
+    @ParameterizedTest
+    @ValueSource(ints = {10, 60})
+    void aLeaderThatRestartsAtOnceIsFollowedAgain(int downMs) {
+        begin(7);
+        Host leader = leader();
+        troubled.add(leader);
+        leader.hold();
+        leader.machine().kill();
+        world.after(downMs, leader::release);
+        assertThat(longestWaitIn(2500)).isLessThan(250);
+        assertThat(leader()).isSameAs(leader);
+    }
+
     @Test
     void aLeaderThatGrowsSlowByDegreesHandsOver() {
         begin(5);

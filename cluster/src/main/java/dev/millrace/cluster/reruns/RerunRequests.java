@@ -160,7 +160,8 @@ public final class RerunRequests {
         long nowMs = clock.steadyMs();
         long patience = 1L << chase.doublings;
         // What a silent folder owed is known to be needed, so a slow stand-in is not waited out.
-        boolean isOrphaned = slower == 1 && suspects.contains(chase.batches.get(0).entryNode());
+        boolean isOrphaned =
+                slower == 1 && suspects.contains(chase.batches.get(0).entryNode());
         long turnMs = isOrphaned ? PATIENCES_IN_A_SHORT_TURN * patienceMs() : slower * slower * turnMs();
         boolean silent = chase.awaitedSinceMs <= nowMs - patience * patienceMs();
         if (silent || nowMs - chase.turnBeganMs >= patience * turnMs) {

@@ -51,6 +51,7 @@ public final class Sequencer implements Root {
     private @Nullable Consensus consensus;
     private @Nullable TickLink link;
     private @Nullable String knownLeader;
+    private int knownTerm;
     private boolean isFirstProposal;
     private Loop.Timer nextTurn = () -> {};
     private long nextTurnAtMs = Long.MAX_VALUE;
@@ -170,10 +171,11 @@ public final class Sequencer implements Root {
 
     private void noteLeader() {
         String leader = leader();
-        if (Objects.equals(leader, knownLeader)) {
+        if (Objects.equals(leader, knownLeader) && term() == knownTerm) {
             return;
         }
         knownLeader = leader;
+        knownTerm = term();
         isFirstProposal = true;
         waiting.clear();
         admissions.clear();

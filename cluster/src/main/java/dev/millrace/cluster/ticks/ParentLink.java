@@ -115,6 +115,12 @@ final class ParentLink {
         onServed();
     }
 
+    /** It makes no tick until the voters have told it the time. It may be the last leader, which has restarted and knows nothing. */
+    void onLeaderElected() {
+        onLeaderInReach();
+        followedLeader = null;
+    }
+
     void check() {
         long nowMs = nowMs();
         if (nowMs - checkDueAtMs > OWN_STALL_MS && excusedUntilMs < Math.max(servedAtMs, followedSinceMs)) {

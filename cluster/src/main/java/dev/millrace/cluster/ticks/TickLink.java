@@ -133,7 +133,7 @@ public final class TickLink implements Ticks {
         parent.hurry();
     }
 
-    /** Call it when Raft names another leader, so that submissions find their way at once. */
+    /** Call it when Raft has another leader or term, so that submissions find their way at once. */
     public void check() {
         if (environment.address().equals(root.leader())) {
             children.adopt(view.topology().active().stream()
@@ -143,9 +143,7 @@ public final class TickLink implements Ticks {
                     .toList());
         }
         if (root.leader() != null) {
-            // It may be the very node that was given up on, and it makes no tick until the voters have told it the
-            // time.
-            parent.onLeaderInReach();
+            parent.onLeaderElected();
         }
         parent.check();
     }
