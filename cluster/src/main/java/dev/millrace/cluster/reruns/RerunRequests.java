@@ -162,7 +162,7 @@ public final class RerunRequests {
         // What a silent folder owed is known to be needed, so a slow stand-in is not waited out.
         boolean isOrphaned =
                 slower == 1 && suspects.contains(chase.batches.get(0).entryNode());
-        long turnMs = isOrphaned ? PATIENCES_IN_A_SHORT_TURN * patienceMs() : slower * slower * turnMs();
+        long turnMs = isOrphaned ? PATIENCES_IN_A_SHORT_TURN * patienceMs() : turnMs() * slower * slower;
         boolean silent = chase.awaitedSinceMs <= nowMs - patience * patienceMs();
         if (silent || nowMs - chase.turnBeganMs >= patience * turnMs) {
             chase.doublings = Math.min(MOST_DOUBLINGS, chase.doublings + (chase.passedOver == 0 && silent ? 0 : 1));
