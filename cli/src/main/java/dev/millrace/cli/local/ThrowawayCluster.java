@@ -92,6 +92,8 @@ public final class ThrowawayCluster {
             fail(e);
         } finally {
             nodes.forEach(RunningNode::close);
+            // Idle threads keep this object, and would keep the nodes' memory.
+            nodes.clear();
             FileUtils.deleteQuietly(folder == null ? null : folder.toFile());
         }
     }

@@ -51,7 +51,7 @@ public final class Evaluator {
         if (expr instanceof Expr.Input input) {
             return batch.column(input.index());
         }
-        ColumnVector result = scratch.vector(expr.type());
+        ColumnVector result = scratch.vector(expr.type(), rows, count);
         effort.add(count);
         if (expr instanceof Expr.Call && effort.isSpent()) {
             estimate(expr, batch, rows, count);

@@ -1,5 +1,6 @@
 package dev.millrace.engine.expression;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
@@ -12,16 +13,22 @@ import java.util.Map;
 
 /** Pooled vectors and selections, lent and taken back in stack order. The pool grows with depth, not with size. */
 final class Scratch {
+    private static final int MANY_ROWS = -1;
+
     private final Map<ColumnType, ArrayDeque<ColumnVector>> freeVectors = new EnumMap<>(ColumnType.class);
     private final ArrayDeque<int[]> freeSelections = new ArrayDeque<>();
     private final List<Object> lent = new ArrayList<>();
 
-    /** A vector with no NULLs and unspecified values. */
-    ColumnVector vector(ColumnType type) {
+    /** For each vector that is lent, its only row or {@link #MANY_ROWS}. Clearing all its texts would take a row's work a hundred times. */
+    private final IntArrayList onlyRows = new IntArrayList();
+
+    /** A vector with no NULLs and unspecified values, to be written at these rows. */
+    ColumnVector vector(ColumnType type, int[] rows, int count) {
         ColumnVector free = freeVectors(type).poll();
         ColumnVector vector = free != null ? free : new ColumnVector(type, ColumnBatch.MAX_ROWS);
         vector.mayHaveNulls = false;
         lent.add(vector);
+        onlyRows.add(count == 1 ? rows[0] : MANY_ROWS);
         return vector;
     }
 
@@ -48,7 +55,12 @@ final class Scratch {
             Object item = lent.remove(i);
             if (item instanceof ColumnVector vector) {
                 // Long texts must not outlive their use.
-                Arrays.fill(vector.texts, null);
+                int row = onlyRows.popInt();
+                if (row == MANY_ROWS) {
+                    Arrays.fill(vector.texts, null);
+                } else if (vector.type == ColumnType.VARCHAR) {
+                    vector.texts[row] = null;
+                }
                 freeVectors(vector.type).push(vector);
             } else {
                 freeSelections.push((int[]) item);

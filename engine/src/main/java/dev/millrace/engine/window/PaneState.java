@@ -131,6 +131,7 @@ final class PaneState extends FoldState implements Sliding {
         }
         SlidingGroups all = groups();
         work += all.size();
+        results.room.addGroupsRead(query.id, all.size());
         int[] order = Objects.requireNonNull(query.projection).readsInOrder() ? all.sort() : null;
         long seesFrom = query.seesFrom();
         WindowGroups window = all.since(seesFrom, writer.scratch);

@@ -16,6 +16,9 @@ public final class Room {
     /** An alarm takes at least this many times as long over a row as writing it would. */
     private static final int READING_WEIGHT = 4;
 
+    private static final int BYTES_FOR_A_GROUP = 8;
+    private static final int FEWEST_GROUPS_COUNTED = 256;
+
     private final Runnable onFull;
     private long mostStateBytes = Long.MAX_VALUE;
     private long mostOutputBytes = Long.MAX_VALUE;
@@ -24,7 +27,7 @@ public final class Room {
     /** Since the last advance. */
     private long outputBytes;
 
-    /** For each alarm, the bytes that it has read since then, if those count as output. */
+    /** For each query, what it has read since then, if those count as output. */
     private final Long2LongOpenHashMap readings = new Long2LongOpenHashMap(0);
 
     private boolean countsReadings;
@@ -77,6 +80,14 @@ public final class Room {
         alarms.forEach(alarm -> readings.addTo(alarm.query.id, weight));
         outputBytes += weight * alarms.size();
         return weight * alarms.size() <= mostOutputBytes;
+    }
+
+    /** A window may read many groups and give few rows. */
+    void addGroupsRead(long queryId, int groups) {
+        if (countsReadings && groups >= FEWEST_GROUPS_COUNTED) {
+            readings.addTo(queryId, (long) BYTES_FOR_A_GROUP * groups);
+            outputBytes += (long) BYTES_FOR_A_GROUP * groups;
+        }
     }
 
     public void check() {
