@@ -13,6 +13,7 @@ public record Overflow(Cause cause, long rowsRead, List<Load> loads, List<Load> 
     public enum Cause {
         BYTES,
         WORK,
+        TIME,
         CANCELLED
     }
 

@@ -26,7 +26,7 @@ class FoldLimitsTest {
     private final List<RegisteredQuery> queries = new ArrayList<>();
 
     FoldLimitsTest() {
-        graph.limitTo(new FoldLimits(LIMIT, true, 0, () -> false));
+        graph.limitTo(new FoldLimits(LIMIT, true, 0, FoldLimits.UNTIMED, () -> false));
     }
 
     @Test
@@ -40,7 +40,7 @@ class FoldLimitsTest {
 
     @Test
     void oneOverflowNamesTheCostlyFoldsWhoseTurnNeverCameAndNoCheapOne() {
-        graph.limitTo(new FoldLimits(LIMIT, true, 400_000, () -> false));
+        graph.limitTo(new FoldLimits(LIMIT, true, 400_000, FoldLimits.UNTIMED, () -> false));
         List<Long> costly = IntStream.range(0, 200)
                 .mapToObj(i ->
                         add("SELECT CAST(x + k" + " * x".repeat(i % 20) + " AS VARCHAR) AS c FROM s WHERE CAST(k + " + i
@@ -55,6 +55,17 @@ class FoldLimitsTest {
         assertThat(overflow.loads()).hasSizeLessThan(100);
         assertThat(named).containsAll(costly);
         assertThat(overflow.next()).noneMatch(load -> load.queryIds()[0] == cheap);
+    }
+
+    @Test
+    void aBatchThatTakesLongIsGivenUpThoughItsCountIsLowAndOnlyDenseFoldsAreBlamed() {
+        long[] nanos = {0};
+        graph.limitTo(new FoldLimits(LIMIT, true, 50_000, () -> nanos[0] += 100_000_000, () -> false));
+        long dense = add("SELECT SUM(x)" + SECOND + "GROUP BY window_end");
+        add("SELECT SUM(x)" + SECOND + "WHERE k = 0 GROUP BY window_end");
+        Overflow overflow = overflowOf(Lane.WHOLE_SECONDS, meters(50_000));
+        assertThat(overflow.cause()).isEqualTo(Overflow.Cause.TIME);
+        assertThat(blamed(overflow)).containsExactly(dense);
     }
 
     @Test
@@ -130,7 +141,7 @@ class FoldLimitsTest {
     @Test
     void aPassGoesInStepsAndCanBeCancelled() {
         boolean[] cancelled = {false};
-        graph.limitTo(new FoldLimits(LIMIT, false, 0, () -> cancelled[0]));
+        graph.limitTo(new FoldLimits(LIMIT, false, 0, FoldLimits.UNTIMED, () -> cancelled[0]));
         add("SELECT SUM(x)" + SECOND + "GROUP BY window_end");
         MegaGraph.Fold fold = graph.open(Lane.WHOLE_SECONDS, NOW + 1000);
         MegaGraph.Pass pass = graph.begin(meters(50_000), Tables.NONE, List.of(fold));

@@ -1,5 +1,8 @@
 package dev.millrace.cluster.fold;
 
+import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.cluster.runtime.Clock;
+import java.util.function.LongSupplier;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.ticks.Ticks;
@@ -42,6 +45,7 @@ final class Budget {
     private static final int PIECES_FOR_A_FORK = 2;
 
     private final Ticks ticks;
+    private final Clock clock;
     private final ShardMap map;
     private final MemoryAccount memory;
     private final boolean forked;
@@ -54,8 +58,9 @@ final class Budget {
     private Leeway least;
     private int unanswered;
 
-    private Budget(Ticks ticks, MemoryAccount memory, boolean forked, int queryCount, BooleanSupplier cancelled) {
+    private Budget(Ticks ticks, Clock clock, MemoryAccount memory, boolean forked, int queryCount, BooleanSupplier cancelled) {
         this.ticks = ticks;
+        this.clock = clock;
         this.memory = memory;
         this.forked = forked;
         this.queryCount = queryCount;
@@ -64,8 +69,8 @@ final class Budget {
         least = queryCount == 1 ? Leeway.ALL_ROOM : Leeway.USUAL;
     }
 
-    static Budget ofFoundingShards(Ticks ticks, MemoryAccount memory) {
-        return new Budget(ticks, memory, false, Integer.MAX_VALUE, () -> false);
+    static Budget ofFoundingShards(Ticks ticks, Clock clock, MemoryAccount memory) {
+        return new Budget(ticks, clock, memory, false, Integer.MAX_VALUE, () -> false);
     }
 
     /** How many can all be at their limit at once. */
@@ -75,8 +80,8 @@ final class Budget {
     }
 
     /** A fork's work has no limit, since it gets only its share of the CPU. */
-    static Budget ofForks(Ticks ticks, MemoryAccount memory, int queryCount, BooleanSupplier cancelled) {
-        return new Budget(ticks, memory, true, queryCount, cancelled);
+    static Budget ofForks(Ticks ticks, Clock clock, MemoryAccount memory, int queryCount, BooleanSupplier cancelled) {
+        return new Budget(ticks, clock, memory, true, queryCount, cancelled);
     }
 
     /** A rerun would only overflow again. */
@@ -99,12 +104,15 @@ final class Budget {
         long usualBytes = Math.min(pieces * memory.pieceBytes(), mostBytes());
         long bytes =
                 leeway == Leeway.USUAL ? usualBytes : leeway == Leeway.UNAVOIDABLE && forked ? MOST_BYTES : mostBytes();
+        // Time blames queries for cold code too, which is fair only where other streams would wait for it.
+        boolean isTimed = !forked && leeway == Leeway.USUAL && hasSeveralStreams();
+        LongSupplier cpuNanos = isTimed ? clock::threadCpuNanos : FoldLimits.UNTIMED;
         return new FoldTask.Orders(
                 scope,
                 job != null && job.spare(),
                 closedThrough,
                 map.changedAt(),
-                new FoldLimits(bytes, !forked, job == null ? 0 : job.rows(), cancelled),
+                new FoldLimits(bytes, !forked, job == null ? 0 : job.rows(), cpuNanos, cancelled),
                 usualBytes / 2,
                 leeway != Leeway.USUAL && forked && scope.slices().size() == 1 ? mostBytes() / 4 : 0);
     }
@@ -120,14 +128,14 @@ final class Budget {
             return;
         }
         List<Overflow.Load> culprits =
-                overflow.cause() == Overflow.Cause.WORK ? overflow.loads() : largest(outgrew, orders);
+                overflow.cause() == Overflow.Cause.BYTES ? largest(outgrew, orders) : overflow.loads();
         List<Submission.Outgrown> requests = requestsFor(culprits, outgrew, orders);
         boolean isOneFold = culprits.get(0).queryIds().length >= queryCount;
         if (!isOneFold && requests.stream().anyMatch(this::canShed)) {
             requestsFor(withNext(culprits, overflow), outgrew, orders).stream()
                     .filter(this::canShed)
                     .forEach(request -> submit(request, outgrew, orders));
-        } else if (overflow.cause() == Overflow.Cause.BYTES && !hadAllRoom) {
+        } else if (overflow.cause() != Overflow.Cause.WORK && !hadAllRoom) {
             least = isOneFold ? Leeway.ALL_ROOM : least;
             grant(Leeway.ALL_ROOM, outgrew, orders);
         } else if (requests.stream().allMatch(request -> request.epochEnd() <= map.floorOf(request.shard()))) {
@@ -136,6 +144,16 @@ final class Budget {
         } else if (orders.scope().slices().size() == 1) {
             requests.forEach(request -> submit(request.asAtLimit(), outgrew, orders));
         }
+    }
+
+    private boolean hasSeveralStreams() {
+        int count = 0;
+        for (StreamInfo stream : ticks.view().catalog().liveStreams()) {
+            if (!stream.schema().isTable() && ++count > 1) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private boolean canShed(Submission.Outgrown request) {

@@ -51,7 +51,7 @@ public final class FoldStage {
         this.environment = environment;
         view = ticks.view();
         FoldContext node = new FoldContext(environment, ticks, tables);
-        budget = Budget.ofFoundingShards(ticks, environment.memory());
+        budget = Budget.ofFoundingShards(ticks, environment.clock(), environment.memory());
         line = new FoldLine(node, Scope.FOUNDING, budget, output);
         forks = new ForkFolds(node, output);
         demand = new WorkerDemand(environment.clock());

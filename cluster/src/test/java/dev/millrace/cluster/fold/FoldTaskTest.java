@@ -130,7 +130,7 @@ class FoldTaskTest {
 
     /** In the shortest steps that there are. */
     private FoldTask run(boolean spare, long closedThrough, FoldTask.Input... inputs) {
-        FoldLimits limits = new FoldLimits(LIMIT, true, 0, () -> false);
+        FoldLimits limits = new FoldLimits(LIMIT, true, 0, FoldLimits.UNTIMED, () -> false);
         FoldTask task = new FoldTask(
                 List.of(inputs),
                 new FoldTask.Orders(Scope.FOUNDING, spare, closedThrough, 0, limits, LIMIT / 2, 0),

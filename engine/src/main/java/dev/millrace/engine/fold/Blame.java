@@ -37,6 +37,10 @@ final class Blame {
         return shares.subList(0, count);
     }
 
+    void forgetBelow(long least) {
+        amounts.values().removeIf(amount -> amount < least);
+    }
+
     long total() {
         return amounts.values().longStream().sum();
     }

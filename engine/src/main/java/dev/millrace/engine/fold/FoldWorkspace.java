@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 /** The scratch space of one graph, which its templates share. */
 final class FoldWorkspace {
     private static final long READING_WORK = 10;
+    private static final long LONGEST_BATCH_NANOS = 150_000_000;
 
     final RowEvaluator evaluator = new RowEvaluator();
     final Effort effort = evaluator.effort;
@@ -26,6 +27,9 @@ final class FoldWorkspace {
 
     /** Of the batch in hand. */
     long rowsRead;
+
+    private long beganNanos;
+    private long beganWork;
 
     MatchWorkspace matching = new MatchWorkspace(evaluator);
 
@@ -43,6 +47,20 @@ final class FoldWorkspace {
     ByteWriter keys = new ByteWriter();
     ByteWriter body = new ByteWriter();
     ByteWriter item = new ByteWriter();
+
+    void onBatch() {
+        beganNanos = limits.cpuNanos().getAsLong();
+        beganWork = effort.work();
+    }
+
+    boolean isOverdue() {
+        return limits.cpuNanos().getAsLong() - beganNanos > LONGEST_BATCH_NANOS;
+    }
+
+    /** How many times longer the batch in hand has taken than its count says. At least 1. */
+    double slowness() {
+        return Math.max(1, (limits.cpuNanos().getAsLong() - beganNanos) / (1.0 + effort.work() - beganWork));
+    }
 
     /** Call before each block's rows are matched. */
     void onBlock(int rowCount) {

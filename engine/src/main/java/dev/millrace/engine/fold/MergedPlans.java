@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 /** The {@link MegaGraph}. */
 public final class MergedPlans implements MegaGraph {
     private static final int SAMPLE_GAP = 64;
+    private static final long LEAST_BLAMED_FOR_A_ROW = 3;
 
     /** As {@link LoggedRows#skipped}: all of a block's rows but one in each gap. */
     private static final int[] UNSAMPLED_ROWS = IntStream.range(0, ColumnBatch.MAX_ROWS / SAMPLE_GAP)
@@ -220,11 +221,14 @@ public final class MergedPlans implements MegaGraph {
             open.forEach(fold -> fold.blameBytes(bytes));
             cause = Overflow.Cause.BYTES;
             blamed = bytes.beyond(0);
+        } else if (!cancelled && !work.effort.isSpent()) {
+            cause = Overflow.Cause.TIME;
         } else if (!cancelled) {
             cause = Overflow.Cause.WORK;
             blamed = work.workBlame.beyond(Math.max(work.allowance.earnedInDebt() / 2, WorkAllowance.BURST / 16));
         }
         List<Blame.Share> next = work.limits.boundsWork() && !cancelled ? costly.get() : List.of();
+        blamed = cause == Overflow.Cause.TIME ? next : blamed;
         Overflow overflow = new Overflow(cause, rowsRead, loadsOf(blamed, acceptedAt), loadsOf(next, acceptedAt));
         open.forEach(fold -> fold.giveUp(overflow));
         work.allowance.forgive();
@@ -238,6 +242,7 @@ public final class MergedPlans implements MegaGraph {
      * are taken through all of them, to find those without which the batch would be light work.
      */
     private List<Blame.Share> survey(LoggedRows batch, Tables tables, List<OpenFold> open) {
+        double slowness = work.slowness();
         LoggedRows sample = new LoggedRows(
                 batch.streamId(),
                 batch.schema(),
@@ -258,8 +263,10 @@ public final class MergedPlans implements MegaGraph {
         }
         work.forgetText();
         long rows = Math.max(work.rowsRead, work.limits.rows());
-        long tolerated =
-                WorkAllowance.comfortableFor(rows) * (1 + (work.rowsRead - 1) / SAMPLE_GAP) / Math.max(1, rows);
+        long sampled = 1 + (work.rowsRead - 1) / SAMPLE_GAP;
+        long tolerated = (long) (WorkAllowance.comfortableFor(rows) / slowness * sampled / Math.max(1, rows));
+        // One that few rows match can seem costly by chance.
+        work.workBlame.forgetBelow(LEAST_BLAMED_FOR_A_ROW * sampled);
         return work.workBlame.total() > tolerated ? work.workBlame.beyond(tolerated) : List.of();
     }
 
@@ -289,6 +296,7 @@ public final class MergedPlans implements MegaGraph {
         indexAt(batch.acceptedAt());
         lastBatchBytes = batch.rows().length();
         work.effort.begin(bytes, work.limits.bytes(), work.limits.cancelled());
+        work.onBatch();
         work.allowance.onBatch(batch.acceptedAt(), work.limits.rows());
         return new BatchPass(batch, tables, into, versionsFor(batch), work, onSpent);
     }
