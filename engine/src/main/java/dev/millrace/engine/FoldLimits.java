@@ -1,7 +1,7 @@
 package dev.millrace.engine;
 
-import java.util.function.LongSupplier;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * When a {@link MegaGraph} gives up.

@@ -152,7 +152,7 @@ public interface WindowShard {
     void limitTo(long stateBytes, long outputBytes);
 
     /**
-     * Whether the rows that each alarm reads count as its output. A burst that many alarms would take seconds to judge then sheds them before
+     * Whether the rows that each alarm reads, and the groups of large windows, count as output. A burst that many alarms would take seconds to judge then sheds them before
      * they start, which suits a shard whose other queries must not wait.
      */
     void countReadingsAsOutput(boolean counted);

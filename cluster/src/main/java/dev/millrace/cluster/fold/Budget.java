@@ -1,13 +1,12 @@
 package dev.millrace.cluster.fold;
 
-import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.runtime.Clock;
-import java.util.function.LongSupplier;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.ShardMap;
+import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.engine.FoldLimits;
 import dev.millrace.engine.Lane;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +58,8 @@ final class Budget {
     private Leeway least;
     private int unanswered;
 
-    private Budget(Ticks ticks, Clock clock, MemoryAccount memory, boolean forked, int queryCount, BooleanSupplier cancelled) {
+    private Budget(
+            Ticks ticks, Clock clock, MemoryAccount memory, boolean forked, int queryCount, BooleanSupplier cancelled) {
         this.ticks = ticks;
         this.clock = clock;
         this.memory = memory;

@@ -64,7 +64,8 @@ final class Family {
         foldsUntil = tenures.stream().mapToLong(Tenure::until).max().orElse(Long.MIN_VALUE);
         int lasting = (int)
                 tenures.stream().filter(tenure -> tenure.until() == foldsUntil).count();
-        budget = Budget.ofForks(node.ticks(), node.environment().clock(), node.environment().memory(), lasting, () -> cancelled);
+        budget = Budget.ofForks(
+                node.ticks(), node.environment().clock(), node.environment().memory(), lasting, () -> cancelled);
         line = new FoldLine(node, Scope.of(shards, view.shardMap()), budget, output);
     }
 

@@ -2,6 +2,7 @@ package dev.millrace.cluster.fold;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.cluster.runtime.Clock;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Change;
@@ -24,7 +25,9 @@ class BudgetTest {
                 assertThat(method.getName()).as("nothing is submitted").isEqualTo("view");
                 return view;
             });
-    private final Budget budget = Budget.ofFoundingShards(ticks, memory);
+    private final Clock clock = (Clock) Proxy.newProxyInstance(
+            Clock.class.getClassLoader(), new Class<?>[] {Clock.class}, (proxy, method, arguments) -> 0L);
+    private final Budget budget = Budget.ofFoundingShards(ticks, clock, memory);
 
     @Test
     void aBatchThatOverflowsForNoQueryGetsAllTheRoomAndIsThenFoldedApart() {

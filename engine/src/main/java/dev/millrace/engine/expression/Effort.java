@@ -3,6 +3,7 @@ package dev.millrace.engine.expression;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one thread's evaluation has cost, and whether it has passed its limits. Work is counted and not timed, so that neither a pause
@@ -11,6 +12,9 @@ import java.util.function.BooleanSupplier;
 public final class Effort {
     /** What making a text costs, beside its characters. */
     static final long TEXT_VALUE_WORK = 20;
+
+    /** Reading the time is a call to the system. */
+    private static final int POLLS_FOR_A_LOOK = 64;
 
     private long work;
     private long chargedWork;
@@ -21,6 +25,9 @@ public final class Effort {
     private long mostBytes = Long.MAX_VALUE;
     private BooleanSupplier cancelled = () -> false;
     private boolean spent;
+    private @Nullable BooleanSupplier overdue;
+    private boolean abandoned;
+    private int polls;
 
     /** Starts a piece of work that already holds some bytes. The count of work goes on. */
     public void begin(long bytes, long byteLimit, BooleanSupplier isCancelled) {
@@ -29,6 +36,20 @@ public final class Effort {
         mostBytes = byteLimit;
         cancelled = isCancelled;
         spent = false;
+        overdue = null;
+        abandoned = false;
+    }
+
+    /** Until the next {@link #begin}, it is abandoned once it is spent or overdue. Its owner must then throw the results away. */
+    public void abandonWhen(BooleanSupplier isOverdue) {
+        overdue = isOverdue;
+    }
+
+    /** Whether to break off at once, without even estimating the rest. */
+    public boolean isAbandoned() {
+        abandoned = abandoned
+                || (overdue != null && (spent || (++polls % POLLS_FOR_A_LOOK == 0 && overdue.getAsBoolean())));
+        return abandoned;
     }
 
     /** Both are values of {@link #work}. */

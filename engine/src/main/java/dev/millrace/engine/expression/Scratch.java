@@ -1,9 +1,9 @@
 package dev.millrace.engine.expression;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -51,6 +51,9 @@ final class FoldWorkspace {
     void onBatch() {
         beganNanos = limits.cpuNanos().getAsLong();
         beganWork = effort.work();
+        if (limits.boundsWork()) {
+            effort.abandonWhen(this::isOverdue);
+        }
     }
 
     boolean isOverdue() {

@@ -228,7 +228,7 @@ public final class MergedPlans implements MegaGraph {
             blamed = work.workBlame.beyond(Math.max(work.allowance.earnedInDebt() / 2, WorkAllowance.BURST / 16));
         }
         List<Blame.Share> next = work.limits.boundsWork() && !cancelled ? costly.get() : List.of();
-        blamed = cause == Overflow.Cause.TIME ? next : blamed;
+        blamed = blamed.isEmpty() ? next : blamed;
         Overflow overflow = new Overflow(cause, rowsRead, loadsOf(blamed, acceptedAt), loadsOf(next, acceptedAt));
         open.forEach(fold -> fold.giveUp(overflow));
         work.allowance.forgive();
@@ -255,6 +255,7 @@ public final class MergedPlans implements MegaGraph {
                 .map(fold -> (OpenFold) open(fold.lane(), fold.lane().epochEnd(batch.acceptedAt())))
                 .toList();
         work.effort.begin(0, work.limits.bytes(), work.limits.cancelled());
+        work.forgetText();
         work.allowance.withdraw();
         work.workBlame.clear();
         for (StreamGraph version : versionsFor(batch)) {

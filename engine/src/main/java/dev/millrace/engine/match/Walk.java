@@ -39,7 +39,8 @@ final class Walk {
 
     private void descend(int first, int[] rows, int count, int depth) {
         int node = first;
-        if (tree.kind(node) == Tree.LEAF && Leaves.size(tree.leaf(node)) == 0) {
+        if ((tree.kind(node) == Tree.LEAF && Leaves.size(tree.leaf(node)) == 0)
+                || work.evaluator.effort.isAbandoned()) {
             return;
         }
         do {
@@ -123,7 +124,10 @@ final class Walk {
 
     private void drain() {
         while (pending.count > 0 || arrived.count > 0) {
-            if (pending.count == 0 || arrived.count > MOST_VISITS) {
+            if (work.evaluator.effort.isAbandoned()) {
+                pending.count = 0;
+                arrived.count = 0;
+            } else if (pending.count == 0 || arrived.count > MOST_VISITS) {
                 visitLeaves();
             } else {
                 stepNewest();
