@@ -43,7 +43,7 @@ final class WarmUpLoad {
     private static final int ROUNDS_BETWEEN_CHANGES = 5;
 
     /** Code that was compiled without them would be thrown away at the first real fault, just when it is needed most. */
-    private static final int ROUNDS_BETWEEN_FAULTS = 500;
+    private static final int ROUNDS_BETWEEN_FAULTS = 80;
 
     /** Each has a key of its own in place of the #, and a bound in place of the ?. */
     private record Kind(int count, int keys, String sql) {}
@@ -147,7 +147,7 @@ final class WarmUpLoad {
             if (round % ROUNDS_BETWEEN_CHANGES == 0) {
                 client.sql("DROP QUERY q" + (queryCount - 1) + ";" + create(KINDS.get(random.nextInt(KINDS.size()))));
             }
-            if (round % ROUNDS_BETWEEN_FAULTS == PRODUCERS) {
+            if (round % ROUNDS_BETWEEN_FAULTS == ROUNDS_BETWEEN_FAULTS / 2) {
                 fault.run();
             }
             Machine.pause(ROUND_MS);
