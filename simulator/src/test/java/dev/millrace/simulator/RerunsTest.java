@@ -44,6 +44,25 @@ class RerunsTest {
     }
 
     @Test
+    void aFolderThatIsLostWithTheLeaderIsRerunDuringTheElection() {
+        Scene scene = new Scene(5, COUNT);
+        scene.world.runFor(5000);
+        String leader = scene.await(scene.node(0).status()).leader();
+        int lost = IntStream.range(0, 5)
+                .filter(node -> scene.machine(node).address().equals(leader))
+                .findFirst()
+                .orElseThrow();
+        scene.subscribe((lost + 1) % 5);
+        scene.world.runFor(3000 - scene.world.wallMs() % 1000 + 300);
+        long acceptedAt = scene.await(scene.ingest(lost, 1, ROWS)).acceptedAt();
+        scene.machine(lost).pause();
+        scene.world.runUntil(() -> !scene.results().isEmpty(), 2000);
+        assertThat(scene.results()).containsExactly((long) ROWS);
+        assertThat(scene.world.wallMs() - (acceptedAt - acceptedAt % 1000 + 1000))
+                .isLessThan(30);
+    }
+
+    @Test
     void aFolderThatIsOnlySlowIsWaitedFor() {
         Scene scene = new Scene(5, COUNT);
         long end = ingestInMidSecond(scene);

@@ -4,6 +4,7 @@ import dev.millrace.cluster.coverage.BatchRef;
 import dev.millrace.cluster.coverage.Epoch;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.Topology;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,9 @@ import java.util.function.LongPredicate;
 
 /** Asks for reruns of the batches that a shard's ended epochs still lack, and of those whose folder has fallen silent. */
 public final class Chaser {
+    /** With no tick for this long, the leader may be gone. */
+    public static final long STALLED_AFTER_MS = Topology.IDLE_TICK_MS + 10;
+
     private static final int MOST_EPOCHS_CHASED = 64;
 
     /** An epoch of a large cluster has hundreds, and all that are chased are gone through on every tick. */
@@ -57,12 +61,16 @@ public final class Chaser {
         return lost;
     }
 
-    /** A silent folder's partial will not come, so its batches are folded again while their epoch is still open. */
+    /**
+     * A silent folder's partial will not come, so its batches are folded again while their epoch is still open. When ticks stop, folders
+     * may have been lost with the leader, so all are asked, and the election's time is not wasted.
+     */
     private void chaseAhead(long overdueThrough, RerunRequests reruns) {
         IntSet silent = reruns.silentFolders();
-        if (!silent.isEmpty() && !shard.isForked()) {
+        boolean asksAll = ticks.silenceMs() > STALLED_AFTER_MS;
+        if ((asksAll || !silent.isEmpty()) && !shard.isForked()) {
             epochs.tailMap(overdueThrough, false).forEach((end, epoch) -> {
-                List<BatchRef> missing = epoch.lacking(batch -> silent.contains(batch.entryNode()));
+                List<BatchRef> missing = epoch.lacking(batch -> asksAll || silent.contains(batch.entryNode()));
                 if (!missing.isEmpty() && hasRoomFor.test(end)) {
                     reruns.want(shard, missing);
                 }

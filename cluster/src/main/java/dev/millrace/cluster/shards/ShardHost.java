@@ -3,11 +3,13 @@ package dev.millrace.cluster.shards;
 import dev.millrace.cluster.coverage.LanePartial;
 import dev.millrace.cluster.delivery.Delivery;
 import dev.millrace.cluster.log.Log;
+import dev.millrace.cluster.reruns.Chaser;
 import dev.millrace.cluster.reruns.RerunRequests;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.runtime.Pulse;
 import dev.millrace.cluster.runtime.Timings;
 import dev.millrace.cluster.runtime.Transfers;
 import dev.millrace.cluster.runtime.WorkQueue;
@@ -46,6 +48,11 @@ public final class ShardHost implements Ticks.Listener {
 
     private static final long LONGEST_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    private static final long STALLED_CHASE_GAP_MS = 20;
+
+    /** Long enough for an election. */
+    private static final long STALL_WATCHED_MS = 400;
+
     private final Environment environment;
     private final Ticks ticks;
     private final Delivery delivery;
@@ -55,8 +62,10 @@ public final class ShardHost implements Ticks.Listener {
     private final WorkQueue forksCheckpointIo;
     private final Map<ShardId, Replica> replicas = new TreeMap<>(
             Comparator.comparing(ShardId::isForked).thenComparing(ShardId::lane).thenComparingInt(ShardId::partition));
+    private final Pulse stallWatch;
     private final CatchUp catchUp = new CatchUp();
     private long layoutVersion = -1;
+    private long batchesCameAtMs;
     private long chaseAtNanos = Long.MIN_VALUE;
 
     public ShardHost(
@@ -73,6 +82,10 @@ public final class ShardHost implements Ticks.Listener {
         this.ticks = ticks;
         this.delivery = delivery;
         reruns = new RerunRequests(messenger, environment.clock(), ticks.view(), log.batches(), ownFoldsMs);
+        stallWatch = new Pulse(
+                environment.loop(),
+                () -> Math.max(STALLED_CHASE_GAP_MS, Chaser.STALLED_AFTER_MS + 1 - ticks.silenceMs()),
+                this::chaseIfTicksStalled);
         checkpointIo = environment.newIoQueue();
         forksCheckpointIo = environment.newBackgroundIoQueue();
         CheckpointTransfer transfer = new CheckpointTransfer(
@@ -93,6 +106,10 @@ public final class ShardHost implements Ticks.Listener {
 
     @Override
     public void onTick(Tick tick) {
+        if (!tick.batches().isEmpty() && !replicas.isEmpty()) {
+            batchesCameAtMs = environment.clock().steadyMs();
+            stallWatch.start();
+        }
         onViewReplaced();
     }
 
@@ -138,6 +155,13 @@ public final class ShardHost implements Ticks.Listener {
         Collections.rotate(all.subList(all.size() - forks, all.size()), (int)
                 (-ticks.view().tickIndex() % Math.max(1, forks)));
         return all;
+    }
+
+    private boolean chaseIfTicksStalled() {
+        if (ticks.silenceMs() > Chaser.STALLED_AFTER_MS) {
+            chaseUnlessResting();
+        }
+        return environment.clock().steadyMs() - batchesCameAtMs < STALL_WATCHED_MS;
     }
 
     private void chaseUnlessResting() {
