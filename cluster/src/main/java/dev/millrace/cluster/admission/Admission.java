@@ -52,7 +52,7 @@ public final class Admission implements Ticks.Listener {
      * While requests use less of a core than this, they are not what keeps the CPU busy, and less and less of their wait for it is
      * held against them.
      */
-    private static final double BLAMED_SHARE_OF_CORE = 0.25;
+    private static final double BLAMED_SHARE_OF_CORE = 0.5;
 
     private static final double RATE_MEMORY_MS = 500;
     private static final double PEAK_MEMORY_MS = 30_000;

@@ -34,9 +34,6 @@ final class Credit {
      */
     private static final double CPU_WAIT_PER_CPU_MS = 3;
 
-    /** A full link or disk holds up the tick as it did the copy, at each hop of its way. */
-    private static final double QUEUES_MET = 4;
-
     private static final double DEEPEST_CUT = 0.1;
 
     /** A large request gets this much longer, since its own work is no sign of a queue. */
@@ -106,8 +103,7 @@ final class Credit {
             floorMs = Math.min(times.copyMs(), FLOOR_RISE * floorMs + 1);
         }
         double load = (double) loan.loadBytes();
-        double queuesMs = QUEUES_MET * (times.copyMs() - floorMs);
-        double explainedMs = floorMs + queuesMs + paceMs + CPU_WAIT_PER_CPU_MS * times.cpuMs() * load / loan.bytes();
+        double explainedMs = times.copyMs() + paceMs + CPU_WAIT_PER_CPU_MS * times.cpuMs() * load / loan.bytes();
         double allowedMs = Math.max(targetMs(paceMs) + loan.bytes() / BYTES_PER_EXTRA_MS, FLOOR_WEIGHT * times.cpuMs());
         double spare = allowedMs / Math.max(1, Math.min(times.tookMs(), explainedMs));
         if (spare >= 1) {
