@@ -19,7 +19,7 @@ import java.util.List;
 /** Reads a subscription's lines, keeps its positions, and calls its listener. */
 final class ResultReader implements LineFeed.Reader {
     /** Progress comes every 100 ms. The subscribers of a node that freezes then have their results from another within 300 ms. */
-    private static final long SILENCE_MS = 150;
+    private static final long SILENCE_MS = 175;
 
     private record Named(int index, List<String> columns) {}
 

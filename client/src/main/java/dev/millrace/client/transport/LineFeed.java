@@ -43,7 +43,7 @@ public final class LineFeed {
     private static final int CHECKS_FOR_FIRST_LINE = 40;
 
     /** A heartbeat may be queued behind other lines. */
-    private static final int CHECKS_BETWEEN_LINES = 2;
+    private static final int CHECKS_BETWEEN_LINES = 3;
 
     private static final int CHECKS_FOR_NEWS = 80;
     private static final int CHECKS_TO_FORGIVE = 200;
