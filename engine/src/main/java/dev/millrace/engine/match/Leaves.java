@@ -25,14 +25,14 @@ final class Leaves {
     private static final int CHECK = 5;
 
     /** Tests that cost no more than further levels would, or than the matches beside them do, are not waste. */
-    private static final int FREE = 48;
+    private static final int FREE = 100;
 
     private static final int FREE_WITH_A_MATCH = 8;
 
     /** A split costs this much, and so much for each entry, and so many times the tests of one row. */
-    static final int PRICE = 10_000;
+    static final int PRICE = 30_000;
 
-    private static final int PRICE_EACH = 150;
+    private static final int PRICE_EACH = 300;
     private static final int PRICE_IN_ROWS = 10;
 
     private Leaves() {}

@@ -43,6 +43,9 @@ final class Alarms {
     /** Set in the id of a saved {@link Handling}. */
     private static final long HANDLING = 1L << 60;
 
+    /** A unit of work is a group read. Readings are judged as vectors, and most of them change nothing. */
+    private static final int READINGS_IN_A_UNIT = 4;
+
     final Outages outages = new Outages();
     final Rosters rosters = new Rosters();
     private final Results results;
@@ -338,7 +341,7 @@ final class Alarms {
         if (alarm.keys.take(alarm.readings)) {
             closeSoon(alarm);
         }
-        alarm.query.fold.work += alarm.readings.count();
+        alarm.query.fold.work += (alarm.readings.count() + READINGS_IN_A_UNIT - 1) / READINGS_IN_A_UNIT;
         results.addFaults(alarm.query, maker().takeFaults());
         charge(alarm, alarm.retainedBytes());
     }
