@@ -2,6 +2,7 @@ package dev.millrace.engine.group;
 
 import dev.millrace.engine.aggregate.CellLayout;
 import dev.millrace.records.ColumnVector;
+import dev.millrace.records.encoding.TextPool;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import java.util.Arrays;
@@ -17,6 +18,7 @@ public final class TextNumbers {
     private static final int RUN = 128;
     private static final int RUN_BYTES = 1 << 14;
     private static final int RECENT = 256;
+    private static final int MOST_TAG_WORDS = 1 << 15;
     private static final int USUAL_BYTES = 48;
     private static final int OWN_BYTES = 24 * RUN + 8 * RECENT;
 
@@ -26,6 +28,9 @@ public final class TextNumbers {
     private final String[] recentTexts = new String[RECENT];
 
     private final int[] recentNumbers = new int[RECENT];
+
+    /** Texts that have a {@linkplain TextPool tag} are known by that instead: for each place, a tag and its number. */
+    private long[] tagged = new long[2];
 
     /** The rows that wait to be looked up, with their keys. */
     private final int[] waiting = new int[RUN];
@@ -39,34 +44,35 @@ public final class TextNumbers {
     long warmed;
 
     public long retainedBytes() {
-        return OWN_BYTES + records.retainedBytes();
+        return OWN_BYTES + records.retainedBytes() + (long) Long.BYTES * tagged.length;
     }
 
     /** Sets {@code numbers[row]} for each of these rows that is not NULL. They never fall. */
     public void number(ColumnVector values, int[] rows, int count, long[] numbers) {
         ByteWriter keys = new ByteWriter(0);
+        if (values.tags.length > 0 && tagged.length < Math.min(MOST_TAG_WORDS, 8 * records.size())) {
+            tagged = new long[Math.min(MOST_TAG_WORDS, 32 * Integer.highestOneBit(records.size()))];
+        }
         int waitingCount = 0;
         for (int i = 0; i < count; i++) {
             int row = rows[i];
             if (values.isNull(row) || (i > 0 && row == rows[i - 1])) {
                 continue;
             }
-            String text = values.texts[row];
-            int place = placeOf(text);
-            if (isSameObject(recentTexts[place], text)) {
-                numbers[row] = recentNumbers[place];
+            numbers[row] = recall(values, row);
+            if (numbers[row] >= 0) {
                 continue;
             }
-            GroupKeys.putText(text, keys);
+            GroupKeys.putText(values.texts[row], keys);
             waiting[waitingCount++] = row;
             keyStarts[waitingCount] = keys.size();
             // The first few go alone, since later rows may then find them among the recent.
             if (waitingCount == RUN || keys.size() > RUN_BYTES || records.size() <= RECENT) {
-                lookUp(values.texts, keys, waitingCount, numbers);
+                lookUp(values, keys, waitingCount, numbers);
                 waitingCount = 0;
             }
         }
-        lookUp(values.texts, keys, waitingCount, numbers);
+        lookUp(values, keys, waitingCount, numbers);
     }
 
     public void write(int number, ByteWriter out) {
@@ -86,9 +92,34 @@ public final class TextNumbers {
     public void clear() {
         records.clearKeys();
         Arrays.fill(recentTexts, null);
+        Arrays.fill(tagged, TextPool.NO_TAG);
     }
 
-    private void lookUp(String[] texts, ByteWriter keys, int count, long[] numbers) {
+    /** Its number if it is among the recent, and otherwise -1. */
+    private long recall(ColumnVector values, int row) {
+        if (values.tags.length > 0 && values.tags[row] != TextPool.NO_TAG) {
+            int at = wordOf(values.tags[row]);
+            return tagged[at] == values.tags[row] ? tagged[at + 1] : -1;
+        }
+        int place = placeOf(values.texts[row]);
+        return isSameObject(recentTexts[place], values.texts[row]) ? recentNumbers[place] : -1;
+    }
+
+    private void remember(ColumnVector values, int row, int number) {
+        if (values.tags.length > 0 && values.tags[row] != TextPool.NO_TAG) {
+            tagged[wordOf(values.tags[row])] = values.tags[row];
+            tagged[wordOf(values.tags[row]) + 1] = number;
+        } else {
+            recentTexts[placeOf(values.texts[row])] = values.texts[row];
+            recentNumbers[placeOf(values.texts[row])] = number;
+        }
+    }
+
+    private int wordOf(long tag) {
+        return (2 * TextPool.placeOf(tag)) & (tagged.length - 1);
+    }
+
+    private void lookUp(ColumnVector values, ByteWriter keys, int count, long[] numbers) {
         byte[] bytes = keys.view().array();
         for (int i = 0; i < count; i++) {
             probes[i] = GroupRecords.probeOf(bytes, keyStarts[i], keyStarts[i + 1] - keyStarts[i]);
@@ -107,9 +138,7 @@ public final class TextNumbers {
         for (int i = 0; i < count; i++) {
             int number = records.find(probes[i], bytes, keyStarts[i], keyStarts[i + 1] - keyStarts[i]);
             numbers[waiting[i]] = number;
-            int place = placeOf(texts[waiting[i]]);
-            recentTexts[place] = texts[waiting[i]];
-            recentNumbers[place] = number;
+            remember(values, waiting[i], number);
         }
         keys.truncate(0);
     }

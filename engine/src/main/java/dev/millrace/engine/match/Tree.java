@@ -118,6 +118,12 @@ final class Tree {
         return contents[node];
     }
 
+    /** Lets the cache fetch where a search of its cuts begins, or a part of its checklist. */
+    int touchContents(int node) {
+        long[] words = contents[node];
+        return words == null || words.length == 0 ? 0 : (int) words[words.length >> 2];
+    }
+
     /** Lets the cache fetch a leaf. In a loop of their own, such misses overlap. */
     int touch(int node) {
         long[] list = contents[node];

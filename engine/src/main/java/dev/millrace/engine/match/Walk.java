@@ -152,6 +152,9 @@ final class Walk {
             kinds[i] = tree.kind(nodes[i]);
         }
         for (int i = 0; i < count; i++) {
+            work.positions[i] = tree.touchContents(nodes[i]);
+        }
+        for (int i = 0; i < count; i++) {
             int row = rows[i];
             int node = nodes[i];
             if (kinds[i] == Tree.CUT) {
