@@ -56,15 +56,52 @@ The first trie kept its edges in a hash table and checked each part against its 
 misses `prefixes` went from 831 to 2,670 ns. A cache of recent texts' results took a fifth of the time in `text-ranges`, where texts
 seldom repeat, so repeats are now found within a block only.
 
+## Second pass: profiles from a running cluster
+
+The mixes held 300 ms at only 62,000 to 1M records a second, though the engine alone took 0.4 to 2 µs a record. Profiles of nodes, and counts of a row's steps, showed why.
+
+| Found | Change |
+|---|---|
+| Each lane had an index, so a row's texts were searched and its tree walked up to three times | One index for a stream's lanes. A rerun of one lane now matches for all, and drops the rest |
+| A cold tree evaluated thousands of formulas for a row. That is counted as work, so ordinary queries could be forked off, and the cluster fell to 25,000 records a second | [Hulls](#hulls) |
+| Binary cuts took about 17 steps, so leaves were kept large, and each visit paid 50 to 100 ns to find the sieve's codes | A node has up to 255 cuts, as many as at most triple its terms. A leaf's `Checklist` has exact tests, so the sieve and its second stage are gone |
+| The first query with a formula got a dimension of its own, which cost every row an evaluation and a step or two | An expression with literals must be asked for 32 times |
+| `a > 1 OR b IS NULL OR c > 2` was three terms, and repeats cost 90 ns a record to drop | Up to four alternatives each exclude those before them |
+| A text was decoded, hashed and searched in every block | [Tags](#tags) |
+
+### Hulls
+
+A circle lies in a square, and a deviation in a range. With that box a formula is indexed like any range.
+
+| Option | Verdict |
+|---|---|
+| Solve each formula exactly, with outward rounding | A second arithmetic to get right |
+| Bisect the 64-bit keys with the interval arithmetic that we had | Sound, but about 250 judgements a query |
+| **Guess by solving roughly, and prove the guess with that arithmetic** | Chosen. A wrong guess costs speed alone. On one dimension a few more judgements find the very key, and the formula goes |
+
+Faults must be counted for every row, and `(x - a) * (x - a)` overflows far outside the circle. So the box is for tame rows, and a second term takes the wild ones.
+Testing wild rows against every filter was rejected on paper, since a quotient is wild whenever its divisor is zero.
+
+`a > c * b` has no box. Its quotient has, and that is one dimension for all factors. This bound rests on an argument about rounding, and not on the interval arithmetic.
+
+One mistake reached a cluster. The tame side of the cut still held NULL, so the same cut was made again without end, and `process` took 130 µs a record. Every answer was right, so no
+test saw it. The test of real uses now bounds the tree's depth.
+
+### Tags
+
+The decoder keeps a pool of recent texts, and gives each a number that is never used again. A dimension remembers its key or parts by that number, and a table of groups its own.
+The first version gained nothing on `web`: each entry waited for three cache misses in turn, 227 ns a record in all. In runs of 64 that is 89. Lists of parts as arrays of their
+own made the collector scan cards, so they lie in one array.
+
+A text that is new still costs about 1 µs, nearly all in cache misses down the trie. In the mixes a fifth of the rows are such. Walking many texts down it together was not tried.
+
+### Figures
+
+FIGURES
+
 ## What still falls short
 
-- **Circles and distances.** A formula has no place in the sieve. About 20 are evaluated for 12 matches, and splitting is still a quarter of the
-  time after 3M rows. The next step is a bounding box for each formula, to be used in cells where it cannot fault.
-- **Many columns, each selective for some filters** (`wide`). Each costs a chain of cuts, and in blocks of 20 rows a row takes 200 steps.
-- **A burst of new queries.** On one node with four cores, 10,000 of a new shape raised the others' p99 from 99 to 385 ms. The profile had 120 ms of
-  adding them to the graphs, 40 of splitting, 60 of compiling SQL, 170 in the JIT and 90 in the collector. Every batch after the tick must see the
-  queries, so a folder cannot put them off. The cure would be a start time a little in the future, which the sequencer does not have.
-- **The first block** after 40,000 new filters builds the top of the tree, in up to a second while the code is cold.
+SHORT
 
 ## LIKE
 

@@ -32,3 +32,24 @@ and are dropped in mid-storm. A shorter warm-up shortens the slide and keeps the
 
 **The flood.** On four-core machines 24 queries can keep up. More with all rows would test the driver, which already reads 6M rows a second
 for them. The 96 added do the same work and give one row. That size is an estimate, and the run fails if the flood keeps up.
+
+## Runs that were aborted, and then called wrong
+
+Cold runs of `assets` and `drawn` reported up to 48,456 wrong and 219,726 missing windows ([the list](figures-0.2.0.md#aborted-runs)). Both were the driver's doing.
+It threw on an ack with late records before it noted the request, so the reference lacked records that the cluster had. And once a run had failed it waited for no
+more results, but checked up to the last record.
+
+An ack gives only a count of late records. One watermark judges a whole request, so they are its oldest, and the reference can tell which. A count that no watermark
+could give is wrong. So is a window that lacks a record which was sent on time, unless it is marked. A query that ends in an error owes its windows up to the last
+that it gave, or its subscription's progress if that is later. Late records and errors still fail the run.
+
+Nine of the twelve seeds were run again on new nodes that shared five cores, with a calm of 15 s. None had a wrong window.
+
+| Seeds | Late records | Outcome |
+|---|---|---|
+| `assets` 522125, 480998; `drawn` 53605, 97692, 295173, 993760 | 1.3M to 14M | Every window right. None of the late records had been sent on time |
+| `assets` 446798 | None | Every window right |
+| `drawn` 815540, 744320 | 4M; not noted | The driver gave up after 30 s with no progress, so 267,197 and 555,800 windows were missing |
+
+Those two have filters with arithmetic, and the windows that were missing were of such queries. We take it that they were forked off a cold index, and starved; the forks were not
+counted. Since [hulls](matching.md#hulls), both seeds finish with every window right. 522125 on three cores had 328 late records that were sent on time, and every window that lacked one was marked.
