@@ -76,6 +76,10 @@ final class Checklist {
         return words.toLongArray();
     }
 
+    static int testCount(long[] list) {
+        return list.length / TEST_WORDS;
+    }
+
     static boolean hasFaults(long[] list) {
         return (list[COST] & 1) != 0;
     }

@@ -21,8 +21,8 @@ final class Leaves {
 
     static final int HEADER = 5;
 
-    /** What a checklist takes for an entry. */
-    private static final int CHECK = 5;
+    /** What a test in a checklist takes. */
+    private static final int TEST = 3;
 
     /** Tests that cost no more than further levels would, or than the matches beside them do, are not waste. */
     private static final int FREE = 100;
@@ -32,7 +32,7 @@ final class Leaves {
     /** A split costs this much, and so much for each entry, and so many times the tests of one row. */
     static final int PRICE = 30_000;
 
-    private static final int PRICE_EACH = 300;
+    private static final int PRICE_EACH = 400;
     private static final int PRICE_IN_ROWS = 10;
 
     private Leaves() {}
@@ -81,10 +81,10 @@ final class Leaves {
         return leaf[COST];
     }
 
-    /** What each row is sure to waste in it. */
-    static int wasteOfRow(int[] leaf) {
+    /** What each row is sure to waste in it, given the length of its checklist. */
+    static int wasteOfRow(int[] leaf, int tests) {
         int matches = leaf[END] - leaf[FAULTS_END] - leaf[OPEN];
-        return wasteOf(leaf[COST] + CHECK * leaf[BOUNDED], matches);
+        return wasteOf(leaf[COST] + TEST * tests, matches);
     }
 
     /** The same for a row of a vector. A level costs those so little that every test is waste. */

@@ -114,6 +114,7 @@ final class Tree {
         if (contents[node] == null) {
             enterCell(node);
             contents[node] = Checklist.of(leaves[node], terms, dimensions, judge);
+            nodes[STRIDE * node + 2] = Leaves.wasteOfRow(leaves[node], Checklist.testCount(contents[node]));
         }
         return contents[node];
     }
@@ -414,7 +415,7 @@ final class Tree {
     @SuppressWarnings("NullAway") // It is made again when a row needs it.
     private void onChanged(int node) {
         contents[node] = null;
-        nodes[STRIDE * node + 2] = Leaves.wasteOfRow(leaves[node]);
+        nodes[STRIDE * node + 2] = Leaves.wasteOfRow(leaves[node], 2 * leaves[node][Leaves.BOUNDED]);
     }
 
     private int newLeaf(int parent, long label) {
