@@ -66,3 +66,9 @@ In the last, one round named all 1,000. It came 230 ms after the batch's stamp, 
 - Once a fold is spent, filters that had yet to run pass nothing. So the bytes of their queries show only in a later round, and each round holds the bystanders up again.
 - On 1 GiB heaps the soak's `outage` and `any_queries` still hold the bystander up for as long as 1.9 s, and in `long_text`, with values of up to 15 MiB, nodes still run out of heap.
 - A lone alert's rows of one tick must exist whole. One that matches 8M rows is stopped on a 1 GiB heap, though it could have finished late.
+
+## Details that the manual leaves out
+
+Families of forks work in steps of about 2 ms, which cannot end inside a block of 2,048 rows unless they are cancelled, and leave a quarter of the fold step's memory to the founding shards.
+A node folds live batches for a family unless that memory is full, its last batch has waited 200 ms, or one of its forks is asking for batches over 2 s old. A query that is dropped,
+stopped or split off leaves the index in the same tick, and is put back only while earlier batches are rerun. A node that folds long epochs has a link to every node with a replica.
