@@ -66,6 +66,11 @@ class FoldLimitsTest {
         Overflow overflow = overflowOf(Lane.WHOLE_SECONDS, meters(50_000));
         assertThat(overflow.cause()).isEqualTo(Overflow.Cause.TIME);
         assertThat(blamed(overflow)).containsExactly(dense);
+
+        add("SELECT MAX(x)" + SECOND + "GROUP BY window_end");
+        assertThat(blamed(overflowOf(Lane.WHOLE_SECONDS, meters(50_000))))
+                .as("the rest go with most")
+                .hasSize(3);
     }
 
     @Test

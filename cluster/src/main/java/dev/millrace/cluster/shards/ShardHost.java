@@ -87,7 +87,8 @@ public final class ShardHost implements Ticks.Listener {
                 () -> Math.max(STALLED_CHASE_GAP_MS, Chaser.STALLED_AFTER_MS + 1 - ticks.silenceMs()),
                 this::chaseIfTicksStalled);
         checkpointIo = environment.newIoQueue();
-        forksCheckpointIo = environment.newBackgroundIoQueue();
+        // As one of a thousand background queues, it would seldom get a turn.
+        forksCheckpointIo = environment.newIoQueue();
         CheckpointTransfer transfer = new CheckpointTransfer(
                 transfers, this::freshCheckpoint, new ParentCheckpoints(environment.loop(), this::fileOf));
         MemoryAccount memory = environment.memory();

@@ -26,11 +26,14 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link MegaGraph}. */
@@ -268,7 +271,26 @@ public final class MergedPlans implements MegaGraph {
         long tolerated = (long) (WorkAllowance.comfortableFor(rows) / slowness * sampled / Math.max(1, rows));
         // One that few rows match can seem costly by chance.
         work.workBlame.forgetBelow(LEAST_BLAMED_FOR_A_ROW * sampled);
-        return work.workBlame.total() > tolerated ? work.workBlame.beyond(tolerated) : List.of();
+        List<Blame.Share> costly = work.workBlame.total() > tolerated ? work.workBlame.beyond(tolerated) : List.of();
+        return work.isOverdue() ? withTheRestIfMost(costly, batch.streamId(), open) : costly;
+    }
+
+    /** Where most of a stream's folds must go or have gone, other streams should not wait for another round to show whether the rest may stay. */
+    private List<Blame.Share> withTheRestIfMost(List<Blame.Share> costly, int streamId, List<OpenFold> open) {
+        Set<Lane> lanes = open.stream().map(OpenFold::lane).collect(Collectors.toSet());
+        Set<SharedFold> named = costly.stream().map(Blame.Share::fold).collect(Collectors.toSet());
+        List<SharedFold> all = folds.values().stream()
+                .filter(fold -> fold.identity.example().streamId() == streamId
+                        && lanes.contains(fold.identity.example().lane()))
+                .sorted(Comparator.comparingLong(fold -> fold.identity.example().id()))
+                .toList();
+        List<Blame.Share> rest = all.stream()
+                .filter(fold -> fold.isMatching && !named.contains(fold))
+                .map(fold -> new Blame.Share(fold, 1))
+                .toList();
+        return 2 * rest.size() < all.size()
+                ? Stream.concat(costly.stream(), rest.stream()).toList()
+                : costly;
     }
 
     /** A fold whose queries all began after the rows is not to blame. It is left out of the index until then. */
