@@ -134,6 +134,22 @@ class DataLossTest {
     }
 
     @Test
+    void aLossIsToldThroughEveryLayerOfQueries() {
+        scene.sql(0, """
+                CREATE QUERY counts AS SELECT COUNT(*) AS n FROM TUMBLE(s, accepted_at, INTERVAL '10' SECOND) GROUP BY window_end;
+                CREATE QUERY totals AS SELECT SUM(n) AS n FROM TUMBLE((SELECT n FROM counts), window_end, INTERVAL '20' SECOND) GROUP BY window_end""");
+        scene.world.runFor(11_000);
+        long lostAt = scene.await(scene.ingest(0, 1, 1)).acceptedAt();
+        loseAllBatchesAndGoOn();
+        scene.world.runFor(17_000);
+        scene.await(scene.ingest(0, 2, 1));
+        scene.world.runFor(20_000);
+
+        long start = lostAt - lostAt % 20_000;
+        assertThat(linesOf("totals", 1)).containsExactly(lost(start, start + 20_000), "whole until " + (start + 60_000));
+    }
+
+    @Test
     void aWatermarkThatJumpsTellsOfEachRunOfEmptyWindowsOnce() {
         scene.sql(0, """
         CREATE STREAM m (ts TIMESTAMP, WATERMARK FOR ts AS ts - INTERVAL '1' SECOND);
