@@ -146,7 +146,8 @@ class DataLossTest {
         scene.world.runFor(20_000);
 
         long start = lostAt - lostAt % 20_000;
-        assertThat(linesOf("totals", 1)).containsExactly(lost(start, start + 20_000), "whole until " + (start + 60_000));
+        assertThat(linesOf("totals", 1))
+                .containsExactly(lost(start, start + 20_000), "whole until " + (start + 60_000));
     }
 
     @Test

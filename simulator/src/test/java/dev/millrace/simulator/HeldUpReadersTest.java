@@ -1,16 +1,15 @@
 package dev.millrace.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.records.Ack;
 import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import java.util.List;
-import dev.millrace.cluster.runtime.MemoryAccount;
-import dev.millrace.cluster.runtime.MemoryUse;
-import dev.millrace.cluster.delivery.ResultLine;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A query over results, while those cannot get through to it. */
@@ -21,7 +20,9 @@ class HeldUpReadersTest {
 
     @BeforeEach
     void countTheAlertsRows() {
-        scene.sql(0, "CREATE QUERY total AS SELECT COUNT(*) AS n FROM TUMBLE(q, window_end, INTERVAL '1' SECOND) GROUP BY window_end");
+        scene.sql(
+                0,
+                "CREATE QUERY total AS SELECT COUNT(*) AS n FROM TUMBLE(q, window_end, INTERVAL '1' SECOND) GROUP BY window_end");
     }
 
     @Test
@@ -38,7 +39,9 @@ class HeldUpReadersTest {
         scene.world.runFor(10_000);
 
         assertThat(replies).allMatch(CompletableFuture::isDone).anyMatch(CompletableFuture::isCompletedExceptionally);
-        long accepted = replies.stream().filter(reply -> !reply.isCompletedExceptionally()).count();
+        long accepted = replies.stream()
+                .filter(reply -> !reply.isCompletedExceptionally())
+                .count();
         assertThat(scene.results().stream().mapToLong(Long::longValue).sum()).isEqualTo(accepted * ROWS);
     }
 
@@ -46,10 +49,13 @@ class HeldUpReadersTest {
     void statusNamesAnInputThatIsNotGettingThrough() {
         scene.world.runFor(1_000);
         // With no room for windows, a large one must wait.
-        scene.fleet.hosts().stream().map(host -> host.machine().memory().share(MemoryUse.WINDOWS)).forEach(room -> room.take(room.limitBytes() + 1));
+        scene.fleet.hosts().stream()
+                .map(host -> host.machine().memory().share(MemoryUse.WINDOWS))
+                .forEach(room -> room.take(room.limitBytes() + 1));
         scene.await(scene.ingest(0, 1, 130_000));
         scene.world.runFor(12_000);
-        assertThat(scene.await(scene.node(0).status()).problems()).anyMatch(problem -> problem.contains("The queries that read q have had none"));
+        assertThat(scene.await(scene.node(0).status()).problems())
+                .anyMatch(problem -> problem.contains("The queries that read q have had none"));
     }
 
     @Test
@@ -63,11 +69,15 @@ class HeldUpReadersTest {
         scene.world.runFor(500);
         scene.sql(0, "PURGE QUERY q");
         // Past a checkpoint, or a restart would work the window out again.
-scene.world.runFor(12_000);
+        scene.world.runFor(12_000);
         scene.fleet.hosts().forEach(host -> host.machine().kill());
         scene.world.runFor(5_000);
         scene.subscribe(1, "both");
         scene.world.runFor(500);
-        assertThat(scene.lines).filteredOn(ResultLine.Stopped.class::isInstance).singleElement().asString().contains("its input q no longer has results");
+        assertThat(scene.lines)
+                .filteredOn(ResultLine.Stopped.class::isInstance)
+                .singleElement()
+                .asString()
+                .contains("its input q no longer has results");
     }
 }

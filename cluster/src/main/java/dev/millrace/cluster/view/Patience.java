@@ -18,10 +18,12 @@ public final class Patience {
 
     private Patience() {}
 
-    /** The stream is null if it is not known. */
+    /** The stream is null if it is not known. A derived one waits for its rows, however long they take. */
     public static long of(@Nullable StreamInfo stream) {
         Watermark rule = stream == null ? null : stream.schema().watermark();
-        return rule == null ? MOST_MS : Math.max(LEAST_MS, Math.min(MOST_MS, rule.delayMs() / PARTS_OF_DELAY));
+        return rule == null || rule.isDerived()
+                ? MOST_MS
+                : Math.max(LEAST_MS, Math.min(MOST_MS, rule.delayMs() / PARTS_OF_DELAY));
     }
 
     static long leastIn(Catalog catalog) {
