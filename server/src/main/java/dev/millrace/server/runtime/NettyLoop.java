@@ -5,6 +5,7 @@ import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -61,7 +62,10 @@ public final class NettyLoop implements Loop {
     }
 
     public void fail(Throwable failure) {
-        onFailure.accept(failure);
+        // A node's loops end together, so the last tasks of one may find another gone.
+        if (!(failure instanceof RejectedExecutionException && thread.isShuttingDown())) {
+            onFailure.accept(failure);
+        }
     }
 
     private void askForTurn() {
