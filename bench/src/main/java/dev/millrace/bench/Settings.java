@@ -55,9 +55,7 @@ public record Settings(
 
     /** A plain storm that any machine can carry, with the same kind of input and results. */
     public Settings inSmall() {
-        // A high rate comes in large requests, which take other paths through the client.
-        long rate = Math.max(200_000, Math.min(1_000_000, load.peakRate() / 10));
-        Load small = new Load(rate, 2000, 8000, 0, 0, Math.min(load.producers(), 600), 20, 100, load.shuffled());
+        Load small = new Load(200_000, 2000, 8000, 0, 0, Math.min(load.producers(), 600), 20, 100, load.shuffled());
         return new Settings(
                 Scenario.named("storm"),
                 seed + 1,
