@@ -1,5 +1,6 @@
 package dev.millrace.bench.driver;
 
+import com.fasterxml.jackson.core.io.NumberOutput;
 import dev.millrace.bench.subject.Subject;
 import dev.millrace.bench.workload.ReadingGenerator;
 import dev.millrace.bench.workload.Readings;
@@ -12,11 +13,14 @@ import dev.millrace.records.encoding.RowsWriter;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
 
 /** Turns a request into the bytes to send. It reuses its buffers, so each thread needs its own. */
 public final class BodyEncoder {
+    private static final int LONGEST_NUMBER = 48;
+
     private final ReadingGenerator generator;
     private final Subject subject;
     private final RecordFormat format;
@@ -24,14 +28,16 @@ public final class BodyEncoder {
     private final Readings readings = new Readings();
     private final ColumnBatch batch;
     private final RowsWriter binary;
-    private final StringBuilder text = new StringBuilder();
-    private final String header;
+    private final byte[] header;
 
     /** What comes before each value of a row. */
-    private final String[] joints;
+    private final byte[][] joints;
 
     /** Ten to the power of each column's decimals. */
     private final long[] scales;
+
+    private byte[] text = new byte[0];
+    private int length;
 
     public BodyEncoder(ReadingGenerator generator, Subject subject, RecordFormat format) {
         this.generator = generator;
@@ -42,11 +48,13 @@ public final class BodyEncoder {
         batch = new ColumnBatch(types);
         binary = new RowsWriter(types);
         boolean csv = format == RecordFormat.CSV;
-        header = csv ? columns.stream().map(StreamColumn::name).collect(Collectors.joining(",", "", "\n")) : "";
-        joints = columns.stream()
-                .map(column -> csv ? "," : ",\"" + column.name() + "\":")
-                .toArray(String[]::new);
-        joints[0] = (csv ? "" : "{") + joints[0].substring(1);
+        header =
+                bytesOf(csv ? columns.stream().map(StreamColumn::name).collect(Collectors.joining(",", "", "\n")) : "");
+        joints = new byte[columns.size()][];
+        for (int column = 0; column < joints.length; column++) {
+            String name = "\"" + columns.get(column).name() + "\":";
+            joints[column] = bytesOf(column == 0 ? (csv ? "" : "{" + name) : (csv ? "," : "," + name));
+        }
         scales = columns.stream()
                 .mapToLong(column -> Math.round(Math.pow(10, column.decimals())))
                 .toArray();
@@ -54,8 +62,8 @@ public final class BodyEncoder {
 
     /** {@code startedAt} is the time from which the request's due time counts. */
     public Bytes encode(Request request, long startedAt) {
-        text.setLength(0);
-        text.append(header);
+        length = 0;
+        append(header);
         for (int done = 0; done < request.rows(); done += readings.count) {
             generator.fill(request, done, readings);
             subject.fill(readings, startedAt + request.dueMs(), batch);
@@ -65,49 +73,64 @@ public final class BodyEncoder {
                 appendRows();
             }
         }
-        return format == RecordFormat.BINARY
-                ? binary.finish().bytes()
-                : Bytes.of(text.toString().getBytes(StandardCharsets.ISO_8859_1));
+        return format == RecordFormat.BINARY ? binary.finish().bytes() : Bytes.of(Arrays.copyOf(text, length));
     }
 
     private void appendRows() {
         boolean csv = format == RecordFormat.CSV;
+        byte[] nothing = bytesOf(csv ? "" : "null");
+        byte[] end = bytesOf(csv ? "\n" : "}\n");
         for (int row = 0; row < readings.count; row++) {
             for (int column = 0; column < joints.length; column++) {
                 ColumnVector values = batch.column(column);
-                text.append(joints[column]);
+                append(joints[column]);
                 if (values.isNull(row)) {
-                    text.append(csv ? "" : "null");
+                    append(nothing);
                 } else if (values.type == ColumnType.DOUBLE) {
                     appendDecimal(values.doubles[row], scales[column]);
                 } else if (values.type == ColumnType.VARCHAR) {
-                    appendText(values.texts[row], csv);
+                    append(bytesOf(spelled(values.texts[row], csv)));
                 } else {
-                    text.append(values.longs[row]);
+                    length = NumberOutput.outputLong(values.longs[row], text, length);
                 }
             }
-            text.append(csv ? "\n" : "}\n");
+            append(end);
         }
     }
 
     /** Subjects' texts are printable ASCII with no backslash. */
-    private void appendText(String value, boolean csv) {
-        if (csv && value.indexOf('"') < 0 && value.indexOf(',') < 0) {
-            text.append(value);
-        } else {
-            text.append('"').append(value.replace("\"", csv ? "\"\"" : "\\\"")).append('"');
-        }
+    private static String spelled(String value, boolean csv) {
+        return csv && value.indexOf('"') < 0 && value.indexOf(',') < 0
+                ? value
+                : '"' + value.replace("\"", csv ? "\"\"" : "\\\"") + '"';
     }
 
     /** Printing a double the general way would cost more than all the rest of the row. */
     private void appendDecimal(double value, long scale) {
         long scaled = Math.round(Math.abs(value) * (double) scale);
         if (value < 0) {
-            text.append('-');
+            text[length++] = '-';
         }
-        text.append(scaled / scale);
-        int point = text.length();
+        int point = NumberOutput.outputLong(scaled / scale, text, length);
         // Adding the scale keeps the fraction's leading zeros, and its 1 makes room for the point.
-        text.append(scale + scaled % scale).setCharAt(point, '.');
+        length = NumberOutput.outputLong(scale + scaled % scale, text, point);
+        text[point] = '.';
+    }
+
+    /** Leaves room for a number after them. */
+    private void append(byte[] bytes) {
+        if (length + bytes.length + LONGEST_NUMBER > text.length) {
+            text = Arrays.copyOf(text, 2 * (length + bytes.length + LONGEST_NUMBER));
+        }
+        if (bytes.length == 1) {
+            text[length] = bytes[0];
+        } else {
+            System.arraycopy(bytes, 0, text, length, bytes.length);
+        }
+        length += bytes.length;
+    }
+
+    private static byte[] bytesOf(String ascii) {
+        return ascii.getBytes(StandardCharsets.ISO_8859_1);
     }
 }
