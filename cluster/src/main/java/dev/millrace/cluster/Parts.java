@@ -89,7 +89,8 @@ final class Parts {
         FoldStage folds = new FoldStage(environment, ticks, tables, combiner::send);
         ownBatches = new OwnBatches(environment.clock(), ticks, log.batches(), folds);
         RequestMemory requests = new RequestMemory(environment.memory().share(MemoryUse.INGEST));
-        admission = new Admission(environment.clock(), environment.loop(), ticks.view(), requests);
+        admission =
+                new Admission(environment.clock(), environment.loop(), ticks.view(), requests, environment.cpuCount());
         local = new LocalEntry(admission, tables, log, ownBatches);
         entrance = new Entrance(
                 environment, messenger, ticks, log.holdUps(), local, requests, Routers.named(options.router()));

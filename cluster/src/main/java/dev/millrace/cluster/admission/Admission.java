@@ -61,8 +61,10 @@ public final class Admission implements Ticks.Listener {
     private final Loop loop;
     private final ClusterView view;
     private final RequestMemory memory;
+    private final int cores;
     private final Credit credit;
     private final FadingSum spentCpuMs = new FadingSum(RATE_MEMORY_MS);
+    private final FadingSum finishedBytes = new FadingSum(RATE_MEMORY_MS);
     private final FadingSum clusterRows = new FadingSum(RATE_MEMORY_MS);
     private final FadingSum peakClusterRows = new FadingSum(PEAK_MEMORY_MS);
 
@@ -80,7 +82,8 @@ public final class Admission implements Ticks.Listener {
     private boolean checking;
     private long requestsRefused;
 
-    public Admission(Clock clock, Loop loop, ClusterView view, RequestMemory memory) {
+    public Admission(Clock clock, Loop loop, ClusterView view, RequestMemory memory, int cores) {
+        this.cores = cores;
         this.clock = clock;
         this.loop = loop;
         this.view = view;
@@ -269,6 +272,8 @@ public final class Admission implements Ticks.Listener {
             double blame = Math.min(1, spentCpuMs.perMsAt(nowMs) / BLAMED_SHARE_OF_CORE);
             credit.learn(
                     loan, new Credit.Times(tookMs, copyMs, blame * blame * cpuMs), (double) paceMs(), clusterIsSlack);
+            finishedBytes.add((double) loan.bytes(), nowMs);
+            credit.setWorkRate(cores * finishedBytes.at(nowMs) / spentCpuMs.at(nowMs), (double) paceMs());
             progressMs = progressNowMs();
             finishedAtMs = nowMs;
             abandon();

@@ -55,6 +55,7 @@ final class Credit {
 
     private final long mostBytes;
     private double limitBytes;
+    private double workableBytes = Double.POSITIVE_INFINITY;
     private long lentBytes;
     private int loans;
 
@@ -68,8 +69,8 @@ final class Credit {
 
     /** Any credit at all covers a request of any size. It is halved again and again as the shards fall behind. */
     boolean covers(long bytes, long shardsLateMs) {
-        double usableBytes =
-                shardsLateMs == 0 ? limitBytes : limitBytes * StrictMath.pow(0.5, shardsLateMs / HALVING_MS);
+        double usableBytes = Math.min(limitBytes, workableBytes)
+                * (shardsLateMs == 0 ? 1 : StrictMath.pow(0.5, shardsLateMs / HALVING_MS));
         return loans == 0 || aheadOf(bytes) < usableBytes;
     }
 
@@ -116,6 +117,14 @@ final class Credit {
             limitBytes *= StrictMath.pow(Math.max(DEEPEST_CUT, spare), loan.bytes() / Math.max(load, limitBytes));
         }
         limitBytes = Math.max(LEAST_BYTES, Math.min((double) mostBytes, limitBytes));
+    }
+
+    /**
+     * No more is lent than all the cores could work off within the target. The limit may have been learnt from cheaper records, or
+     * before today's queries. A first fold builds indexes, and seems costlier than the next will be, so this never binds a small credit.
+     */
+    void setWorkRate(double bytesPerMs, double paceMs) {
+        workableBytes = Math.max(FIRST_BYTES, bytesPerMs * targetMs(paceMs));
     }
 
     double targetMs(double paceMs) {

@@ -77,6 +77,20 @@ class CreditTest {
         assertThat(credit.covers(Credit.FIRST_BYTES, 400)).isFalse();
     }
 
+    @Test
+    void noMoreIsLentThanTheCoresCouldWorkOff() {
+        flood(20_000, 200_000, 5, 1000, false);
+        underWay.forEach(request -> credit.takeBack(request.loan()));
+        credit.lend(500_000);
+        assertThat(credit.covers(500_000, 0)).isTrue();
+
+        credit.setWorkRate(1000, PACE_MS);
+        assertThat(credit.covers(500_000, 0)).isFalse();
+
+        credit.setWorkRate(100_000, PACE_MS);
+        assertThat(credit.covers(500_000, 0)).isTrue();
+    }
+
     private void finishRound(Credit.Times times) {
         Deque<Credit.Loan> loans = new ArrayDeque<>();
         while (credit.covers(4000, 0)) {
