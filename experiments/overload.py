@@ -6,6 +6,7 @@ A result's delay is counted as in the storm. Refused requests are abandoned. Wid
 import argparse
 import asyncio
 import collections
+import itertools
 import json
 import os
 import time
@@ -70,13 +71,22 @@ class Trial:
             FROM TUMBLE({self.stream}, accepted_at, INTERVAL '{SLIDE_MS} ms') GROUP BY window_end""")
 
     async def follow(self):
-        wanted = json.dumps({"queries": [{"name": self.stream + "_n", "after": 0}]})
-        _, _, (reader, _writer) = await Node(self.nodes[0].address).post("/v1/subscribe", wanted.encode())
+        for node in itertools.cycle(self.nodes):
+            error = await self.follow_on(Node(node.address))
+            assert error["retryable"], error
+
+    async def follow_on(self, node):
+        """Gives the error that ends the subscription."""
+        wanted = json.dumps({"queries": [{"name": self.stream + "_n", "after": max(self.results, default=0)}]})
+        status, fields, (reader, _writer) = await node.post("/v1/subscribe", wanted.encode())
+        if status != 200:
+            return json.loads(await reader.readexactly(int(fields["content-length"])))["error"]
         unread = b""
         while size := int(await reader.readline(), 16):
             *lines, unread = (unread + (await reader.readexactly(size + 2))[:-2]).split(b"\n")
             for line in map(json.loads, filter(bytes.strip, lines)):
-                assert "error" not in line, line
+                if "error" in line:
+                    return line["error"]
                 if "rows" in line:
                     self.results[line["window_end"]] = (line["rows"][0]["n"], now_ms())
                 self.progress = line.get("progress", self.progress)
