@@ -135,6 +135,19 @@ final class PaceTest {
         assertThat(world.runUntil(() -> view().slow().isEmpty(), 70_000)).isTrue();
     }
 
+    @Test
+    void aNodeIsNotCalledSlowWhileItWarmsUp() {
+        begin(5);
+        Host starting = hosts.get((hosts.indexOf(leader()) + 1) % hosts.size());
+        suffer(starting, Trouble.KILLED);
+        world.runFor(500);
+        starting.release();
+        world.runUntil(() -> starting.node() != null, 1000);
+        nodeOf(starting).beReadyOnlyWhen(() -> false);
+        suffer(starting, Trouble.SLOW_LINK);
+        assertThat(world.runUntil(() -> !view().slow().isEmpty(), 8000)).isFalse();
+    }
+
     /** The first long stall may cost an election. After it the voters know to wait longer. */
     @Test
     void aHostThatStealsTimeDoesNotKeepChangingLeaders() {

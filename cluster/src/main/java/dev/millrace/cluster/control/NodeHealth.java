@@ -31,6 +31,9 @@ final class NodeHealth {
     /** A node is warm when it first says that it is ready, and has only its newest checkpoint to save. */
     private static final long SETTLING_MS = 2000;
 
+    /** Its warm-up fills its cores. It is degraded meanwhile in any case, and to call it slow would move its shards. */
+    private static final long WARMING_UP_MS = 30_000;
+
     /** Moving shards costs far more than moving the other duties, so it waits until a node has been slow for this long. */
     private static final long LASTING_MS = 4000;
 
@@ -47,6 +50,7 @@ final class NodeHealth {
 
     private static final class Standing {
         int incarnation;
+        long startedAt;
         boolean hasBeenReady;
         long slowMs;
         long slowUntil;
@@ -108,7 +112,8 @@ final class NodeHealth {
         for (Member member : active) {
             Standing standing = standingOf(member);
             noteReturn(member, standing);
-            boolean isSlow = slow.contains(member.id());
+            boolean isWarmingUp = !standing.hasBeenReady && view.time() - standing.startedAt < WARMING_UP_MS;
+            boolean isSlow = slow.contains(member.id()) && !isWarmingUp;
             standing.slowMs = Math.max(0, Math.min(LASTING_MS, standing.slowMs + (isSlow ? stepMs : -stepMs)));
             if (isSlow && standing.slowMs >= DEGRADED_AFTER_MS && (isHeldSlow(member) || room-- > 0)) {
                 holdSlow(standing);
@@ -132,6 +137,7 @@ final class NodeHealth {
         return byMember.computeIfAbsent(member.id(), unused -> {
             Standing standing = new Standing();
             standing.incarnation = member.incarnation();
+            standing.startedAt = view.time();
             standing.returningUntil = view.returning().contains(member.id()) ? view.time() + SETTLING_MS : 0;
             standing.slowUntil = view.slow().contains(member.id()) ? view.time() + PROBATION_MS : 0;
             return standing;
@@ -141,6 +147,7 @@ final class NodeHealth {
     private void noteReturn(Member member, Standing standing) {
         boolean isBack = member.incarnation() != standing.incarnation;
         standing.incarnation = member.incarnation();
+        standing.startedAt = isBack ? view.time() : standing.startedAt;
         standing.hasBeenReady = member.up() && !isBack && (standing.hasBeenReady || isReady(member));
         if (!standing.hasBeenReady && (isBack || !member.up() || reports.of(member) != null)) {
             standing.returningUntil = view.time() + SETTLING_MS;
