@@ -51,3 +51,41 @@ Replacing a query that others read is refused. Readers planned on its columns an
 
 The primary replica of the first input has the results without a hop. The other two step in when the place has stood still for 1.5 s while the inputs' clocks went on, and step back on
 losing a race. That covers faults which the leader cannot see, such as a writer whose disk is full. A piece with no rows is sent only at an input's window end, or once a second.
+
+## Containment
+
+At first derived streams counted among the streams, so subqueries could have kept anybody from creating one. They have their own limits now. And a reader of another user's query made that query's `DROP`
+need an administrator. `CASCADE` now drops readers whoever owns them, as PostgreSQL does with views.
+
+A derived stream has no delay, which the rule for holds took for the shortest patience, for the whole cluster. It needs none: its watermark waits for its rows.
+
+In a simulated flood on links of 1 MB/s, a reader's windows went on coming. On links of 200 KB/s none came in a flood of 3 s: pieces go first at the door, but share the links with what was already let in.
+
+## First figures
+
+One run of `LayersBenchmark`, on three nodes of 4 cores (AMD EPYC) with the driver on a fourth machine, at 100,000 readings a second. Delays are median and p99, in ms, from when the watermark could first close the
+window. Every window was checked, and none was wrong or missing.
+
+| Case | Delay |
+|---|---|
+| A chain of one-row windows: layers 0 to 4 | 4, 14; 15, 25; 32, 41; 47, 57; 60, 70 |
+| 200 and 2,000 derived streams | 36, 56; 157, 300 |
+| 10,000 `MAX_BY` and 10,000 `CUMULATE` in a zone, each with its own filter | 32, 62; 33, 64 |
+
+Each operator gives 100,000 rows a second, which a further layer reads.
+
+| Operator | 10,000 readers, 100,000 keys | One reader, 1,000,000 keys |
+|---|---|---|
+| `SUM`, for comparison | 124, 145 | 186, 249 |
+| `MAX_BY` | 131, 176 | 143, 242 |
+| `DISTINCT` | 71, 92 | 54, 73 |
+| `LAG` | 131, 166 | 125, 151 |
+| `SESSION` | 126, 152 | 132, 219 |
+| `INCREASE` | 181, 243 | 173, 312 |
+| `TIME_WEIGHTED_AVG` | 250, 322 | 310, 439 |
+
+A small step costs about a tick and a copy. The number of readers hardly matters, since they are ordinary queries in the mega graph. The number of derived streams does: each is a request, a batch and a subscription
+every second. That set their limit, and it is why 10,000 `LAG` queries with different filters cannot run.
+
+A window of 100,000 rows misses the aim of 50 ms. It is delivered whole, and then cut, copied and ticked in pieces of 1 MiB, one after another. `DISTINCT` has the same rows in five windows a second, and takes half as long.
+Several pieces in flight would need the sequencer to hold one that overtakes another. That was not built.

@@ -47,8 +47,8 @@ public final class LayersBenchmark {
             "distinct", "SELECT DISTINCT meter, kw AS v, ts FROM r",
             "session", "SELECT meter, SUM(kw) AS v FROM SESSION(r, ts, INTERVAL '400 ms')" + BY_METER));
 
-    /** Followed queries that are timed together. Each of their windows has one row, whose first value is known. */
-    private record Group(String label, List<String> names, LongUnaryOperator valueByEnd) {}
+    /** Followed queries that are timed together. Each of their windows has so many rows, whose last value is known. */
+    private record Group(String label, List<String> names, int rows, LongUnaryOperator valueByEnd) {}
 
     private final MillraceClient client;
     private final String prefix = "b" + Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
@@ -66,6 +66,7 @@ public final class LayersBenchmark {
         for (int count : List.of(200, Limits.DERIVED_STREAMS)) {
             cases.put("streams-" + count, run -> run.streams(count));
         }
+        cases.put("wide", LayersBenchmark::wide);
         cases.put("own-filters", LayersBenchmark::ownFilters);
         OPERATORS.forEach((name, select) -> {
             cases.put(name + "-readers", run -> run.operator(select, RATE, QUERIES));
@@ -86,9 +87,16 @@ public final class LayersBenchmark {
     private int chain() {
         String under = define("SELECT SUM(kw) AS v FROM " + SECOND + " GROUP BY window_end");
         for (int layer = 0; layer <= 4; layer++) {
-            groups.add(new Group("layer " + layer, List.of(under), end -> 3L * RATE));
+            groups.add(new Group("layer " + layer, List.of(under), 1, end -> 3L * RATE));
             under = define("SELECT SUM(v) AS v FROM " + under + " GROUP BY window_end");
         }
+        return RATE;
+    }
+
+    private int wide() {
+        String each = define(OPERATORS.get("sum"));
+        groups.add(new Group("layer 0", List.of(each), RATE, end -> 3));
+        addGroup("layer 1", 1, end -> 3L * RATE, n -> "SELECT SUM(v) FROM " + each + " GROUP BY window_end");
         return RATE;
     }
 
@@ -139,6 +147,7 @@ public final class LayersBenchmark {
             groups.add(new Group(
                     label,
                     IntStream.range(0, count).mapToObj(select).map(this::define).toList(),
+                    1,
                     valueByEnd));
         }
     }
@@ -213,12 +222,16 @@ public final class LayersBenchmark {
             if (window.end() > from && window.end() <= through) {
                 delaysMs.add(System.currentTimeMillis() - window.end() - WATERMARK_MS);
                 marked += window.gap() ? 1 : 0;
-                wrong += window.rowCount() == 1
-                                && window.get(0, 0) instanceof Number value
-                                && value.doubleValue() == (double) group.valueByEnd.applyAsLong(window.end())
+                wrong += window.rowCount() == group.rows
+                                && IntStream.range(0, group.rows).allMatch(row -> isRight(window, row))
                         ? 0
                         : 1;
             }
+        }
+
+        private boolean isRight(Window window, int row) {
+            return window.get(row, window.columnCount() - 1) instanceof Number value
+                    && value.doubleValue() == (double) group.valueByEnd.applyAsLong(window.end());
         }
 
         @Override
