@@ -25,7 +25,12 @@ class ThrowawayClusterTest {
             urls.addAll(cluster.urls());
             try (MillraceClient client = MillraceClient.connect(urls)) {
                 new WarmUpLoad(client, cluster::stallNext).runWhile(() -> rounds.incrementAndGet() <= 100);
-                assertThat(client.sql("SHOW QUERIES").get(0).toString()).contains("q2000");
+                assertThat(client.sql("SHOW QUERIES")
+                                .get(0)
+                                .listing()
+                                .orElseThrow()
+                                .rows())
+                        .hasSizeGreaterThan(1_500);
             }
         });
 
