@@ -68,6 +68,7 @@ final class LayersSqlTest {
             SELECT accepted_at FROM a | 8 | unknown column
             SELECT 1 FROM TUMBLE(a, accepted_at, INTERVAL '1' HOUR) GROUP BY window_end | 25 | goes by their window_end
             WITH x AS (SELECT k FROM s), x AS (SELECT k FROM s) SELECT k FROM x | 30 | WITH names two
+            SELECT TIME_WEIGHTED_AVG(kw) FROM a GROUP BY window_end | 8 | needs the times of readings
             SELECT LAG(kw) FROM m | 8 | write LAG(value) OVER
             SELECT SUM(kw) OVER (ORDER BY ts) FROM m | 16 | only with LAG
             SELECT LAG(kw) OVER (ORDER BY ts DESC) FROM m | 16 | ORDER BY ts, in rising order
@@ -88,6 +89,14 @@ final class LayersSqlTest {
         assertThatThrownBy(() -> compile(select))
                 .hasMessageStartingWith("line 3, column " + column + ":")
                 .hasMessageContaining(message);
+    }
+
+    @Test
+    void anAlarmThatATableCouldNoLongerClearIsRefused() {
+        assertThatThrownBy(
+                        () -> compile(
+                                "SELECT k FROM a; CREATE ALARM x ON TUMBLE(m, ts, INTERVAL '1' HOUR) JOIN t USING (k) PER k RAISE WHEN INCREASE(kw) > 1"))
+                .hasMessageContaining("whose keys a table can take out");
     }
 
     @Test

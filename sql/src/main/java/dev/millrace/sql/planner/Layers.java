@@ -7,6 +7,7 @@ import dev.millrace.records.Watermark;
 import dev.millrace.records.wire.Codec;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.KeyCondition;
 import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.ResultSchema;
@@ -106,6 +107,12 @@ final class Layers {
             throw SqlErrors.bad(
                     series.place,
                     "LAG cannot be used in an alarm on records; select it in a subquery, and put the alarm on that");
+        }
+        if (series != null && KeyCondition.of(plan) != null) {
+            throw SqlErrors.bad(
+                    series.place,
+                    Tokens.keyword(series.place)
+                            + " cannot be used in an alarm whose keys a table can take out; select it in a subquery, and join the table to that");
         }
         return inSequence(
                 new Planned(origin, planner.tables(), plan, planner.columnNames()), series, null, alarm.start);

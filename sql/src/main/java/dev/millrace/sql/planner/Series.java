@@ -62,6 +62,11 @@ final class Series {
 
     /** Each value stands until the next, or the window's end. The one before the window stands from its start. */
     Expr timeWeightedMean(Expr number, Token at) {
+        if (columns.results() != null) {
+            throw SqlErrors.bad(
+                    at,
+                    "TIME_WEIGHTED_AVG needs the times of readings, which results do not have; weight them with SUM");
+        }
         Expr value = Types.cast(number, ColumnType.DOUBLE);
 
         Expr start = new Expr.Input(columns.recordWidth(), ColumnType.TIMESTAMP);
