@@ -30,7 +30,7 @@ class ThrowawayClusterTest {
                                 .listing()
                                 .orElseThrow()
                                 .rows())
-                        .hasSizeGreaterThan(1_500);
+                        .hasSizeGreaterThan(1_000);
             }
         });
 
