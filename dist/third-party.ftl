@@ -8,7 +8,8 @@ ${library.groupId}:${library.artifactId}:${library.version}
 </#list>
 
 A library's own licence text and notices are in its jar, under META-INF, if it has them. LICENSE has the text for the
-others that are under the Apache License 2.0. The BSD licence of these is
+others that are under the Apache License 2.0. H2 is under the MPL 2.0 or the EPL 1.0, and its source is at
+https://github.com/h2database/h2database. The BSD licence of these is
 below; for zstd-jni, without its third clause.
 
 ANTLR: Copyright (c) 2012-2017 The ANTLR Project. All rights reserved.

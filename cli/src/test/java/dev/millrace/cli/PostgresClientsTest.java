@@ -85,8 +85,8 @@ class PostgresClientsTest {
                         "1|1e+20|2027-01-31 08:30:00.25+00|t\n2|10||\n2|5|1970-01-01 00:00:00+00|f\n(3 rows)",
                         "k|alarm\n1|raised\n(1 row)",
                         "window_start|window_end|k|kw|seen|ok|partial|gap",
-                        "0A000: PostgreSQL's system catalogs",
-                        "COUNT is not supported",
+                        "public|p_hot|table",
+                        "count\n3\n",
                         "still here");
     }
 
@@ -342,10 +342,10 @@ class PostgresClientsTest {
         assertThat(rows(jdbc, "SHOW application_name")).containsExactly("it's mine");
         assertRefused(
                 "0A000", "READ COMMITTED", () -> jdbc.setTransactionIsolation(Connection.TRANSACTION_SERIALIZABLE));
-        assertRefused("0A000", "catalogs", () -> jdbc.getMetaData().getTables(null, null, "%", null));
+
         assertRefused("0A000", "always UTC", () -> execute(jdbc, "SET TIME ZONE 'Europe/Paris'"));
         assertRefused("0A000", "COPY", () -> execute(jdbc, "COPY s FROM STDIN"));
-        assertRefused("0A000", "GROUP", () -> execute(jdbc, "SELECT k FROM q GROUP BY k"));
+        assertRefused("0A000", "second SELECT", () -> execute(jdbc, "SELECT 1 UNION SELECT 2"));
         assertRefused("42704", "work_mem", () -> execute(jdbc, "SET work_mem = 1"));
         assertRefused("42P01", "nope", () -> execute(jdbc, "SELECT * FROM nope"));
         assertRefused("42883", "nope", () -> execute(jdbc, "SELECT nope()"));

@@ -5,8 +5,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The table that answers SHOW, DESCRIBE or EXPLAIN.
+ * The table that answers SELECT, SHOW, DESCRIBE or EXPLAIN.
  *
- * @param rows each value is null, or a Boolean, Long or String. A TIMESTAMP is its epoch milliseconds.
+ * @param rows each value is null, or a Boolean, Long, Double or String. A TIMESTAMP is its epoch milliseconds.
  */
 public record Listing(List<String> columns, List<ColumnType> types, List<List<@Nullable Object>> rows) {}

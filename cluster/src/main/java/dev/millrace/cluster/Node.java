@@ -6,6 +6,7 @@ import dev.millrace.cluster.access.Gate;
 import dev.millrace.cluster.access.TokenGate;
 import dev.millrace.cluster.consensus.LeadershipTransfer;
 import dev.millrace.cluster.definitions.KeptResults;
+import dev.millrace.cluster.definitions.LiveNames;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
@@ -131,6 +132,11 @@ public final class Node implements Backend {
     @Override
     public CompletableFuture<KeptResults> keptResults(Name query) {
         return onLoop(reply -> KeptResults.find(query, parts.ticks, reply));
+    }
+
+    @Override
+    public CompletableFuture<LiveNames> liveNames() {
+        return onLoop(reply -> LiveNames.find(parts.ticks, reply));
     }
 
     @Override

@@ -20,6 +20,7 @@ final class StatementText {
     static void print(StatementResult result, PrintWriter out) {
         if (result.listing().isPresent()) {
             print(result.listing().get(), out);
+            result.notice().ifPresent(notice -> out.print(Terminal.plain("notice: " + notice) + "\n"));
         } else {
             String notice = result.notice().map(text -> "; " + text).orElse("");
             out.print(Terminal.plain(result.name() + ": " + outcome(result) + notice) + "\n");

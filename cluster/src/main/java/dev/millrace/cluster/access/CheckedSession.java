@@ -1,6 +1,7 @@
 package dev.millrace.cluster.access;
 
 import dev.millrace.cluster.definitions.KeptResults;
+import dev.millrace.cluster.definitions.LiveNames;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
@@ -113,6 +114,11 @@ final class CheckedSession implements Session {
     @Override
     public CompletableFuture<KeptResults> keptResults(Name query) {
         return checked(() -> node.keptResults(query), Role.READ);
+    }
+
+    @Override
+    public CompletableFuture<LiveNames> liveNames() {
+        return checked(node::liveNames, Role.READ, Role.DEFINE);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.millrace.cluster.access;
 
 import dev.millrace.cluster.definitions.KeptResults;
+import dev.millrace.cluster.definitions.LiveNames;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
@@ -64,6 +65,9 @@ public interface NodeApi {
 
     /** Where a query's results begin and end now. The end covers every record that was acknowledged before the call. */
     CompletableFuture<KeptResults> keptResults(Name query);
+
+    /** With every change that was acknowledged before the call. */
+    CompletableFuture<LiveNames> liveNames();
 
     CompletableFuture<ClusterStatus> status();
 

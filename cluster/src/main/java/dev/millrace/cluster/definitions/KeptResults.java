@@ -93,7 +93,7 @@ public record KeptResults(
     }
 
     private static MillraceException unknown(Name name, Catalog catalog) {
-        String hint = catalog.stream(name) == null ? "" : "; that is a stream or a table, and only results can be read";
+        String hint = catalog.stream(name) == null ? "" : "; a stream is read through a query on it";
         return new MillraceException(ErrorCode.UNKNOWN_QUERY, "there is no query named " + name.written() + hint);
     }
 }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param values row after row, in the encoding of {@link ResultValues}
  */
 public record Listing(List<Column> columns, Bytes values) {
-    /** Each value is null, or a Boolean, Long or String. */
+    /** Each value is null, or a Boolean, Long, Double or String. */
     public List<List<@Nullable Object>> rows() {
         List<List<@Nullable Object>> rows = new ArrayList<>();
         for (ByteReader in = new ByteReader(values); in.remaining() > 0; ) {
@@ -47,12 +47,18 @@ public record Listing(List<Column> columns, Bytes values) {
                     values.putByte(ResultValues.TEXT).putText(text);
                 } else if (value instanceof Boolean flag) {
                     values.putByte(flag ? ResultValues.TRUE : ResultValues.FALSE);
+                } else if (value instanceof Double real) {
+                    values.putByte(ResultValues.DOUBLE).putDouble(real);
                 } else if (value == null) {
                     values.putByte(ResultValues.NULL);
                 } else {
                     values.putByte(ResultValues.INTEGER).putSigned(((Number) value).longValue());
                 }
             }
+        }
+
+        public int bytes() {
+            return values.view().length();
         }
 
         public Listing build() {

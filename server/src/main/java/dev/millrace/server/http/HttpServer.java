@@ -44,7 +44,8 @@ public final class HttpServer {
                 new BodyBudget(limits.memory()),
                 connections,
                 new ReplyCounts(),
-                tls == null ? null : tls.expiresAt());
+                tls == null ? null : tls.expiresAt(),
+                () -> postgres(Objects.requireNonNull(site)));
         Sockets.startAccepting(listener);
     }
 

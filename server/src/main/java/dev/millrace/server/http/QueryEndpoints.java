@@ -1,10 +1,14 @@
 package dev.millrace.server.http;
 
+import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.records.Limits;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.WindowFrames;
+import dev.millrace.sql.syntax.Outline;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Defining queries, and following their results. */
 final class QueryEndpoints {
@@ -15,7 +19,15 @@ final class QueryEndpoints {
         ProducerNumber number = Requests.producerNumber(request.headers());
         return new Call(
                 Limits.SQL_REQUEST_BYTES,
-                body -> request.reply(request.node().sql(Requests.utf8(body), number), SqlReply::of));
+                body -> request.reply(run(Requests.utf8(body), number, request), SqlReply::of));
+    }
+
+    /** A SELECT is alone in its request, so a long request is not looked into here. */
+    private static CompletableFuture<List<StatementResult>> run(
+            String text, @Nullable ProducerNumber number, Request request) {
+        return text.length() <= Limits.STATEMENT_BYTES && Outline.beginsWithSelect(text)
+                ? request.site().postgres().get().select(text, request.node()).thenApply(List::of)
+                : request.node().sql(text, number);
     }
 
     static Call subscribe(Request request) {

@@ -1,7 +1,9 @@
 package dev.millrace.server.http;
 
 import dev.millrace.cluster.access.Gate;
+import dev.millrace.server.postgres.PostgresServer;
 import java.time.Instant;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What all of a server's connections share. */
@@ -12,4 +14,5 @@ record Site(
         BodyBudget budget,
         Connections connections,
         ReplyCounts replies,
-        @Nullable Instant certificateExpiresAt) {}
+        @Nullable Instant certificateExpiresAt,
+        Supplier<PostgresServer> postgres) {}

@@ -7,7 +7,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The reply to {@code POST /v1/sql}: a {@link StatementResult} or a {@link Table} for each statement. */
 record SqlReply(List<Record> results) {
-    record Table(List<String> columns, List<String> types, List<List<@Nullable Object>> rows) {}
+    record Table(
+            List<String> columns,
+            List<String> types,
+            List<List<@Nullable Object>> rows,
+            @Nullable String notice) {}
 
     static SqlReply of(List<StatementResult> results) {
         return new SqlReply(results.stream().map(SqlReply::entryOf).toList());
@@ -23,6 +27,7 @@ record SqlReply(List<Record> results) {
                         .map(column -> column.name().written())
                         .toList(),
                 listing.columns().stream().map(column -> column.type().name()).toList(),
-                listing.rows());
+                listing.rows(),
+                result.notice());
     }
 }

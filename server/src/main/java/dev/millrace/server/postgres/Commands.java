@@ -1,6 +1,8 @@
 package dev.millrace.server.postgres;
 
 import dev.millrace.cluster.view.Listing;
+import dev.millrace.records.Name;
+import dev.millrace.server.postgres.catalog.Sandbox;
 import dev.millrace.server.postgres.read.Context;
 import dev.millrace.server.postgres.read.ListingRows;
 import dev.millrace.server.postgres.read.Select;
@@ -26,7 +28,6 @@ final class Commands {
     private static final Set<String> UNSUPPORTED = Set.of(
             "ANALYZE",
             "CALL",
-            "CLOSE",
             "COMMENT",
             "COPY",
             "DECLARE",
@@ -40,12 +41,9 @@ final class Commands {
             "MOVE",
             "NOTIFY",
             "PREPARE",
-            "RELEASE",
             "REVOKE",
-            "SAVEPOINT",
             "TABLE",
             "TRUNCATE",
-            "UNLISTEN",
             "VACUUM",
             "VALUES",
             "WITH");
@@ -69,18 +67,20 @@ final class Commands {
         if (!outline.isEmpty() && !ENDINGS.contains(verb)) {
             transaction.checkNotFailed();
         }
-        if (outline.namesSystemCatalog()) {
-            throw SqlState.FEATURE_NOT_SUPPORTED.because("PostgreSQL's system catalogs are not supported; use SHOW"
-                    + " STREAMS, SHOW TABLES, SHOW QUERIES and DESCRIBE");
-        } else if (UNSUPPORTED.contains(verb)) {
+        if (UNSUPPORTED.contains(verb)) {
             throw SqlState.FEATURE_NOT_SUPPORTED.because(verb + " is not supported");
-        } else if (verb.equals("SELECT")) {
+        } else if (verb.equals("SELECT") && !outline.namesSystemCatalog()) {
             return select(statement, formats, binder);
         }
         String text = outline.with(binder.apply(statement.types(Map::of)));
         return switch (verb) {
             case "" -> Portal.ofAction(() -> "");
-            case "SHOW", "DESCRIBE", "DESC", "EXPLAIN" -> list(statement, text, formats);
+            case "SELECT" -> {
+                transaction.checkMayRead();
+                yield portalOf(Sandbox.answer(text, settings.facts(), context), statement, formats);
+            }
+            case "SHOW", "DESCRIBE", "DESC", "EXPLAIN" -> portalOf(list(outline, text), statement, formats);
+            case "SAVEPOINT", "RELEASE", "CLOSE", "UNLISTEN" -> Portal.ofAction(() -> control(outline));
             case "BEGIN", "START", "COMMIT", "END", "ROLLBACK", "ABORT", "SET", "RESET", "DISCARD", "DEALLOCATE" ->
                 Portal.ofAction(() -> control(outline));
             default -> change(outline, text);
@@ -89,7 +89,7 @@ final class Commands {
 
     private Portal select(Prepared statement, Formats formats, Function<List<PgType>, List<Expr>> binder) {
         ReadPlanner planner = new ReadPlanner(statement.outline().text());
-        if (planner.query() != null) {
+        if (planner.readsAnything()) {
             transaction.checkMayRead();
         }
         Select select = new Select(planner, context);
@@ -99,15 +99,18 @@ final class Commands {
         return Portal.ofRows(plan.columns(), formats, select.rows(plan));
     }
 
-    /** Only its answer says what columns it has. It changes nothing, so it is run now. */
-    private Portal list(Prepared statement, String text, Formats formats) {
-        Listing listing = settings.show(statement.outline()).orElseGet(() -> {
+    private Listing list(Outline outline, String text) {
+        return settings.show(outline).orElseGet(() -> {
             transaction.checkMayRead();
             return Objects.requireNonNull(context.interruption()
                     .await(context.node().sql(text, null))
                     .get(0)
                     .listing());
         });
+    }
+
+    /** Only its answer says what columns such a statement has. It changes nothing, so it has been run already. */
+    private Portal portalOf(Listing listing, Prepared statement, Formats formats) {
         statement.checkColumns(listing.columns());
         formats.checkFits(listing.columns().size());
         return Portal.ofRows(listing.columns(), formats, new ListingRows(listing, context.memory()));
@@ -138,8 +141,21 @@ final class Commands {
                 transaction.begin(Settings.readsOnly(outline, NOISE.contains(outline.keyword(1)) ? 2 : 1));
             case "SET" -> settings.set(outline);
             case "RESET" -> settings.reset(outline.keyword(1));
-            default -> {
+            case "SAVEPOINT" -> transaction.savepoint(lastWord(outline));
+            case "RELEASE" -> transaction.release(lastWord(outline));
+            case "UNLISTEN" -> {}
+            case "CLOSE" -> {
                 if (!outline.keyword(1).equals("ALL")) {
+                    throw SqlState.FEATURE_NOT_SUPPORTED.because("only CLOSE ALL is supported");
+                }
+                held.closePortals();
+                return "CLOSE CURSOR ALL";
+            }
+            default -> {
+                if (verb.equals("DEALLOCATE") && !lastWord(outline).equals("all")) {
+                    held.close(false, lastWord(outline));
+                    return verb;
+                } else if (!outline.keyword(1).equals("ALL")) {
                     throw SqlState.FEATURE_NOT_SUPPORTED.because("only " + verb + " ALL is supported");
                 } else if (verb.equals("DISCARD")) {
                     settings.reset("ALL");
@@ -151,10 +167,21 @@ final class Commands {
         return verb.equals("START") ? "START TRANSACTION" : verb;
     }
 
+    /** As a name. */
+    private static String lastWord(Outline outline) {
+        String word = outline.words().get(outline.words().size() - 1);
+        return word.startsWith("\"")
+                ? word.substring(1, word.length() - 1)
+                : Name.unquoted(word).key();
+    }
+
     private String end(Outline outline) {
-        if (!NOISE.contains(outline.keyword(1)) || outline.words().size() > 2) {
-            throw SqlState.FEATURE_NOT_SUPPORTED.because(
-                    "savepoints, chains and prepared transactions are not supported");
+        if (outline.keyword(0).equals("ROLLBACK")
+                && outline.keyword(NOISE.contains(outline.keyword(1)) ? 2 : 1).equals("TO")) {
+            transaction.rollBackTo(lastWord(outline));
+            return "ROLLBACK";
+        } else if (!NOISE.contains(outline.keyword(1)) || outline.words().size() > 2) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.because("chains and prepared transactions are not supported");
         } else if (outline.keyword(0).equals("COMMIT") || outline.keyword(0).equals("END")) {
             return transaction.commit();
         }

@@ -5,12 +5,15 @@ import dev.millrace.cluster.access.Session;
 import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.view.Caller;
+import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.records.MillraceException;
 import dev.millrace.server.postgres.read.Context;
 import dev.millrace.server.postgres.read.Interruption;
 import dev.millrace.server.postgres.read.MemoryBudget;
+import dev.millrace.server.postgres.read.SelectOnce;
 import dev.millrace.server.postgres.wire.Framer;
 import dev.millrace.server.postgres.wire.Opening;
+import dev.millrace.server.postgres.wire.PgException;
 import dev.millrace.server.postgres.wire.Replies;
 import dev.millrace.server.postgres.wire.SqlState;
 import dev.millrace.server.security.Tls;
@@ -19,6 +22,7 @@ import io.netty.channel.ChannelOption;
 import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +64,23 @@ public final class PostgresServer {
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
         channel.pipeline().addLast(new Framer(), new Handshake(channel, this, gate, tls));
+    }
+
+    /** Answers a request that begins with SELECT, which takes a session's seat and a thread while it runs. */
+    public CompletableFuture<StatementResult> select(String request, Session node) {
+        Interruption interruption = new Interruption();
+        Opening.Cancel key;
+        try {
+            key = seat(new Seat(node.caller(), interruption));
+        } catch (PgException full) {
+            throw full.toError();
+        }
+        return CompletableFuture.supplyAsync(() -> SelectOnce.answer(request, node, memory, interruption), task -> {
+                    Thread thread = new Thread(task, "select-" + key.processId());
+                    thread.setDaemon(true);
+                    thread.start();
+                })
+                .whenComplete((result, failure) -> leave(key));
     }
 
     /** As in PostgreSQL, a wrong key does nothing and gets no answer. */

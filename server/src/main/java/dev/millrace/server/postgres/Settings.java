@@ -3,8 +3,10 @@ package dev.millrace.server.postgres;
 import dev.millrace.cluster.view.Caller;
 import dev.millrace.cluster.view.Listing;
 import dev.millrace.records.ColumnType;
+import dev.millrace.records.Limits;
 import dev.millrace.server.postgres.wire.Replies;
 import dev.millrace.server.postgres.wire.SqlState;
+import dev.millrace.sql.plan.SessionFacts;
 import dev.millrace.sql.syntax.Outline;
 import dev.millrace.sql.syntax.SqlErrors;
 import java.util.HashMap;
@@ -13,6 +15,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -48,6 +51,8 @@ final class Settings {
             new Fixed("integer_datetimes", "on", ""),
             new Fixed("standard_conforming_strings", "on", "on"),
             new Fixed("extra_float_digits", "1", "[123]"),
+            new Fixed("max_identifier_length", "" + Limits.NAME_CHARS, ""),
+            new Fixed("max_index_keys", "32", ""),
             new Fixed("search_path", "public", ".*"),
             new Fixed(ISOLATION, "read committed", "read committed"));
 
@@ -65,6 +70,9 @@ final class Settings {
                 "PostgreSQL " + VERSION,
                 "CURRENT_USER",
                 caller.isNamed() ? caller.user() : claimed,
+                // There are no locks, and pools free them all as they take a connection back.
+                "PG_ADVISORY_UNLOCK_ALL",
+                "",
                 "CURRENT_SCHEMA",
                 "public",
                 "CURRENT_DATABASE",
@@ -91,9 +99,10 @@ final class Settings {
         return modes.contains("READ ONLY");
     }
 
-    /** The values of the functions that describe the session, by name. */
-    Map<String, String> facts() {
-        return facts;
+    SessionFacts facts() {
+        Map<String, String> all = new TreeMap<>(current);
+        FIXED.forEach(setting -> all.put(setting.name().toLowerCase(Locale.ROOT), setting.value()));
+        return new SessionFacts(facts, all);
     }
 
     long statementTimeoutMs() {

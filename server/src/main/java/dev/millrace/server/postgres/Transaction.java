@@ -2,10 +2,14 @@ package dev.millrace.server.postgres;
 
 import dev.millrace.cluster.view.Role;
 import dev.millrace.cluster.view.StatementResult;
+import dev.millrace.records.Limits;
 import dev.millrace.server.postgres.read.Context;
 import dev.millrace.server.postgres.read.Interruption;
 import dev.millrace.server.postgres.read.MemoryBudget;
 import dev.millrace.server.postgres.wire.SqlState;
+import dev.millrace.sql.syntax.SqlErrors;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Holds changes back until the commit, and then sends them as one request, which is applied all or none. So a rollback has
@@ -24,7 +28,13 @@ final class Transaction {
         }
     }
 
+    private static final int MOST_SAVEPOINTS = 1024;
+
+    /** How much had been held when it was set. */
+    private record Savepoint(String name, int changesLength) {}
+
     private final Context context;
+    private final List<Savepoint> savepoints = new ArrayList<>();
     private final MemoryBudget.Lease lease;
     private StringBuilder changes = new StringBuilder();
     private State state = State.IMPLICIT;
@@ -70,13 +80,13 @@ final class Transaction {
         } else if (state == State.OPEN && changes.isEmpty()) {
             context.notices().accept("changes in a transaction are checked and applied at COMMIT");
         }
-        lease.grow(4L * change.length());
+        lease.grow(4L * (change.length() + 2));
         changes.append(change).append(";\n");
     }
 
     /** Gives the tag. As in PostgreSQL, a transaction that has failed is rolled back instead. */
     String commit() {
-        String request = changes.toString();
+        String request = state == State.FAILED ? "" : changes.toString();
         String tag = state == State.FAILED ? "ROLLBACK" : "COMMIT";
         rollback();
         if (!request.isEmpty()) {
@@ -91,7 +101,32 @@ final class Transaction {
         }
     }
 
+    void savepoint(String name) {
+        if (isIdle()) {
+            throw SqlState.NO_ACTIVE_SQL_TRANSACTION.because("a savepoint needs BEGIN");
+        } else if (savepoints.size() == MOST_SAVEPOINTS || name.length() > Limits.NAME_CHARS) {
+            throw SqlState.PROGRAM_LIMIT_EXCEEDED.because("a transaction may have " + MOST_SAVEPOINTS
+                    + " savepoints, with names of " + Limits.NAME_CHARS + " characters");
+        }
+        savepoints.add(new Savepoint(name, changes.length()));
+    }
+
+    void release(String name) {
+        savepoints.subList(placeOf(name), savepoints.size()).clear();
+    }
+
+    /** It also mends a transaction that has failed since. */
+    void rollBackTo(String name) {
+        int place = placeOf(name);
+        savepoints.subList(place + 1, savepoints.size()).clear();
+        changes.setLength(savepoints.get(place).changesLength());
+        changes.trimToSize();
+        lease.resize(4L * changes.length());
+        state = State.OPEN;
+    }
+
     void rollback() {
+        savepoints.clear();
         changes = new StringBuilder();
         lease.release();
         state = State.IMPLICIT;
@@ -100,8 +135,18 @@ final class Transaction {
 
     void fail() {
         State after = isIdle() ? State.IMPLICIT : State.FAILED;
-        rollback();
+        if (savepoints.isEmpty()) {
+            rollback();
+        }
         state = after;
+    }
+
+    private int placeOf(String name) {
+        int place = savepoints.stream().map(Savepoint::name).toList().lastIndexOf(name);
+        if (place < 0) {
+            throw SqlState.INVALID_SAVEPOINT_SPECIFICATION.because("there is no savepoint " + SqlErrors.quote(name));
+        }
+        return place;
     }
 
     private void tell(StatementResult result) {

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.millrace.cluster.access.Gate;
 import dev.millrace.cluster.access.Session;
 import dev.millrace.cluster.definitions.KeptResults;
+import dev.millrace.cluster.definitions.LiveNames;
 import dev.millrace.cluster.delivery.Cursor;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.delivery.Subscriber;
@@ -148,6 +149,11 @@ final class FakeNode implements Session, Gate {
 
     @Override
     public CompletableFuture<KeptResults> keptResults(Name query) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<LiveNames> liveNames() {
         throw new UnsupportedOperationException();
     }
 

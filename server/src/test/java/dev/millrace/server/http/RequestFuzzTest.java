@@ -25,7 +25,10 @@ class RequestFuzzTest {
                 new BodyBudget(limits.memory()),
                 new Connections(false, limits.connections()),
                 new ReplyCounts(),
-                null);
+                null,
+                () -> {
+                    throw new UnsupportedOperationException();
+                });
         Reception reception = new Reception(site, new EmbeddedChannel());
         byte[] url = utf8("/v1/streams/caf%C3%A9%20au%20lait/records?from=12&limit=345");
         FUZZER.run(10_000, random -> new Fuzzer.Case(url, input -> reception.route(get(input), refusal -> {})));

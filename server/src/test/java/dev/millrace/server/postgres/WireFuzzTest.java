@@ -13,8 +13,10 @@ import dev.millrace.server.postgres.wire.Parameters;
 import dev.millrace.server.postgres.wire.PgException;
 import dev.millrace.server.postgres.wire.PgType;
 import dev.millrace.server.postgres.wire.Replies;
+import dev.millrace.sql.catalog.CatalogQuery;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.ReadPlan;
+import dev.millrace.sql.plan.SessionFacts;
 import dev.millrace.sql.planner.ReadPlanner;
 import dev.millrace.sql.syntax.Outline;
 import io.netty.buffer.ByteBufUtil;
@@ -26,6 +28,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Damaged frames, parameters and statements are taken or refused, and nothing else. */
@@ -74,6 +77,8 @@ class WireFuzzTest {
     void statements() {
         List<String> statements = List.of(
                 "SELECT *, q.k + $1 AS n FROM raised(a) q WHERE window_end > now() - 5 AND k IN ($2, 3) ORDER BY n DESC, 1 LIMIT $1",
+                "SELECT k % 2, count(*), to_char(max(window_end) AT TIME ZONE 'UTC', 'FMDD') FROM (SELECT DISTINCT q.* FROM public.q) x WHERE substring(k::text FROM '(1|[2-4]{2})+') ~* 'a' GROUP BY 1 HAVING count(*) > $1 OFFSET 1",
+                "SELECT c.oid::regtype, (SELECT count(*) FROM pg_index) n FROM pg_class c LEFT JOIN pg_am a ON a.oid = $1 WHERE relname OPERATOR(pg_catalog.~~) E'a' ESCAPE '/' AND relkind = ANY (ARRAY['r']) UNION SELECT 1, 2 ORDER BY 1",
                 "INSERT INTO t VALUES ($1, 'a;''b'), ($2, NULL) -- $3",
                 "SET SESSION statement_timeout TO '5s'",
                 "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL READ COMMITTED, READ WRITE");
@@ -107,9 +112,19 @@ class WireFuzzTest {
             List<Expr> values = Collections.nCopies(outline.parameters(), Parameters.sample(PgType.INT4));
             switch (outline.keyword(0)) {
                 case "SELECT" -> {
+                    if (outline.namesSystemCatalog()) {
+                        CatalogQuery.translate(outline.with(values), Set.of("pg_class"), SessionFacts.NONE);
+                        return;
+                    }
                     ReadPlanner planner = new ReadPlanner(outline.text());
                     planner.impliedTypes(COLUMNS);
-                    planner.plan(COLUMNS, values, Map.of("NOW", Parameters.sample(PgType.TIMESTAMP)));
+                    planner.plan(
+                            new ReadPlanner.Input(
+                                    COLUMNS.stream()
+                                            .map(column -> column.value().type())
+                                            .toList(),
+                                    COLUMNS),
+                            new ReadPlanner.Constants(values, SessionFacts.NONE, 0));
                 }
                 case "SET" -> new Settings(Map.of(), Caller.ANYONE, new Replies()).set(outline);
                 default -> Outline.insertedRows(outline.with(values));

@@ -20,14 +20,22 @@ statement
     | inquiry EOF                                                         # ask
     ;
 
-// A SELECT that is answered once, from a query's results. It is no statement of a request.
+// A SELECT that is answered once, from a query's results or a table. It is no statement of a request.
+wholeRead : read EOF ;
+
 read
-    : SELECT item (',' item)*
-      (FROM (function=IDENTIFIER '(' query=name ')' | query=name) (AS? alias=name)??
-       (WHERE where=condition)?
-       (ORDER BY sortKey (',' sortKey)*)?
-       (LIMIT count=(INTEGER | PARAMETER))?)? EOF
+    : SELECT DISTINCT? readItem (',' readItem)*
+      (FROM (function=IDENTIFIER '(' query=name ')' | query=name | '(' inner=read ')') (AS? alias=name)??)?
+      (WHERE where=condition)?
+      (GROUP BY keys+=condition (',' keys+=condition)*)?
+      (HAVING having=condition)?
+      (ORDER BY sortKey (',' sortKey)*)?
+      (LIMIT count=rowCount)? (OFFSET offset=rowCount)?
     ;
+
+readItem : name '.' '*' | item ;
+
+rowCount : (INTEGER | PARAMETER) ('::' name)? | ALL ;
 
 inquiry
     : SHOW CREATE ALL                                                     # showCreateAll
@@ -182,7 +190,7 @@ name
     | SET | UPDATE | UPSERT | USING | VALUES
     | WATERMARK
     | AT | BOTH | DATE | EXTRACT | ILIKE | LEADING | POSITION | PRECISION | SUBSTRING | TIME | TIMESTAMPTZ | TRAILING
-    | EXISTS | IF | TRIM | UNKNOWN | VARYING | WITHOUT | ZONE
+    | EXISTS | IF | OFFSET | TRIM | UNKNOWN | VARYING | WITHOUT | ZONE
     | ADD | ALL | ALTER | CASCADE | COLUMN | DESC | DESCRIBE | EXPLAIN | LIMIT | REPLACE | SHOW
     | ASC | FILTER | NULLS | ORDER | PURGE | UNION | WITHIN | IGNORE | OVER | PARTITION
     ;
@@ -234,6 +242,7 @@ IF : 'IF' ;
 INTERVAL : 'INTERVAL' ;
 LIMIT : 'LIMIT' ;
 NULLS : 'NULLS' ;
+OFFSET : 'OFFSET' ;
 ORDER : 'ORDER' ;
 PURGE : 'PURGE' ;
 QUERY : 'QUERY' ;

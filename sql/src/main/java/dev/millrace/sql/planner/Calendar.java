@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +68,11 @@ final class Calendar {
     }
 
     static Expr startOfDay(Expr time) {
+        if (time instanceof Expr.LongLiteral constant) {
+            return new Expr.LongLiteral(
+                    constant.value() - Math.floorMod(constant.value(), TimeUnit.DAYS.toMillis(1)),
+                    ColumnType.TIMESTAMP);
+        }
         return Scalar.DATE_TRUNC.call(List.of(time, new Expr.TextLiteral(TimeField.DAY.name())));
     }
 

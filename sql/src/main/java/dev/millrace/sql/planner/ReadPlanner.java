@@ -1,18 +1,17 @@
 package dev.millrace.sql.planner;
 
+import dev.millrace.records.Column;
 import dev.millrace.records.ColumnType;
-import dev.millrace.records.Limits;
 import dev.millrace.records.Name;
-import dev.millrace.sql.plan.Aggregate;
+import dev.millrace.records.Schema;
 import dev.millrace.sql.plan.Expr;
-import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.ReadPlan;
 import dev.millrace.sql.plan.ReadPlan.Named;
+import dev.millrace.sql.plan.SessionFacts;
 import dev.millrace.sql.syntax.Outline;
 import dev.millrace.sql.syntax.SqlErrors;
 import dev.millrace.sql.syntax.SqlLexer;
-import dev.millrace.sql.syntax.SqlParser.ConditionContext;
-import dev.millrace.sql.syntax.SqlParser.ItemContext;
+import dev.millrace.sql.syntax.SqlParser;
 import dev.millrace.sql.syntax.SqlParser.ReadContext;
 import dev.millrace.sql.syntax.SqlParser.ReferenceContext;
 import dev.millrace.sql.syntax.SqlParser.TestedContext;
@@ -27,24 +26,67 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
-import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.antlr.v4.runtime.tree.TerminalNode;
 import org.jspecify.annotations.Nullable;
 
 /** Plans a SELECT over a query's results. The caller looks up what it reads, between parsing and planning. */
 public final class ReadPlanner {
+    /** What a SELECT reads: the types of the whole row, and what can be named, in the order that {@code *} gives. */
+    public record Input(List<ColumnType> types, List<Named> columns) {
+        public static final Input NONE = new Input(List.of(), List.of());
+
+        /** The rows of an answer or a table. */
+        public static Input of(List<Column> columns) {
+            return new Input(
+                    columns.stream().map(Column::type).toList(),
+                    IntStream.range(0, columns.size())
+                            .mapToObj(index -> new Named(
+                                    columns.get(index).name().written(),
+                                    new Expr.Input(index, columns.get(index).type())))
+                            .toList());
+        }
+
+        /** A batch cannot be encoded with no columns, so one stands in where there is no FROM. */
+        Schema schema() {
+            List<Column> all = new ArrayList<>();
+            (types.isEmpty() ? List.of(ColumnType.BIGINT) : types)
+                    .forEach(type -> all.add(new Column(Name.unquoted("_"), type)));
+            columns.forEach(column -> all.set(
+                    ((Expr.Input) column.value()).index(),
+                    new Column(new Name(column.name(), true), column.value().type())));
+            return new Schema(List.copyOf(all), false);
+        }
+    }
+
+    /** What is the same in every row. There is a constant for each parameter, from {@code $1}. */
+    public record Constants(List<Expr> parameters, SessionFacts facts, long now) {}
+
     private final ReadContext read;
 
     /** The statement must begin with SELECT. */
     public ReadPlanner(String statement) {
-        read = new StatementReader(statement).nextRead();
+        this(new StatementReader(statement).nextRead());
+    }
+
+    private ReadPlanner(ReadContext read) {
+        this.read = read;
         if (read.function != null && !Tokens.keyword(read.function).equals("RAISED")) {
-            throw SqlErrors.bad(read.function, "FROM takes the name of a query, or RAISED(alarm)");
+            throw SqlErrors.bad(
+                    read.function, "FROM takes the name of a query or a table, RAISED(alarm), or a subquery");
         }
     }
 
-    /** Null if there is no FROM. */
+    /** The subquery in FROM, if there is one. */
+    public @Nullable ReadPlanner inner() {
+        return read.inner == null ? null : new ReadPlanner(read.inner);
+    }
+
+    public boolean readsAnything() {
+        return read.query != null || read.inner != null;
+    }
+
+    /** Null unless FROM has a name. */
     public @Nullable Name query() {
         return read.query == null ? null : Tokens.name(read.query);
     }
@@ -53,14 +95,14 @@ public final class ReadPlanner {
         return read.function != null;
     }
 
-    /** By number, the types of the parameters that are tested against a column, or are the LIMIT. */
+    /** By number, the types of the parameters that are cast, are tested against a column, or count rows. */
     public Map<Integer, ColumnType> impliedTypes(List<Named> columns) {
         Map<Integer, ColumnType> types = new HashMap<>();
         Deque<ParseTree> unseen = new ArrayDeque<>(List.of(read));
         while (!unseen.isEmpty()) {
             ParseTree node = unseen.pop();
             if (node instanceof TerminalNode leaf && leaf.getSymbol().getType() == SqlLexer.PARAMETER) {
-                ColumnType type = leaf.getSymbol().equals(read.count) ? ColumnType.BIGINT : testedType(leaf, columns);
+                ColumnType type = impliedType(leaf, columns);
                 if (type != null) {
                     types.put(Outline.parameterNumber(leaf.getSymbol()), type);
                 }
@@ -70,18 +112,17 @@ public final class ReadPlanner {
         return types;
     }
 
-    /**
-     * Checks the statement against what it reads.
-     *
-     * @param columns what can be named, in the order that {@code *} gives
-     * @param parameters a constant for each, from {@code $1}
-     * @param constants the functions that take no argument, such as NOW, by their names in capitals
-     */
-    public ReadPlan plan(List<Named> columns, List<Expr> parameters, Map<String, Expr> constants) {
-        return new Planning(columns, parameters, constants).plan();
+    /** Checks the statement against what it reads. */
+    public ReadPlan plan(Input input, Constants constants) {
+        return new ReadBinder(read, input, constants).plan();
     }
 
-    private static @Nullable ColumnType testedType(ParseTree parameter, List<Named> columns) {
+    private static @Nullable ColumnType impliedType(ParseTree parameter, List<Named> columns) {
+        if (parameter.getParent() instanceof SqlParser.RowCountContext) {
+            return ColumnType.BIGINT;
+        } else if (parameter.getParent().getParent() instanceof SqlParser.PostfixCastContext cast) {
+            return TypeNames.ofParameter(cast.type());
+        }
         ParseTree node = parameter;
         while (node != null && !(node instanceof TestedContext tested && tested.test() != null)) {
             node = node.getParent();
@@ -101,7 +142,7 @@ public final class ReadPlanner {
     }
 
     /** A result's columns keep only their spelling. So that is tried first, and then the name's key. */
-    private static @Nullable Expr find(List<Named> among, ReferenceContext reference) {
+    static @Nullable Expr find(List<Named> among, ReferenceContext reference) {
         Name name = Tokens.name(reference.columnName);
         return Stream.concat(
                         among.stream().filter(column -> column.name().equals(name.written())),
@@ -111,113 +152,5 @@ public final class ReadPlanner {
                 .map(Named::value)
                 .findFirst()
                 .orElse(null);
-    }
-
-    private final class Planning implements Resolver {
-        private final List<Named> columns;
-        private final List<Expr> parameters;
-        private final Map<String, Expr> constants;
-        private final PlanBudget budget = new PlanBudget();
-        private final List<Named> outputs = new ArrayList<>();
-
-        Planning(List<Named> columns, List<Expr> parameters, Map<String, Expr> constants) {
-            this.columns = columns;
-            this.parameters = parameters;
-            this.constants = constants;
-        }
-
-        ReadPlan plan() {
-            read.item().forEach(this::addOutputs);
-            Expr filter = read.where == null
-                    ? Literals.TRUE
-                    : Types.require(bind(read.where, Clause.WHERE), ColumnType.BOOLEAN, "WHERE", read.where.start);
-            return new ReadPlan(List.copyOf(outputs), filter, Rankings.plan(read.sortKey(), limit(), this::sortKey));
-        }
-
-        @Override
-        public Expr resolve(ReferenceContext reference, Clause clause) {
-            Expr found = null;
-            if (reference.qualifier != null) {
-                checkQualifier(reference);
-            } else if (clause.allowsAliases()) {
-                found = find(outputs, reference);
-            }
-            found = found != null ? found : find(columns, reference);
-            if (found == null && Tokens.keyword(reference.start).startsWith("CURRENT_")) {
-                found = constants.get(Tokens.keyword(reference.start));
-            }
-            if (found == null) {
-                throw SqlErrors.bad(reference.start, "unknown column " + SqlErrors.quote(reference.getText()));
-            }
-            return budget.charge(found, reference.start);
-        }
-
-        @Override
-        public Expr aggregate(Aggregate aggregate, Token place) {
-            throw SqlErrors.unfitForRead(place, Tokens.keyword(place));
-        }
-
-        @Override
-        public Expr call(String function, List<Expr> arguments, Token place) {
-            Expr constant = arguments.isEmpty() ? constants.get(function) : null;
-            return constant != null ? constant : Functions.call(function, arguments, place);
-        }
-
-        @Override
-        public Expr parameter(Token place) {
-            int number = Outline.parameterNumber(place);
-            return number <= parameters.size() ? parameters.get(number - 1) : Resolver.super.parameter(place);
-        }
-
-        private void checkQualifier(ReferenceContext reference) {
-            Name source = read.alias != null ? Tokens.name(read.alias) : query();
-            if (source == null
-                    || !source.key().equals(Tokens.name(reference.qualifier).key())) {
-                throw SqlErrors.bad(reference.start, SqlErrors.quote(reference.start.getText()) + " is not in FROM");
-            }
-        }
-
-        private void addOutputs(ItemContext item) {
-            if (item.condition() != null) {
-                Name name = item.name() != null ? Tokens.name(item.name()) : FromClause.impliedName(item.condition());
-                outputs.add(new Named(name.written(), bind(item.condition(), Clause.WINDOWED_SELECT)));
-            } else if (columns.isEmpty()) {
-                throw SqlErrors.bad(item.start, "* needs a FROM");
-            } else {
-                outputs.addAll(columns);
-            }
-            RequestPlanner.checkCount(outputs.size(), 2 * Limits.COLUMNS, "columns", item.start);
-        }
-
-        /** A lone integer is a position in the SELECT list. */
-        private Expr sortKey(ConditionContext key) {
-            Expr value = bind(key, Clause.ORDER_BY);
-            if (key.start.getType() != SqlLexer.INTEGER || !key.start.equals(key.stop)) {
-                return value;
-            }
-            long position = ((Expr.LongLiteral) value).value();
-            if (position < 1 || position > outputs.size()) {
-                throw SqlErrors.bad(key.start, "ORDER BY " + position + " is not a position in the SELECT list");
-            }
-            return budget.charge(outputs.get((int) position - 1).value(), key.start);
-        }
-
-        private long limit() {
-            Token count = read.count;
-            if (count == null) {
-                return Long.MAX_VALUE;
-            }
-            Expr value = count.getType() == SqlLexer.PARAMETER
-                    ? parameter(count)
-                    : Types.parse(count.getText(), ColumnType.BIGINT, count);
-            if (value instanceof Expr.LongLiteral rows && Types.isNumber(rows.type()) && rows.value() >= 0) {
-                return rows.value();
-            }
-            throw SqlErrors.bad(count, "LIMIT needs an integer, from 0 up");
-        }
-
-        private Expr bind(ConditionContext expression, Clause clause) {
-            return budget.charge(new ExpressionBinder(this, clause).bind(expression), expression.start);
-        }
     }
 }

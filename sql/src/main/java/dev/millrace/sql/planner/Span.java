@@ -1,5 +1,6 @@
 package dev.millrace.sql.planner;
 
+import dev.millrace.records.MillraceException;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Operator;
 import dev.millrace.sql.plan.Scalar;
@@ -10,11 +11,12 @@ import dev.millrace.sql.syntax.Tokens;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.antlr.v4.runtime.CommonToken;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 
 /** An interval in an expression. It may have several parts, and months, which have a length only once they are added to a time. */
-record Span(long months, long millis) {
+public record Span(long months, long millis) {
     private static final Pattern PART = Pattern.compile(
             " *+(?:([-+]?)(\\d{1,9}):([0-5]\\d)(?::([0-5]\\d(?:\\.\\d{1,9})?))?"
                     + "|([-+]?\\d{1,6}) *+(mon|month|year)s?\\b|([-+]?[\\d.]++ *+\\p{Alpha}++)) *+",
@@ -38,6 +40,16 @@ record Span(long months, long millis) {
             return parse(Tokens.unquote(literal.start), literal.start);
         }
         return null;
+    }
+
+    /** For a parameter, which has no place in a statement. A bare number is seconds. Null if the text is no length of time. */
+    public static @Nullable Expr lengthOf(String text) {
+        Token nowhere = new CommonToken(SqlLexer.PARAMETER);
+        try {
+            return parse(text.matches("\\d+") ? text + " s" : text, nowhere).asLength(nowhere);
+        } catch (MillraceException notALength) {
+            return null;
+        }
     }
 
     /** As in {@code 1 month 2 days 03:00:00}. */

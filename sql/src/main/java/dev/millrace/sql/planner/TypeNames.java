@@ -37,12 +37,23 @@ final class TypeNames {
         };
     }
 
+    /** What a parameter that is cast to the type is sent as. */
+    static ColumnType ofParameter(SqlParser.TypeContext type) {
+        return switch (type.start.getType()) {
+            case SqlLexer.DATE -> ColumnType.TIMESTAMP;
+            case SqlLexer.INTERVAL -> ColumnType.VARCHAR;
+            default -> of(type);
+        };
+    }
+
     /** A DATE is its midnight, and a cast to VARCHAR(n) cuts the text there. */
     static Expr cast(Expr value, SqlParser.TypeContext type) {
-        if (Tokens.keyword(type.start).equals("DATE")) {
+        if (type.start.getType() == SqlLexer.DATE) {
             return Calendar.startOfDay(Types.cast(value, ColumnType.TIMESTAMP));
-        } else if (type.start.getType() == SqlLexer.INTERVAL && value instanceof Expr.TextLiteral text) {
-            return Span.parse(text.value(), type.start).asLength(type.start);
+        } else if (type.start.getType() == SqlLexer.INTERVAL) {
+            return value instanceof Expr.TextLiteral text
+                    ? Span.parse(text.value(), type.start).asLength(type.start)
+                    : Scalars.as(ColumnType.BIGINT, value, type.start);
         }
         Expr cast = Types.cast(value, of(type));
         return cast.type() == ColumnType.VARCHAR && type.size != null

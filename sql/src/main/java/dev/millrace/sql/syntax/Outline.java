@@ -7,7 +7,6 @@ import dev.millrace.sql.plan.Literals;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import org.antlr.v4.runtime.Token;
 
 /**
@@ -15,14 +14,13 @@ import org.antlr.v4.runtime.Token;
  *
  * @param words the first few tokens, as written
  * @param parameters the highest n of any {@code $n}
- * @param namesSystemCatalog whether it names {@code pg_catalog} or {@code information_schema}
+ * @param namesSystemCatalog whether it reads from one of PostgreSQL's catalogs, or from {@code information_schema}
  */
 public record Outline(String text, List<String> words, int parameters, boolean namesSystemCatalog) {
     public static final Outline EMPTY = new Outline("", List.of(), 0, false);
 
     private static final int MOST_WORDS = 16;
     private static final int MOST_PARAMETERS = 65_535;
-    private static final Set<String> SYSTEM_SCHEMAS = Set.of("PG_CATALOG", "INFORMATION_SCHEMA");
 
     /** Splits a script at its semicolons, one statement at a time. */
     public static final class Reader {
@@ -48,7 +46,8 @@ public record Outline(String text, List<String> words, int parameters, boolean n
                 switch (token.getType()) {
                     case SqlLexer.UNCLOSED -> throw SyntaxErrors.badToken(token);
                     case SqlLexer.PARAMETER -> parameters = Math.max(parameters, parameterNumber(token));
-                    case SqlLexer.IDENTIFIER -> system |= SYSTEM_SCHEMAS.contains(Tokens.keyword(token));
+                    case SqlLexer.IDENTIFIER ->
+                        system |= last.getType() == SqlLexer.FROM && isSystemName(Tokens.keyword(token));
                     default -> {}
                 }
                 if (words.size() < MOST_WORDS) {
@@ -65,9 +64,17 @@ public record Outline(String text, List<String> words, int parameters, boolean n
                             system);
         }
 
+        private static boolean isSystemName(String name) {
+            return name.equals("INFORMATION_SCHEMA") || name.startsWith("PG_");
+        }
+
         private static boolean endsStatement(Token token) {
             return token.getType() == Token.EOF || token.getType() == SqlLexer.SEMICOLON;
         }
+    }
+
+    public static boolean beginsWithSelect(String script) {
+        return new SqlLexer(new RequestText(script)).nextToken().getType() == SqlLexer.SELECT;
     }
 
     public static int parameterNumber(Token parameter) {

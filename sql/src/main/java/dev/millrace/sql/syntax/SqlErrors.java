@@ -21,7 +21,7 @@ public final class SqlErrors {
     }
 
     public static MillraceException unfitForRead(Token place, String what) {
-        return bad(place, what + " is not supported in reading results; a standing query can group and join");
+        return bad(place, what + " is not supported in reading results; a standing query can join and combine");
     }
 
     public static MillraceException pastLimit(Token place, long limit, String counted) {

@@ -6,6 +6,7 @@ import dev.millrace.records.MillraceException;
 import dev.millrace.sql.syntax.SqlParser.StatementContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,8 @@ public final class StatementReader {
      * two nodes. A chain such as 1 + 1 + 1 is parsed in a loop, so its tree can be deeper than this.
      */
     public static final int MAX_TREE_DEPTH = 2 * (Limits.EXPRESSION_DEPTH + 1);
+
+    private static final Set<String> SCHEMAS = Set.of("PUBLIC", "\"PUBLIC\"", "PG_CATALOG");
 
     private final String request;
     private final SqlLexer lexer;
@@ -46,8 +49,26 @@ public final class StatementReader {
     public SqlParser.ReadContext nextRead() {
         readTokens();
         checkLength();
-        tokens.stream().skip(1).forEach(SyntaxErrors::checkFitForRead);
-        return parser.parseRead(tokens);
+        for (int at = 1; at < tokens.size(); at++) {
+            SyntaxErrors.checkFitForRead(tokens.get(at), tokens.get(Math.max(0, at - 2)));
+        }
+        return parser.parseRead(withoutSchemas());
+    }
+
+    /** There is one schema, so naming it says nothing. An alias of that name qualifies only what is in FROM anyway. */
+    private List<Token> withoutSchemas() {
+        List<Token> kept = new ArrayList<>();
+        for (int at = 0; at < tokens.size(); at++) {
+            boolean isSchema = SCHEMAS.contains(Tokens.keyword(tokens.get(at)))
+                    && at + 1 < tokens.size()
+                    && tokens.get(at + 1).getText().equals(".");
+            if (isSchema) {
+                at++;
+            } else {
+                kept.add(tokens.get(at));
+            }
+        }
+        return kept;
     }
 
     /** The latest statement as written, without the space and comments around it. */

@@ -1,5 +1,7 @@
 package dev.millrace.sql.syntax;
 
+import dev.millrace.sql.syntax.SqlParser.ReadContext;
+import dev.millrace.sql.syntax.SqlParser.StatementContext;
 import java.util.List;
 import org.antlr.v4.runtime.CommonTokenStream;
 import org.antlr.v4.runtime.DefaultErrorStrategy;
@@ -28,7 +30,7 @@ final class StrictParser extends SqlParser {
 
     ReadContext parseRead(List<Token> tokens) {
         setTokenStream(streamOf(tokens));
-        return read();
+        return wholeRead().read();
     }
 
     private static TokenStream streamOf(List<Token> tokens) {

@@ -34,12 +34,12 @@ final class SyntaxErrors {
                 });
     }
 
-    static void checkFitForRead(Token token) {
-        switch (token.getType()) {
-            case SqlLexer.GROUP, SqlLexer.HAVING, SqlLexer.JOIN, SqlLexer.SELECT ->
-                throw SqlErrors.unfitForRead(
-                        token, token.getType() == SqlLexer.SELECT ? "a second SELECT" : Tokens.keyword(token));
-            default -> {}
+    /** A subquery can stand only in FROM. */
+    static void checkFitForRead(Token token, Token twoBefore) {
+        if (token.getType() == SqlLexer.JOIN) {
+            throw SqlErrors.unfitForRead(token, "JOIN");
+        } else if (token.getType() == SqlLexer.SELECT && twoBefore.getType() != SqlLexer.FROM) {
+            throw SqlErrors.unfitForRead(token, "a second SELECT outside FROM");
         }
     }
 

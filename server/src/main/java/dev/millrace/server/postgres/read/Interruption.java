@@ -35,11 +35,19 @@ public final class Interruption {
         timeoutMs = newTimeoutMs;
     }
 
+    /** Whether {@link #check} would throw. */
+    public boolean isDue() {
+        return cancelled
+                || disconnected
+                || (timeoutMs > 0 && TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startedNanos) > timeoutMs);
+    }
+
     public void check() {
-        if (cancelled || disconnected) {
-            throw SqlState.QUERY_CANCELED.because("the statement was cancelled");
-        } else if (timeoutMs > 0 && TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startedNanos) > timeoutMs) {
-            throw SqlState.QUERY_CANCELED.because("the statement ran past its statement_timeout");
+        if (isDue()) {
+            throw SqlState.QUERY_CANCELED.because(
+                    cancelled || disconnected
+                            ? "the statement was cancelled"
+                            : "the statement ran past its statement_timeout");
         }
     }
 

@@ -16,6 +16,10 @@ public final class MemoryBudget {
         this.memory = memory;
     }
 
+    public long roomBytes() {
+        return Math.max(0, memory.limitBytes() - memory.usedBytes());
+    }
+
     /** The purpose completes "no memory is left for". */
     public Lease lease(String purpose) {
         return new Lease(purpose);
@@ -43,6 +47,14 @@ public final class MemoryBudget {
         public void shrink(long less) {
             memory.giveBack(less);
             bytes -= less;
+        }
+
+        public void resize(long wanted) {
+            if (wanted > bytes) {
+                grow(wanted - bytes);
+            } else {
+                shrink(bytes - wanted);
+            }
         }
 
         public void release() {

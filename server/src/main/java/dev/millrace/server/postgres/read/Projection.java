@@ -1,5 +1,6 @@
 package dev.millrace.server.postgres.read;
 
+import dev.millrace.engine.expression.Effort;
 import dev.millrace.engine.expression.Evaluator;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of a source that pass a filter, as the values of some expressions. It takes no memory until it is pulled. */
 final class Projection implements Rows {
-    private static final long VECTOR_BYTES = 10L * ColumnBatch.MAX_ROWS;
+    static final long VECTOR_BYTES = 10L * ColumnBatch.MAX_ROWS;
     private static final long TEXT_BYTES = 2L * Limits.CONCATENATED_CHARS;
 
     /** Text that is computed may be long, so a batch has room for about this many such values. */
@@ -24,7 +25,7 @@ final class Projection implements Rows {
     private final Expr filter;
     private final List<Expr> outputs;
     private final MemoryBudget.Lease lease;
-    private final Evaluator evaluator = new Evaluator();
+    private final Evaluator evaluator;
     private final ColumnVector[] values;
     private @Nullable ColumnBatch batch;
     private int[] passed = {};
@@ -39,6 +40,9 @@ final class Projection implements Rows {
         this.outputs = outputs;
         lease = context.memory().lease("another SELECT");
         values = new ColumnVector[outputs.size()];
+        Effort effort = new Effort();
+        effort.begin(0, Long.MAX_VALUE, context.interruption()::isDue);
+        evaluator = new Evaluator(effort);
     }
 
     @Override
@@ -63,7 +67,6 @@ final class Projection implements Rows {
     }
 
     private boolean evaluateBatch() {
-        context.interruption().check();
         if (batch == null) {
             batch = newBatch();
             passed = new int[batch.capacity()];
@@ -78,6 +81,8 @@ final class Projection implements Rows {
         for (int column = 0; column < values.length; column++) {
             values[column] = evaluator.evaluate(outputs.get(column), batch, passed, passedCount);
         }
+        // Values that were interrupted mean nothing.
+        context.interruption().check();
         return count > 0;
     }
 
@@ -100,7 +105,7 @@ final class Projection implements Rows {
         return count;
     }
 
-    private static @Nullable Object boxed(ColumnVector column, int row) {
+    static @Nullable Object boxed(ColumnVector column, int row) {
         if (column.isNull(row)) {
             return null;
         }

@@ -5,6 +5,7 @@ import dev.millrace.records.ColumnType;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.ReadPlan.Named;
+import dev.millrace.sql.planner.ReadPlanner;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -12,30 +13,29 @@ import java.util.stream.IntStream;
 /**
  * The columns that a SELECT can name. A row of results is {@code window_start}, {@code window_end}, the query's own columns,
  * {@code partial} and {@code gap}. A row of what is raised is the alarm's own columns and {@code as_of}.
- *
- * @param types of the whole row
- * @param columns without the query's own copies of the window's bounds
+ * The query's own copies of the window's bounds cannot be named.
  */
-record Relation(List<ColumnType> types, List<Named> columns) {
-    static final Relation NONE = new Relation(List.of(), List.of());
+public final class Relation {
     static final Expr.Input WINDOW_START = new Expr.Input(0, ColumnType.TIMESTAMP);
     static final Expr.Input WINDOW_END = new Expr.Input(1, ColumnType.TIMESTAMP);
 
-    static Relation ofResults(QueryInfo query) {
+    private Relation() {}
+
+    public static ReadPlanner.Input ofResults(QueryInfo query) {
         Builder row = new Builder(query);
         row.addBuiltIn("window_start", ColumnType.TIMESTAMP);
         row.addBuiltIn("window_end", ColumnType.TIMESTAMP);
         row.addOwn();
         row.addBuiltIn("partial", ColumnType.BOOLEAN);
         row.addBuiltIn("gap", ColumnType.BOOLEAN);
-        return new Relation(row.types, row.columns);
+        return new ReadPlanner.Input(row.types, row.columns);
     }
 
-    static Relation ofRaised(QueryInfo alarm) {
+    static ReadPlanner.Input ofRaised(QueryInfo alarm) {
         Builder row = new Builder(alarm);
         row.addOwn();
         row.addBuiltIn("as_of", ColumnType.TIMESTAMP);
-        return new Relation(row.types, row.columns);
+        return new ReadPlanner.Input(row.types, row.columns);
     }
 
     private static final class Builder {

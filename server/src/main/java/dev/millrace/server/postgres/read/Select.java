@@ -2,6 +2,7 @@ package dev.millrace.server.postgres.read;
 
 import dev.millrace.cluster.definitions.KeptResults;
 import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.cluster.tables.TableVersion;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.Name;
 import dev.millrace.server.postgres.wire.PgException;
@@ -10,12 +11,15 @@ import dev.millrace.server.postgres.wire.Values;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Ranking;
 import dev.millrace.sql.plan.ReadPlan;
+import dev.millrace.sql.plan.SessionFacts;
 import dev.millrace.sql.planner.ReadPlanner;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,54 +32,106 @@ public final class Select {
 
     private final Context context;
     private final ReadPlanner planner;
-    private final @Nullable KeptResults kept;
-    private final Relation relation;
+    private @Nullable KeptResults kept;
+    private @Nullable TableVersion table;
+    private @Nullable Select inner;
+    private @Nullable ReadPlan innerPlan;
+    private ReadPlanner.Input input = ReadPlanner.Input.NONE;
 
     /** Looks up what it reads, which waits for a tick. */
     public Select(ReadPlanner planner, Context context) {
         this.context = context;
         this.planner = planner;
-        Name query = planner.query();
-        kept = query == null
-                ? null
-                : context.interruption().await(context.node().keptResults(query));
-        if (kept == null) {
-            relation = Relation.NONE;
-        } else if (!planner.readsRaised()) {
-            relation = Relation.ofResults(kept.query());
-        } else if (kept.query().registration().isAlarm()) {
-            relation = Relation.ofRaised(kept.query());
-        } else {
-            throw SqlState.WRONG_OBJECT_TYPE.because(kept.query().name().written() + " is not an alarm");
+        ReadPlanner subquery = planner.inner();
+        Name name = planner.query();
+        if (subquery != null) {
+            inner = new Select(subquery, context);
+        } else if (name != null) {
+            lookUp(name);
         }
     }
 
-    /** See {@link ReadPlanner#impliedTypes}. */
+    /** See {@link ReadPlanner#impliedTypes}. A subquery's columns are not known until its parameters are. */
     public Map<Integer, ColumnType> impliedTypes() {
-        return planner.impliedTypes(relation.columns());
+        Map<Integer, ColumnType> types = new HashMap<>(planner.impliedTypes(input.columns()));
+        types.putAll(inner == null ? Map.of() : inner.impliedTypes());
+        return types;
     }
 
-    /** The facts are the session's functions of no arguments. This adds those that give the time. */
-    public ReadPlan plan(List<Expr> parameters, Map<String, String> facts) {
-        Expr now = new Expr.LongLiteral(kept == null ? System.currentTimeMillis() : kept.time(), ColumnType.TIMESTAMP);
-        Map<String, Expr> constants = new HashMap<>(Map.of("NOW", now, "CURRENT_TIMESTAMP", now));
-        facts.forEach((function, value) -> constants.put(function, new Expr.TextLiteral(value)));
-        return planner.plan(relation.columns(), parameters, constants);
+    public ReadPlan plan(List<Expr> parameters, SessionFacts facts) {
+        if (inner != null) {
+            innerPlan = inner.plan(parameters, facts);
+            input = ReadPlanner.Input.of(innerPlan.columns());
+        }
+        return planner.plan(input, new ReadPlanner.Constants(parameters, facts, now()));
     }
 
     /** Nothing is read until they are pulled. */
     public Rows rows(ReadPlan plan) {
-        if (kept == null) {
-            int[] rowsLeft = {1};
-            return project(batch -> Math.max(0, rowsLeft[0]--), plan);
-        } else if (planner.readsRaised()) {
-            return rank(Stream.of(new RaisedScan(context, kept.query())), plan);
+        return skip(rowsBeforeOffset(plan), plan.offset());
+    }
+
+    private long now() {
+        return kept != null
+                ? kept.time()
+                : table != null ? table.time() : inner != null ? inner.now() : System.currentTimeMillis();
+    }
+
+    /** A live query goes before a table of its name, and that before a query that was dropped. */
+    private void lookUp(Name name) {
+        CompletableFuture<KeptResults> results = context.node().keptResults(name);
+        KeptResults found = unlessUnknown(results);
+        table = planner.readsRaised() || (found != null && !found.query().isDropped())
+                ? null
+                : unlessUnknown(context.node().table(name.key()));
+        if (table != null) {
+            input = ReadPlanner.Input.of(table.table().schema().declaredColumns());
+            return;
         }
-        WindowRange range = rangeOf(plan.filter(), kept);
+        kept = context.interruption().await(results);
+        if (planner.readsRaised() && !kept.query().registration().isAlarm()) {
+            throw SqlState.WRONG_OBJECT_TYPE.because(kept.query().name().written() + " is not an alarm");
+        }
+        input = planner.readsRaised() ? Relation.ofRaised(kept.query()) : Relation.ofResults(kept.query());
+    }
+
+    private <T> @Nullable T unlessUnknown(CompletableFuture<T> lookup) {
+        try {
+            return context.interruption().await(lookup);
+        } catch (PgException refusal) {
+            if (refusal.state() == SqlState.UNDEFINED_TABLE) {
+                return null;
+            }
+            throw refusal;
+        }
+    }
+
+    private Source sourceFor(ReadPlan plan) {
+        if (inner != null) {
+            return new RowsScan(inner.rows(Objects.requireNonNull(innerPlan)));
+        } else if (table != null) {
+            return RowsScan.of(table);
+        } else if (kept == null) {
+            int[] rowsLeft = {1};
+            return batch -> Math.max(0, rowsLeft[0]--);
+        }
+        return planner.readsRaised()
+                ? new RaisedScan(context, kept.query())
+                : new WindowScan(context, kept, rangeOf(plan.where(), kept));
+    }
+
+    private Rows rowsBeforeOffset(ReadPlan plan) {
+        if (plan.groups() != null) {
+            return rank(Stream.of(new GroupScan(context, sourceFor(plan), plan.groups())), plan);
+        } else if (kept == null || planner.readsRaised()) {
+            return rank(Stream.of(sourceFor(plan)), plan);
+        }
+        KeptResults results = kept;
+        WindowRange range = rangeOf(plan.filter(), results);
         List<Ranking.SortKey> keys = plan.ranking().keys();
         boolean byWindow = !keys.isEmpty() && keys.get(0).value().equals(Relation.WINDOW_END);
         if (byWindow && keys.get(0).descending()) {
-            return rank(newestFirst(range).stream().map(part -> new WindowScan(context, kept, part)), plan);
+            return rank(newestFirst(range).stream().map(part -> new WindowScan(context, results, part)), plan);
         }
         Source all = new WindowScan(context, kept, range);
         return byWindow && keys.size() == 1 ? limit(project(all, plan), plan) : rank(Stream.of(all), plan);
@@ -128,7 +184,31 @@ public final class Select {
                         plan.outputs().stream().map(ReadPlan.Named::value),
                         plan.ranking().keys().stream().map(Ranking.SortKey::value))
                 .toList();
-        return new Projection(context, source, relation.types(), plan.filter(), values);
+        List<ColumnType> types =
+                plan.groups() == null ? input.types() : plan.groups().plan().resultTypes();
+        return new Projection(context, source, types, plan.filter(), values);
+    }
+
+    private static Rows skip(Rows all, long count) {
+        return count == 0
+                ? all
+                : new Rows() {
+                    private long left = count;
+
+                    @Override
+                    public @Nullable Object @Nullable [] next() {
+                        @Nullable Object[] row = all.next();
+                        for (; left > 0 && row != null; left--) {
+                            row = all.next();
+                        }
+                        return row;
+                    }
+
+                    @Override
+                    public void close() {
+                        all.close();
+                    }
+                };
     }
 
     private static Rows limit(Rows all, ReadPlan plan) {

@@ -3,6 +3,7 @@ package dev.millrace.server.postgres.wire;
 import dev.millrace.records.ColumnType;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Literals;
+import dev.millrace.sql.planner.Span;
 import dev.millrace.sql.syntax.SqlErrors;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
@@ -36,6 +37,7 @@ public final class Parameters {
             case NUMERIC -> ofText(numeric(value).toPlainString(), type);
             case TIMESTAMP, TIMESTAMPTZ -> time(Math.floorDiv(value.getLong(), 1000));
             case DATE -> time(TimeUnit.DAYS.toMillis(value.getInt()));
+            case INTERVAL -> interval(value);
             case TEXT, VARCHAR, BPCHAR -> new Expr.TextLiteral(Fields.utf8(value));
         };
     }
@@ -50,11 +52,13 @@ public final class Parameters {
         if (type == PgType.BOOL && (text.equals("t") || text.equals("f"))) {
             return text.equals("t") ? Literals.TRUE : Literals.FALSE;
         }
-        Expr value = type == PgType.NUMERIC ? Literals.parse(text, ColumnType.BIGINT) : null;
-        value = value != null ? value : Literals.parse(text, type.columnType());
+        Expr value = type == PgType.NUMERIC
+                ? Literals.parse(text, ColumnType.BIGINT)
+                : type == PgType.INTERVAL ? Span.lengthOf(text) : null;
+        value = value != null || type == PgType.INTERVAL ? value : Literals.parse(text, type.columnType());
         if (value == null) {
             throw SqlState.INVALID_TEXT_REPRESENTATION.because("the parameter " + SqlErrors.quote(text)
-                    + " is not a value that " + type.columnType() + " can hold");
+                    + " is not a value that " + (type == PgType.INTERVAL ? type : type.columnType()) + " can hold");
         }
         return value;
     }
@@ -76,6 +80,15 @@ public final class Parameters {
             sum = sum.add(BigDecimal.valueOf(in.getShort(), 4 * (index - power)));
         }
         return sign == 0 ? sum : sum.negate();
+    }
+
+    /** Microseconds, days and months. */
+    private static Expr interval(ByteBuffer in) {
+        long millis = in.getLong() / 1000 + TimeUnit.DAYS.toMillis(in.getInt());
+        if (in.getInt() != 0) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.because("an interval with months is not supported as a parameter");
+        }
+        return new Expr.LongLiteral(millis, ColumnType.BIGINT);
     }
 
     private static Expr time(long msSince2000) {

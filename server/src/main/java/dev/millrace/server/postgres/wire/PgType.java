@@ -1,6 +1,7 @@
 package dev.millrace.server.postgres.wire;
 
 import dev.millrace.records.ColumnType;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -19,7 +20,8 @@ public enum PgType {
     VARCHAR(1043, -1, ColumnType.VARCHAR),
     BPCHAR(1042, -1, ColumnType.VARCHAR),
     TIMESTAMP(1114, 8, ColumnType.TIMESTAMP),
-    DATE(1082, 4, ColumnType.TIMESTAMP);
+    DATE(1082, 4, ColumnType.TIMESTAMP),
+    INTERVAL(1186, 16, ColumnType.BIGINT);
 
     /** Binary times count from the start of 2000. */
     static final long EPOCH_MS = 946_684_800_000L;
@@ -45,12 +47,34 @@ public enum PgType {
                                 + oid));
     }
 
-    int oid() {
+    /** As {@code pg_type} has it. */
+    public String catalogName() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+
+    /** As {@code format_type} gives it. */
+    public String sqlName() {
+        return switch (this) {
+            case INT8 -> "bigint";
+            case INT4 -> "integer";
+            case INT2 -> "smallint";
+            case FLOAT8 -> "double precision";
+            case FLOAT4 -> "real";
+            case BOOL -> "boolean";
+            case TIMESTAMPTZ -> "timestamp with time zone";
+            case TIMESTAMP -> "timestamp without time zone";
+            case VARCHAR -> "character varying";
+            case BPCHAR -> "character";
+            default -> catalogName();
+        };
+    }
+
+    public int oid() {
         return oid;
     }
 
     /** The length of the binary form, or -1 if it varies. */
-    int bytes() {
+    public int bytes() {
         return bytes;
     }
 

@@ -1,0 +1,173 @@
+package dev.millrace.server.postgres.catalog;
+
+import java.util.Iterator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.h2.command.query.AllColumnsForPlan;
+import org.h2.engine.SessionLocal;
+import org.h2.index.Cursor;
+import org.h2.index.Index;
+import org.h2.index.IndexCondition;
+import org.h2.index.VirtualTableIndex;
+import org.h2.result.Row;
+import org.h2.result.SearchRow;
+import org.h2.result.SortOrder;
+import org.h2.table.Column;
+import org.h2.table.IndexColumn;
+import org.h2.table.TableFilter;
+import org.h2.table.VirtualTable;
+import org.h2.value.TypeInfo;
+import org.h2.value.Value;
+import org.h2.value.ValueBigint;
+import org.h2.value.ValueBoolean;
+import org.h2.value.ValueNull;
+import org.h2.value.ValueVarchar;
+import org.jspecify.annotations.Nullable;
+
+/** One of the {@link SystemTables} as a table of H2's. It holds no rows, and checks the statement's limits whenever it is asked anything. */
+final class ComputedTable extends VirtualTable {
+    private final SystemTables.Definition definition;
+    private final Runnable check;
+    /** A row's values, with those that vary still to be put in front. */
+    private final Value[] constants;
+
+    private final Index index;
+
+    ComputedTable(SessionLocal session, String name, SystemTables.Definition definition, Runnable check) {
+        super(session.getDatabase().getMainSchema(), 0, name);
+        this.definition = definition;
+        this.check = check;
+        String[] written = definition.columns().split(" ", -1);
+        constants = Stream.of(written).map(ComputedTable::valueIn).toArray(Value[]::new);
+        setColumns(IntStream.range(0, written.length)
+                .mapToObj(place -> new Column(written[place].split("[:=]", -1)[0], typeOf(constants[place])))
+                .toArray(Column[]::new));
+        setTemporary(true);
+        index = new ByFirstColumn();
+    }
+
+    @Override
+    public Index getScanIndex(SessionLocal session) {
+        return index;
+    }
+
+    @Override
+    public long getMaxDataModificationId() {
+        return 0;
+    }
+
+    @Override
+    public boolean isDeterministic() {
+        return true;
+    }
+
+    @Override
+    public boolean canGetRowCount(SessionLocal session) {
+        return false;
+    }
+
+    @Override
+    public long getRowCount(SessionLocal session) {
+        return definition.rowCount();
+    }
+
+    @Override
+    public long getRowCountApproximation(SessionLocal session) {
+        return definition.rowCount();
+    }
+
+    /** A column that varies gets some value of its type. */
+    private static Value valueIn(String column) {
+        String value = column.substring(column.split("[:=]", -1)[0].length() + 1);
+        return switch (value) {
+            case "" -> ValueNull.INSTANCE;
+            case "t", "f", "b" -> wrap(value.equals("t"));
+            case "n" -> wrap(0L);
+            case "s" -> wrap("");
+            default -> value.startsWith("'") ? wrap(value.replace("'", "")) : wrap(Long.valueOf(value));
+        };
+    }
+
+    private static TypeInfo typeOf(Value value) {
+        return value instanceof ValueNull ? TypeInfo.TYPE_VARCHAR : TypeInfo.getTypeInfo(value.getValueType());
+    }
+
+    private static Value wrap(Object value) {
+        return value instanceof Long number
+                ? ValueBigint.get(number)
+                : value instanceof Boolean flag ? ValueBoolean.get(flag) : ValueVarchar.get((String) value);
+    }
+
+    /** It may give more rows than were asked for, since H2 tests each again. */
+    private final class ByFirstColumn extends VirtualTableIndex {
+        ByFirstColumn() {
+            super(ComputedTable.this, null, IndexColumn.wrap(new Column[] {getColumn(0)}));
+        }
+
+        @Override
+        public double getCost(
+                SessionLocal session,
+                int[] masks,
+                TableFilter[] filters,
+                int filter,
+                SortOrder order,
+                AllColumnsForPlan all) {
+            check.run();
+            boolean direct = definition.isKeyed() && masks != null && (masks[0] & IndexCondition.EQUALITY) != 0;
+            return direct ? 2 : 10.0 + definition.rowCount();
+        }
+
+        @Override
+        public Cursor find(SessionLocal session, SearchRow first, SearchRow last, boolean reverse) {
+            Value key = first == null || last == null || !definition.isKeyed() ? null : first.getValue(0);
+            Long oid = key != null && last != null && !(key instanceof ValueNull) && key.equals(last.getValue(0))
+                    ? key.getLong()
+                    : null;
+            return new Scan(definition.source().rows(oid));
+        }
+
+        @Override
+        public String getPlanSQL() {
+            return "computed";
+        }
+    }
+
+    private final class Scan implements Cursor {
+        private final Iterator<Object[]> rows;
+        private @Nullable Row row;
+
+        Scan(Iterator<Object[]> rows) {
+            this.rows = rows;
+        }
+
+        @Override
+        public boolean next() {
+            check.run();
+            row = null;
+            if (rows.hasNext()) {
+                Object[] varying = rows.next();
+                Value[] values = constants.clone();
+                for (int place = 0; place < varying.length; place++) {
+                    values[place] = wrap(varying[place]);
+                }
+                row = Row.get(values, 0);
+            }
+            return row != null;
+        }
+
+        @Override
+        public @Nullable Row get() {
+            return row;
+        }
+
+        @Override
+        public @Nullable SearchRow getSearchRow() {
+            return row;
+        }
+
+        @Override
+        public boolean previous() {
+            throw new UnsupportedOperationException();
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package dev.millrace.server.postgres.catalog;
+
+import dev.millrace.cluster.definitions.LiveNames;
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.records.Column;
+import dev.millrace.records.Limits;
+import dev.millrace.records.Schema;
+import dev.millrace.server.postgres.read.Relation;
+import dev.millrace.server.postgres.wire.PgType;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * A query, alarm, table or stream, as the catalogs list it. Each is a table there.
+ *
+ * @param columns worked out when asked for, since that decodes a query's plan
+ */
+record Listed(long oid, String name, String kind, Supplier<List<Attribute>> columns) {
+    /** PostgreSQL's first OID for what users create. */
+    private static final long FIRST_OID = 16_384;
+
+    record Attribute(String name, PgType type, boolean inKey) {}
+
+    /** By OID. A query hides a stream of its name, as it does in FROM. */
+    static Map<Long, Listed> allOf(LiveNames names) {
+        Map<String, Listed> byName = new LinkedHashMap<>();
+        for (StreamInfo stream : names.streams()) {
+            if (!stream.schema().isDerived()) {
+                String kind = stream.schema().isTable() ? "table" : "stream";
+                byName.put(
+                        stream.name().key(),
+                        new Listed(
+                                FIRST_OID + stream.id(), stream.name().key(), kind, () -> columnsOf(stream.schema())));
+            }
+        }
+        for (QueryInfo query : names.queries()) {
+            if (!query.isDropped() && !query.isUnderstudy() && !query.name().isInternal()) {
+                long oid = FIRST_OID + Limits.STREAMS_EVER + query.id();
+                String kind = query.registration().isAlarm() ? "alarm" : "query";
+                byName.put(query.name().key(), new Listed(oid, query.name().key(), kind, () -> columnsOf(query)));
+            }
+        }
+        Map<Long, Listed> byOid = new LinkedHashMap<>();
+        byName.values().forEach(listed -> byOid.put(listed.oid, listed));
+        return byOid;
+    }
+
+    private static List<Attribute> columnsOf(Schema schema) {
+        List<Column> declared = schema.declaredColumns();
+        return IntStream.range(0, declared.size())
+                .mapToObj(index -> new Attribute(
+                        declared.get(index).name().written(),
+                        PgType.of(declared.get(index).type()),
+                        schema.key().contains(index)))
+                .toList();
+    }
+
+    private static List<Attribute> columnsOf(QueryInfo query) {
+        return Relation.ofResults(query).columns().stream()
+                .map(column ->
+                        new Attribute(column.name(), PgType.of(column.value().type()), false))
+                .toList();
+    }
+}
