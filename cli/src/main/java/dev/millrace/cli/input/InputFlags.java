@@ -60,6 +60,25 @@ public final class InputFlags {
     private @Nullable RepeatedHour repeatedHour;
 
     @Option(
+            names = "--shift-skipped-hour",
+            description = "Read a time that never came, when the clocks went forward, as if they had not.")
+    private boolean shiftsSkippedHour;
+
+    @Option(
+            names = "--header",
+            paramLabel = "NAMES",
+            description = "The header of a CSV file that has none, with the file's separator, such as 'ts;kw'.")
+    @Nullable
+    String header;
+
+    @Option(
+            names = "--skip-lines",
+            paramLabel = "START",
+            description =
+                    "Leave out the lines of CSV whose first field starts so, such as totals or a footer. It may be repeated.")
+    private List<String> notes = new ArrayList<>();
+
+    @Option(
             names = "--decimal",
             paramLabel = "MARK",
             description = "point or comma. The other may then separate thousands.")
@@ -77,9 +96,12 @@ public final class InputFlags {
 
     /** For one file. A {@code --column} that is for another of the command's files is left out. */
     Dialect dialectFor(Schema schema) {
+        if (notes.contains("")) {
+            throw new CommandFailure("--skip-lines needs the text that those lines start with");
+        }
         List<Dialect.Source> own =
                 sources().filter(source -> has(schema, source)).toList();
-        return Dialect.ofFile(Set.copyOf(nullMarks), decimalMark, own, newTimes());
+        return Dialect.ofFile(Set.copyOf(nullMarks), List.copyOf(notes), decimalMark, own, newTimes());
     }
 
     /** Reads an option's time as a record's would be read. */
@@ -92,7 +114,7 @@ public final class InputFlags {
     }
 
     private FileTimes newTimes() {
-        return new FileTimes(zone, dateOrder, epochUnit, repeatedHour);
+        return new FileTimes(zone, dateOrder, epochUnit, repeatedHour, shiftsSkippedHour);
     }
 
     /** Refuses a {@code --column} that none of the command's streams has. */

@@ -77,6 +77,9 @@ public final class RecordFile<T> implements Parts<T> {
         dialect = flags.dialectFor(schema);
         format = isCsv(flags, name) ? RecordFormat.CSV : RecordFormat.NDJSON;
         splitter = new RecordSplitter(in, schema, format, dialect, regularFile == null, PART_BYTES);
+        if (flags.header != null && format == RecordFormat.CSV) {
+            splitter.supplyHeader(flags.header);
+        }
     }
 
     static InputStream open(@Nullable Path path) throws IOException {

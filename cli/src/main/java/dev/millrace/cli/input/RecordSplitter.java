@@ -10,6 +10,7 @@ import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecordSplitter {
     private static final long LINGER_NANOS = 50_000_000;
+    private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(StandardCharsets.UTF_8);
     private static final Pattern LINE_NUMBER = Pattern.compile("^line (\\d+)");
 
     /** A body whose first record is on this line of the input, after so many lines of header. */
@@ -65,6 +67,18 @@ final class RecordSplitter {
         this.pieceBytes = pieceBytes;
         buffer = new byte[pieceBytes];
         awaitsHeader = csv;
+    }
+
+    /** Takes this as a line 0 of the input, before anything is read. */
+    void supplyHeader(String line) throws IOException {
+        byte[] text = (line + "\n").getBytes(StandardCharsets.UTF_8);
+        buffer = Arrays.copyOf(text, text.length + buffer.length);
+        filled = text.length;
+        nextLine = 0;
+        in.mark(BYTE_ORDER_MARK.length);
+        if (!Arrays.equals(in.readNBytes(BYTE_ORDER_MARK.length), BYTE_ORDER_MARK)) {
+            in.reset();
+        }
     }
 
     /** The line that a message begins with, or 0. */

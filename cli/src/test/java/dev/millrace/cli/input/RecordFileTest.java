@@ -98,7 +98,7 @@ class RecordFileTest {
             ts;mean_kw~20/06/2026;3,120  | --zone UTC | Give --decimal
             ts;mean_kw~06/01/2026;3,120~06/20/2026;3,120 | --zone UTC | Give --decimal
             ts~2026-06-20 12:00 CST      | --zone Europe/Berlin | ends in CST. Give --zone a place
-            ts,mean_kw~Total,1           |            | if the line is a total or a note, remove it
+            ts,mean_kw~Total,1           |            | If the line is a total or a note, give its start to --skip-lines
             ts~1.80138E+12               |            | '1.80138E+12' is not a date and time
             """)
     void aDoubtIsNamedWithTheOptionThatSettlesIt(String lines, String options, String message) {
@@ -165,6 +165,22 @@ class RecordFileTest {
         assertThat(read(write("ts;mean_kw~;1.500~;-999~;1.234,5~;1,500"), "--decimal comma --null -999", 1))
                 .containsExactly(1500.0, null, 1234.5, 1.5);
         assertThat(read(write("mean_kw~\"1,500\"~1.5"), "--decimal point", 1)).containsExactly(1500.0, 1.5);
+    }
+
+    @Test
+    void aFileMayLackItsHeaderOrHaveNotes() throws IOException {
+        assertThat(read(write("\uFEFF20270131;40~20270201;55"), "--header ts;mean_kw --dates ymd --zone UTC", 1))
+                .containsExactly(40.0, 55.0);
+        assertThatThrownBy(() -> read(write("1~x"), "--header mean_kw", 1)).hasMessageStartingWith("line 2");
+        assertThatThrownBy(() -> read(write("1~2"), null, 1)).hasMessageContaining("give one with --header");
+        assertThat(read(write("ts,mean_kw~,1~# checked~,2~Total:,3,kW"), "--skip-lines # --skip-lines Total", 1))
+                .containsExactly(1.0, 2.0);
+    }
+
+    @Test
+    void aTimeThatNeverCameMayBeShifted() throws IOException {
+        assertThat(read(write("ts~2026-03-29 02:30"), "--zone Europe/Paris --shift-skipped-hour", 0))
+                .containsExactly(Instant.parse("2026-03-29T01:30:00Z").toEpochMilli());
     }
 
     @Test

@@ -36,7 +36,8 @@ record CsvHeader(int line, int end, char separator, boolean padded, List<String>
             throw TextBody.fault(
                     1,
                     "expected a header that names the stream's columns, and found " + TextBody.quote(above.get(0))
-                            + ". " + finder.listColumns());
+                            + ". " + finder.listColumns()
+                            + dialect.advise("If it has no header, give one with --header"));
         }
         if (best != null && dialect.isOfFile()) {
             FieldColumns.complete(schema, dialect, best, finder);

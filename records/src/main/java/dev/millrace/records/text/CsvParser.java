@@ -42,6 +42,7 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
     private final @Nullable String[] halves;
 
     private boolean blank;
+    private boolean isNote;
     private int lastTimeColumn;
     private char[] lastTimeText = {};
     private long lastTime;
@@ -103,10 +104,15 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
     @Override
     protected void handleBegin(long startingLineNumber) {
         blank = true;
+        isNote = false;
     }
 
     @Override
     protected void handleField(int index, char[] text, int offset, int length, boolean quoted) {
+        isNote |= index == 0 && dialect.isNote(text, offset, length);
+        if (isNote) {
+            return;
+        }
         if (dialect.isOfFile() && isGuardedNumber(text, offset, length)) {
             handleField(index, text, offset + 2, length - 3, true);
             return;
@@ -152,7 +158,11 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
 
     /** As a null mark, the word would make a record of a row of totals. */
     private String remedyForNotes(int column) {
-        return types[column] == ColumnType.TIMESTAMP ? ", but if the line is a total or a note, remove it" : "";
+        return types[column] == ColumnType.TIMESTAMP ? skipAdvice() : "";
+    }
+
+    private String skipAdvice() {
+        return dialect.advise("If the line is a total or a note, give its start to --skip-lines");
     }
 
     /** An export writes {@code ="0017"} to keep a spreadsheet from rounding an id or dropping its zeros. */
@@ -241,7 +251,8 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
             if (half != null && !half.isEmpty()) {
                 throw TextBody.fault(
                         line(),
-                        TextBody.quote(half) + " needs both a date and a time of day, and the other is missing");
+                        TextBody.quote(half) + " needs both a date and a time of day, and the other is missing"
+                                + skipAdvice());
             }
         }
     }
@@ -252,7 +263,9 @@ final class CsvParser extends AbstractBaseCsvCallbackHandler<Boolean> {
         if (blank) {
             rows.discardRow();
         } else if (getFieldCount() < columns.length && lacksNamedFields()) {
-            throw TextBody.fault(line(), "it has " + getFieldCount() + " fields, and the header has " + columns.length);
+            throw TextBody.fault(
+                    line(),
+                    "it has " + getFieldCount() + " fields, and the header has " + columns.length + skipAdvice());
         } else {
             checkTimesAreWhole();
             TextBody.endRow(rows);

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * states, so messages about a file name the command's option that would settle a doubt.
  *
  * @param nullMarks what stands for NULL, in any column
+ * @param notes how the lines of CSV begin that are no records
  * @param decimalMark null if the numbers must show it themselves
  * @param sources the fields that columns come from, where their names do not say
  * @param fileTimes null only in the plain dialect
@@ -19,12 +20,13 @@ import org.jspecify.annotations.Nullable;
  */
 public record Dialect(
         Set<String> nullMarks,
+        List<String> notes,
         @Nullable DecimalMark decimalMark,
         List<Source> sources,
         @Nullable FileTimes fileTimes,
         Set<Source> unmet,
         boolean readsOnlyTimes) {
-    public static final Dialect PLAIN = new Dialect(Set.of(), null, List.of(), null, Set.of(), false);
+    public static final Dialect PLAIN = new Dialect(Set.of(), List.of(), null, List.of(), null, Set.of(), false);
 
     /** Once one is stated, the other may separate thousands. */
     public enum DecimalMark {
@@ -36,18 +38,26 @@ public record Dialect(
     public record Source(String column, String field) {}
 
     public static Dialect ofFile(
-            Set<String> nullMarks, @Nullable DecimalMark decimalMark, List<Source> sources, FileTimes times) {
+            Set<String> nullMarks,
+            List<String> notes,
+            @Nullable DecimalMark decimalMark,
+            List<Source> sources,
+            FileTimes times) {
         Set<Source> unmet = ConcurrentHashMap.newKeySet();
         unmet.addAll(sources);
-        return new Dialect(nullMarks, decimalMark, sources, times, unmet, false);
+        return new Dialect(nullMarks, notes, decimalMark, sources, times, unmet, false);
     }
 
     public Dialect withTimes(FileTimes times) {
-        return new Dialect(nullMarks, decimalMark, sources, times, unmet, false);
+        return new Dialect(nullMarks, notes, decimalMark, sources, times, unmet, false);
     }
 
     public Dialect forOnly(FileTimes times) {
-        return new Dialect(nullMarks, decimalMark, sources, times, unmet, true);
+        return new Dialect(nullMarks, notes, decimalMark, sources, times, unmet, true);
+    }
+
+    boolean isNote(char[] firstField, int offset, int length) {
+        return !notes.isEmpty() && notes.stream().anyMatch(new String(firstField, offset, length)::startsWith);
     }
 
     boolean passesOver(ColumnType type) {

@@ -50,6 +50,7 @@ public final class FileTimes {
     private final @Nullable DateOrder order;
     private final @Nullable EpochUnit unit;
     private final @Nullable RepeatedHour repeatedHour;
+    private final boolean shiftsSkippedHour;
 
     private final Map<Integer, RepeatedHours> passages = new HashMap<>();
 
@@ -59,7 +60,9 @@ public final class FileTimes {
             @Nullable ZoneId zone,
             @Nullable DateOrder order,
             @Nullable EpochUnit unit,
-            @Nullable RepeatedHour repeatedHour) {
+            @Nullable RepeatedHour repeatedHour,
+            boolean shiftsSkippedHour) {
+        this.shiftsSkippedHour = shiftsSkippedHour;
         this.zone = zone;
         this.order = order;
         this.unit = unit;
@@ -72,13 +75,13 @@ public final class FileTimes {
 
     /** A reader that has read nothing yet. */
     public FileTimes withOrder(DateOrder newOrder) {
-        return new FileTimes(zone, newOrder, unit, repeatedHour);
+        return new FileTimes(zone, newOrder, unit, repeatedHour, shiftsSkippedHour);
     }
 
     /** A reader that tells only whether the dates can be in this order. */
     public FileTimes toTry(DateOrder possibleOrder) {
-        FileTimes trial =
-                new FileTimes(ZoneOffset.UTC, possibleOrder, Objects.requireNonNullElse(unit, EpochUnit.NS), null);
+        FileTimes trial = new FileTimes(
+                ZoneOffset.UTC, possibleOrder, Objects.requireNonNullElse(unit, EpochUnit.NS), null, false);
         trial.isTrial = true;
         return trial;
     }
@@ -99,7 +102,7 @@ public final class FileTimes {
 
     /** Reads a time that stands alone, such as an option's. */
     public long parse(String text) {
-        return new FileTimes(zone, order, unit, needsFileOrder() ? null : repeatedHour)
+        return new FileTimes(zone, order, unit, needsFileOrder() ? null : repeatedHour, shiftsSkippedHour)
                 .parse(0, text.toCharArray(), 0, text.length());
     }
 
@@ -205,13 +208,16 @@ public final class FileTimes {
             throw TextValues.refuse(text, "has no time zone. Give --zone UTC, or a place such as --zone Europe/Paris");
         }
         List<ZoneOffset> offsets = zone.getRules().getValidOffsets(local);
-        if (offsets.isEmpty()) {
+        if (offsets.isEmpty() && shiftsSkippedHour) {
+            return local.atZone(zone).toInstant().toEpochMilli();
+        } else if (offsets.isEmpty()) {
             throw TextValues.refuse(
                     text,
                     "never came in " + zone
                             + ", where the clocks went forward. If the file keeps standard time all year,"
                             + " give --zone "
-                            + zone.getRules().getTransition(local).getOffsetBefore());
+                            + zone.getRules().getTransition(local).getOffsetBefore()
+                            + ". If only this clock was late to change, give --shift-skipped-hour");
         }
         if (offsets.size() == 1 && needsFileOrder()) {
             passageOf(column).pass(local);
