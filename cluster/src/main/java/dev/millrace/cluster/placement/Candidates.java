@@ -16,11 +16,22 @@ public final class Candidates {
 
     public static @Nullable Member best(
             ClusterView view, List<Member> beside, List<Member> excluded, Comparator<Member> byLoad) {
-        return view.topology().active().stream()
-                .filter(member -> member.up() && !excluded.contains(member))
-                .min(Comparator.<Member>comparingLong(member -> rackmates(member, beside))
-                        .thenComparing(byLoad))
-                .orElse(null);
+        // The leader does this for every shard a few times a second, over all the members.
+        Member best = null;
+        long bestRackmates = Long.MAX_VALUE;
+        for (Member member : view.topology().active()) {
+            boolean isLessLoaded = best == null || byLoad.compare(member, best) < 0;
+            if (member.up()
+                    && (isLessLoaded || bestRackmates > 0)
+                    && excluded.stream().noneMatch(other -> other.id() == member.id())) {
+                long rackmates = rackmates(member, beside);
+                if (rackmates < bestRackmates || (rackmates == bestRackmates && isLessLoaded)) {
+                    best = member;
+                    bestRackmates = rackmates;
+                }
+            }
+        }
+        return best;
     }
 
     /** Of equals it takes the first, so that a newcomer is not the one to go. */
