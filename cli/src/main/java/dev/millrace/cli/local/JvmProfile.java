@@ -24,7 +24,8 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
 
     private static final long MIB = 1 << 20;
     private static final int FEW_NODES = 8;
-    private static final int SMALL_YOUNG_MIB = 4;
+    private static final long MOST_SMALL_START_MIB = 256;
+    private static final long MOST_SMALL_YOUNG_MIB = 64;
     private static final long LEAST_LARGE_HEAP = 384 * MIB;
     private static final long MOST_HEAP = 8192 * MIB;
     private static final Pattern COLLECTOR = Pattern.compile("-XX:\\+Use\\w+GC");
@@ -33,7 +34,7 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
     static JvmProfile choose(int nodes, int cores, long memoryBytes, List<String> userFlags) {
         long heapBytes = Math.min(memoryBytes / 2 / nodes, MOST_HEAP);
         return (nodes > Math.max(FEW_NODES, cores) || heapBytes < LEAST_LARGE_HEAP
-                        ? small(heapBytes / 2)
+                        ? small(heapBytes)
                         : large(heapBytes, nodes, cores))
                 .with(userFlags);
     }
@@ -69,12 +70,15 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
 
     /** The heap may grow well past what the node plans on, but only the few nodes that get a huge request use that. */
     private static JvmProfile small(long shareBytes) {
-        long plannedBytes = Math.max(64 * MIB, Math.min(shareBytes, 256 * MIB));
+        // Planning on less than there is would split ordinary queries into slices.
+        long plannedBytes = Math.max(64 * MIB, shareBytes);
+        long plannedMib = plannedBytes / MIB;
+        long youngMib = Math.min(plannedMib / 16, MOST_SMALL_YOUNG_MIB);
         List<String> flags = new ArrayList<>(List.of(
                 "-XX:+UseSerialGC",
-                "-Xms" + (SMALL_YOUNG_MIB + (plannedBytes >> 20)) + "m",
-                "-Xmn" + SMALL_YOUNG_MIB + "m",
-                "-Xmx768m",
+                "-Xms" + (youngMib + Math.min(plannedMib, MOST_SMALL_START_MIB)) + "m",
+                "-Xmn" + youngMib + "m",
+                "-Xmx" + Math.max(768, plannedMib) + "m",
                 "-D" + NodeProcess.PLANNED_MEMORY + "=" + plannedBytes,
                 "-XX:ActiveProcessorCount=1",
                 "-XX:TieredStopAtLevel=1",
