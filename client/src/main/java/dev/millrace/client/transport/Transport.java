@@ -19,8 +19,11 @@ import java.util.concurrent.ThreadLocalRandom;
  * cannot delay acknowledgments. Thread-safe.
  */
 public final class Transport implements AutoCloseable {
-    /** Each node with subscribers needs feeds of its own from the shards, so a client keeps to a few. */
-    private static final int MOST_FEED_HOMES = 32;
+    /**
+     * A client's routes begin at no more nodes than this. Each node with subscribers needs feeds of its own from the shards, and each that
+     * takes records must reach them all. Producers then go wherever the replies send them.
+     */
+    private static final int MOST_HOMES = 32;
 
     private final Map<URI, Node> nodesByUrl = new ConcurrentHashMap<>();
     private final Security security;
@@ -34,8 +37,8 @@ public final class Transport implements AutoCloseable {
         }
         security = new Security(credentials);
         nodes = nodesAt(urls);
-        requestThreads = new Threads("millrace-requests", threads, connections, Integer.MAX_VALUE);
-        feedThreads = new Threads("millrace-feeds", threads, connections, MOST_FEED_HOMES);
+        requestThreads = new Threads("millrace-requests", threads, connections);
+        feedThreads = new Threads("millrace-feeds", threads, connections);
     }
 
     /** A route over these nodes, or over all of them if none is given. Successive routes take turns for a home. */
@@ -93,14 +96,13 @@ public final class Transport implements AutoCloseable {
         private final int count;
         private final int connections;
         private final List<Dispatcher> started = new ArrayList<>();
-        private final int mostHomes;
+
         private final int firstHome = ThreadLocalRandom.current().nextInt(1 << 16);
         private int turn;
         private int nextThread;
         private boolean closed;
 
-        Threads(String name, int count, int connections, int mostHomes) {
-            this.mostHomes = mostHomes;
+        Threads(String name, int count, int connections) {
             this.connections = connections;
             this.name = name;
             this.count = count;
@@ -113,10 +115,10 @@ public final class Transport implements AutoCloseable {
             if (nextThread == started.size()) {
                 started.add(new Dispatcher(name, connections / count));
             }
-            // The stand-in is among the homes too, or one stall would scatter the feeds over the whole cluster.
-            int standIn = ThreadLocalRandom.current().nextInt(Math.min(mostHomes, nodes.size()));
+            // The stand-in is among the homes too, or one stall would scatter the routes over the whole cluster.
+            int standIn = ThreadLocalRandom.current().nextInt(Math.min(MOST_HOMES, nodes.size()));
             Route route = new Route(started.get(nextThread), nodes, firstHome + turn, firstHome + standIn);
-            turn = (turn + 1) % mostHomes;
+            turn = (turn + 1) % MOST_HOMES;
             nextThread = (nextThread + 1) % count;
             return route;
         }
