@@ -130,3 +130,69 @@ One-core machines, with 120 producers, 60 subscribers and a load that doubles ev
 
 Ten two-core machines were taking 2M/s when ten more joined. Within 5.2 s of the first joining, all ten had run work for others, and
 within 6.8 s all owned shards. Results were up to 5 s late for about 14 s. The p99 of a second was then about 180 ms, where it had been 450.
+
+## Every node working: 84 machines and 1,008 nodes
+
+Reserves were removed, and these runs were made on the same kind of VM, of four cores. We asked for 96 and were given 84. One TCP stream between two of
+them carries about 60 MB/s. Each figure is one run, with every answer checked and none wrong or missing, unless it says otherwise.
+
+### Spreading was a trap
+
+240 nodes on 24 machines could not take 2M records a second from 1,000 producers. 237 of them folded, and each had over 220 peers. A node that folds
+costs the cluster a batch, three copies and a partial for every shard, whatever it folds. So they were slow because all were folding, and they stayed
+spread because no producer would climb to a parent that was slow.
+
+| Change | What it did |
+|---|---|
+| A producer climbs to any home that is no slower, and leaps two thirds of the way where no parent has spilled. A longer period raises the delay at which a node spills | Nothing on those 24 machines, which were full in any case: 234 folded. On 1,008 nodes with 120 producers, 107 folded in the storm |
+| A client begins its producers at 32 nodes, and not at all of them | Not enough. With 1,000 producers on 1,008 nodes the slowest result came after 10 s and not 22, but the cluster never caught up. That run was cut off, so its answers were not checked |
+
+### Memory made forks
+
+With 256 MiB to plan on, a step may make about 1 MB. So 1,008 nodes cut the storm's four per-meter queries into slices, and had 109 forks. Those were
+up to 12 s late, and the others' p99 was 556 ms. With 1,300 MiB there were no forks. `cluster start` now lets a small node plan on its whole share.
+The same run showed the leader's loop at 43% of a core, a fifth of it in ranking candidates for forks, which is now cheaper.
+
+### The hot query's partials
+
+In the plain storm every hot producer sends all 50,000 meters, so every node that takes some ships about 50,000 groups to one replica, at the whole second.
+The more nodes share the region, the longer that one link takes. On 84 machines results were published 230 to 320 ms after the second, with a third of each
+machine idle, and the plain storm held no more than on 24. Shuffled input gives each producer its own meters, and does not have this limit. This is read from the
+stages' times and the workload, and the bytes at that replica were not counted.
+
+| Option | Verdict |
+|---|---|
+| Let a large request put up with 32 ms more before it spills, so that fewer nodes fold | Built. Up to 48M/s the seconds' p99s were 230 to 515 ms, against 180 to 610. At 50M/s results fell 5 s behind. That run had three drivers and not twelve, so the cause is not known. Not kept |
+| Count merged bytes more heavily, so that the query splits by key | Not built. It would split in the standard storm too, and a new fork is seconds late each time the storm comes to a region |
+| Merge whole seconds up the combining tree | Not built. It is the likeliest cure. A combiner must know what it is owed for a whole epoch, though some of that was sent early, and its death loses a second of 16 nodes' work |
+
+### Doubling
+
+Twelve machines joined twelve at 10M/s, and results were up to 690 ms late for seven seconds, while the newcomers were warming up. By the code, shards were
+moved to them at once. A shard now moves for load only to a node that is ready.
+
+### A young generation of a fixed size
+
+With the collector left to size it, a change in the load gave pauses of 60 to 140 ms, and a result waits for the longest pause on any node. With
+`-Xms4g -Xmn96m -XX:+AlwaysPreTouch -XX:MaxTenuringThreshold=1` the longest was 13 ms. Two sets of 24 machines ran the same seeds side by side:
+
+| Worst 5 s of a 60 s storm, ms | Left to the collector | Fixed |
+|---|---|---|
+| Plain, 45M/s | 687 | 519 |
+| Shuffled, 55M/s | 679 | 283 |
+
+### Ticks still list every batch
+
+On 1,008 nodes a node with no role used 0.035 of a core, sent 24 messages a second and had 13 peers. In a profile of the run with forks, taking ticks was 1.5% of a core, with
+only the quick compiler. The pace bounds the list, so that does not grow with the cluster until over 600 nodes take records.
+
+Slim ticks would save at most that, and would cost a second kind of tick. The real obstacle is the audit of copies. When a node is lost or drained, every
+other walks its own copy of the ticks to find what it must now hold. With slim ticks, 1,000 nodes would each fetch the whole history from five voters.
+Repair would first have to be pushed by the surviving holders. So they were not built.
+
+A shard's replica still hears from every node that folds, which was 180 peers there. Only the combining tree above would bound that.
+
+### What went wrong with the runs
+
+- A steady shuffled run at 170M/s on 84 machines is void. The cluster was restarted while the first driver was dropping its queries, so its share was never written, and no answer was checked.
+- A ramp on 84 machines was lost because some nodes were started while the old founders still ran, and joined the old cluster.

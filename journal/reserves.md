@@ -1,5 +1,8 @@
 # Reserves: 1,000 nodes on one box
 
+Reserves are gone. They let the test bed pass with 16 nodes at work, at the price of a second heartbeat, a second way in and a control loop. A working node with no role
+now costs about 0.035 of a core: see `large-clusters.md`. They last ran in release 0.1.0.
+
 1,000 processes started, but held no rate with 40,000 queries. To see why, I ran 200 on 18 busy cores at 200,000 records/s. The p99 was
 12 s, and a node took 119 MB. 188 of the 200 folded records, and even a node with no role used 0.07 cores and heard from 115 peers. At
 that price 1,000 nodes need 70 cores, for work that one core can do.
