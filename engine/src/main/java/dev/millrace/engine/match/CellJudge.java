@@ -20,18 +20,16 @@ final class CellJudge {
     int entryOf(int term) {
         long[] box = terms.boxes[term];
         int flags = 0;
-        boolean onEdge = false;
         for (int at = 0; at < box.length; at = Box.next(box, at)) {
             Verdict verdict = judge(box, at);
             if (verdict == Verdict.NEVER) {
                 return Entries.NONE;
             } else if (verdict == Verdict.MAYBE) {
                 flags |= dimensions.get(Box.dimension(box, at)).hasParts ? Entries.LISTS : Entries.BOUNDS;
-                onEdge = onEdge || Formulas.reads(terms.formulas[term], Box.dimension(box, at));
             }
         }
         // Judging is most of what a split costs, and seldom settles a cell that reaches past the formula's hull.
-        Verdict verdict = onEdge ? Verdict.MAYBE : judgeFormula(term);
+        Verdict verdict = flags != 0 && isOnEdge(term) ? Verdict.MAYBE : judgeFormula(term);
         if (verdict == Verdict.NEVER) {
             return Entries.NONE;
         } else if (verdict == Verdict.FAULTS && flags == 0 && terms.isConclusive(term)) {
@@ -44,7 +42,7 @@ final class CellJudge {
     /** Whether its box is open on a dimension that its formula reads, so that {@link #entryOf} leaves the formula unjudged. */
     boolean isOnEdge(int term) {
         long[] box = terms.boxes[term];
-        for (int at = 0; at < box.length; at = Box.next(box, at)) {
+        for (int at = 0; terms.formulas[term].length > 0 && at < box.length; at = Box.next(box, at)) {
             if (judge(box, at) == Verdict.MAYBE && Formulas.reads(terms.formulas[term], Box.dimension(box, at))) {
                 return true;
             }

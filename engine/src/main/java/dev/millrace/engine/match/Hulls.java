@@ -136,6 +136,11 @@ final class Hulls {
         private final Dimension dimension;
         private final boolean seeksLastKey;
 
+        /** The keys between which the bound in hand lies. */
+        private long fails;
+
+        private long mayPass;
+
         Axis(long[] condition, Dimension dimension, boolean seeksLastKey) {
             this.condition = condition;
             this.dimension = dimension;
@@ -179,36 +184,31 @@ final class Hulls {
 
         /** A key near the guess, such that every key from the start to it is proved to fail. */
         private long lastThatFails(long start, long guess, int direction) {
-            long fails = UNPROVED;
-            long mayPass = UNPROVED;
+            fails = UNPROVED;
+            mayPass = UNPROVED;
             for (int step = 0; step < STEPS.length && fails == UNPROVED; step++) {
-                long key = direction > 0 ? Math.max(start, guess - STEPS[step]) : Math.min(start, guess + STEPS[step]);
-                if (judge(start, key) == Verdict.NEVER) {
-                    fails = key;
-                } else {
-                    mayPass = key;
-                }
+                probe(
+                        start,
+                        direction > 0 ? Math.max(start, guess - STEPS[step]) : Math.min(start, guess + STEPS[step]));
             }
             if (fails == UNPROVED || !seeksLastKey) {
                 return fails;
             }
             for (int step = 0; step < STEPS.length && mayPass == UNPROVED; step++) {
-                long key = fails + direction * STEPS[step];
-                if (judge(start, key) == Verdict.NEVER) {
-                    fails = key;
-                } else {
-                    mayPass = key;
-                }
+                probe(start, fails + direction * STEPS[step]);
             }
             while (mayPass != UNPROVED && Math.abs(mayPass - fails) > 1) {
-                long key = fails + (mayPass - fails) / 2;
-                if (judge(start, key) == Verdict.NEVER) {
-                    fails = key;
-                } else {
-                    mayPass = key;
-                }
+                probe(start, fails + (mayPass - fails) / 2);
             }
             return fails;
+        }
+
+        private void probe(long start, long key) {
+            if (judge(start, key) == Verdict.NEVER) {
+                fails = key;
+            } else {
+                mayPass = key;
+            }
         }
 
         /** A bound that rests on how large another tame value can be turns no real row away. */

@@ -123,7 +123,8 @@ public final class PredicateIndex {
         boolean mayFault = conditions.stream().anyMatch(Filters::mayFault);
         long residual = Terms.NONE;
         for (int id : ids.toIntArray()) {
-            if (ids.size() > 1 && plan.overlaps()) {
+            // An alternative whose hull is empty has no term, but may still spare a row the faults of the next.
+            if (plan.overlaps()) {
                 terms.setOwner(id, ids.getInt(0), mayFault);
             }
             // A term without a formula settles its filter, unless the faults of the others must be counted.

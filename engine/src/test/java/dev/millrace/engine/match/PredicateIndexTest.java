@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -54,6 +55,18 @@ class PredicateIndexTest {
             rig.matchAndCheck(IntStream.range(0, size)
                     .filter(row -> row == 0 || random.nextInt(10) > 0)
                     .toArray());
+        }
+    }
+
+    @Test
+    void anAlternativeThatCanNeverPassStillSparesRowsTheFaultsOfTheNext() {
+        IndexRig rig = new IndexRig("k INT, n BIGINT, m BIGINT, x DOUBLE");
+        for (int i = 1; i <= 200; i++) {
+            rig.add("(k = 0 OR n / m > %d) AND ABS(x - %d) < -1".formatted(i, i), 0);
+        }
+        // Every value is zero.
+        for (int block = 0; block < 4; block++) {
+            rig.matchAndCheck(IntStream.range(0, 1000).toArray());
         }
     }
 
