@@ -47,6 +47,10 @@ public final class LineFeed {
 
     private static final int CHECKS_FOR_NEWS = 80;
     private static final int CHECKS_TO_FORGIVE = 200;
+
+    /** A new feed has twice the patience. Feeds begin in crowds, whose first windows give a node its longest pauses. */
+    private static final int CHECKS_WHILE_NEW = 400;
+
     private static final int MOST_DOUBLINGS = 5;
 
     private final Route route;
@@ -56,6 +60,7 @@ public final class LineFeed {
     private final Set<Node> tried = new HashSet<>();
     private @Nullable Attempt current;
     private int failures;
+    private long checksInAll;
 
     /** Patience doubles with each node that runs it out, so a cluster that is slow all over is not besieged. */
     private int doublings;
@@ -125,6 +130,7 @@ public final class LineFeed {
     }
 
     private void check() {
+        checksInAll++;
         guarded(() -> {
             if (current != null) {
                 current.check();
@@ -176,8 +182,9 @@ public final class LineFeed {
             boolean isOpening =
                     !begun && node.health() != Node.Health.SILENT && (failures == 0 || connection.isConnected());
             int allowed = isOpening ? Math.max(checksOfSilence, CHECKS_FOR_FIRST_LINE) : checksOfSilence;
-            boolean isOverdue = checksSinceHeartbeat++ >= allowed << doublings;
-            if (silentChecks++ >= CHECKS_BETWEEN_LINES << doublings && isOverdue) {
+            int patience = Math.max(doublings, begun && checksInAll < CHECKS_WHILE_NEW ? 1 : 0);
+            boolean isOverdue = checksSinceHeartbeat++ >= allowed << patience;
+            if (silentChecks++ >= CHECKS_BETWEEN_LINES << patience && isOverdue) {
                 node.onSilent();
                 losePatience("has sent nothing for " + (silentChecks - 1) * CHECK_MS + " ms");
             } else if (checksWithoutNews++ >= Math.max(allowed, CHECKS_FOR_NEWS) << doublings) {
