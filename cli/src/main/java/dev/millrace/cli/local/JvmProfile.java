@@ -43,7 +43,7 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
     static List<String> onOneCore(List<String> userFlags) {
         List<String> flags = new ArrayList<>(List.of("-XX:ActiveProcessorCount=1"));
         if (userFlags.stream().noneMatch(COLLECTOR.asMatchPredicate())) {
-            flags.addAll(List.of("-XX:+UseSerialGC", "-XX:SurvivorRatio=3"));
+            flags.addAll(List.of("-XX:+UseSerialGC", "-XX:SurvivorRatio=3", "-XX:MaxTenuringThreshold=3"));
         }
         String directives = System.getProperty(DIRECTIVES_PROPERTY);
         if (directives != null) {
@@ -107,6 +107,10 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
                 "-Xmn" + startMib / 4 + "m",
                 "-XX:+AlwaysPreTouch",
                 "-Xmx" + heapBytes / MIB + "m"));
+        String archive = System.getProperty(ARCHIVE_PROPERTY);
+        if (archive != null) {
+            flags.add("-XX:SharedArchiveFile=" + archive);
+        }
         return new JvmProfile(flags, Map.of(), 160 * MIB, 32 + 3 * share);
     }
 }

@@ -18,7 +18,11 @@ public final class NodeMain {
     /** A system property: the longest that a warm-up may take. Nodes that have no optimising compiler, as in tests, set it to 0. */
     static final String WARM_UP_MS = "millrace.warmUpMs";
 
-    private static final long DEFAULT_WARM_UP_MS = 25_000;
+    /** With fewer cores a warm-up could not finish in any time worth waiting, so it has only enough to leave the interpreter. */
+    private static final int CORES_TO_FINISH = 3;
+
+    private static final long WHOLE_WARM_UP_MS = 25_000;
+    private static final long SHORT_WARM_UP_MS = 10_000;
 
     private NodeMain() {}
 
@@ -40,7 +44,8 @@ public final class NodeMain {
     }
 
     public static long warmUpMs() {
-        return Long.getLong(WARM_UP_MS, DEFAULT_WARM_UP_MS);
+        boolean canFinish = Runtime.getRuntime().availableProcessors() >= CORES_TO_FINISH;
+        return Long.getLong(WARM_UP_MS, canFinish ? WHOLE_WARM_UP_MS : SHORT_WARM_UP_MS);
     }
 
     private static void warmUpOn(ThrowawayCluster cluster) {

@@ -5,10 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.millrace.client.Cursor;
 import dev.millrace.client.MillraceClient;
 import dev.millrace.client.Producer;
+import dev.millrace.client.Subscription;
 import dev.millrace.records.Schema;
 import dev.millrace.records.text.RecordFormat;
 import dev.millrace.records.wire.Bytes;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +43,7 @@ final class WarmUpLoad {
     private static final int ROUNDS_BETWEEN_BURSTS = 50;
     private static final long ROUND_MS = 20;
     private static final int SENDS_IN_ROUND = 64;
+    private static final int ROUNDS_BETWEEN_SUBSCRIPTIONS = 3;
     private static final int ROUNDS_BETWEEN_CHANGES = 5;
 
     /** Code that was compiled without them would be thrown away at the first real fault, just when it is needed most. */
@@ -122,12 +126,7 @@ final class WarmUpLoad {
                 .flatMap(kind -> IntStream.range(0, kind.count()).mapToObj(unused -> create(kind)))
                 .collect(Collectors.joining(";")));
         int standing = queryCount;
-        for (int first = 0; first < SUBSCRIBERS; first++) {
-            List<Cursor> cursors = IntStream.iterate(first, query -> query < standing, query -> query + SUBSCRIBERS)
-                    .mapToObj(query -> Cursor.fromStart("q" + query))
-                    .toList();
-            client.subscribe(cursors, window -> {});
-        }
+        Deque<Subscription> subscriptions = new ArrayDeque<>();
         Schema schema = client.schema("s");
         List<Sender> senders = new ArrayList<>();
         while (senders.size() < PRODUCERS) {
@@ -135,7 +134,7 @@ final class WarmUpLoad {
             senders.add(new Sender(client.producer("s"), body(senders.size(), rows, schema)));
         }
         List<Sender> bursters = new ArrayList<>();
-        for (int round = 0; goesOn.getAsBoolean(); round++) {
+        for (int round = 0, turn = 0; goesOn.getAsBoolean(); round++) {
             if (bursters.size() < BURST_PRODUCERS) {
                 bursters.add(new Sender(client.producer("s"), body(bursters.size(), BURST_ROWS, schema)));
             } else if (round % ROUNDS_BETWEEN_BURSTS == 0) {
@@ -143,6 +142,14 @@ final class WarmUpLoad {
             }
             for (int send = 0; send < SENDS_IN_ROUND; send++) {
                 senders.get(random.nextInt(senders.size())).sendIfIdle();
+            }
+            if (round % ROUNDS_BETWEEN_SUBSCRIPTIONS == 0 || round < SUBSCRIBERS) {
+                // A subscription's first windows take paths of their own, and a new cluster has all its first windows
+                // at once.
+                subscriptions.add(subscribe(turn++ % SUBSCRIBERS, standing - 1));
+                if (subscriptions.size() > SUBSCRIBERS) {
+                    subscriptions.remove().close();
+                }
             }
             if (round % ROUNDS_BETWEEN_CHANGES == 0) {
                 client.sql("DROP QUERY q" + (queryCount - 1) + ";" + create(KINDS.get(random.nextInt(KINDS.size()))));
@@ -152,6 +159,13 @@ final class WarmUpLoad {
             }
             Machine.pause(ROUND_MS);
         }
+    }
+
+    private Subscription subscribe(int first, int queries) {
+        List<Cursor> cursors = IntStream.iterate(first, query -> query < queries, query -> query + SUBSCRIBERS)
+                .mapToObj(query -> Cursor.fromNow("q" + query))
+                .toList();
+        return client.subscribe(cursors, window -> {});
     }
 
     private static String hop(String slideS, String sizeS) {
