@@ -65,3 +65,22 @@ price is a full build for every change: 12 s on four cores, with the rehearsal a
 
 A pid in a file may have been reused, and is missing if `cluster start` was killed just after it started a node. So each node
 carries its folder and id on its command line, and `start` and `stop` look for that.
+
+## Inlining
+
+The optimising compiler's work grows with what it inlines, and most of a node's code is deep chains of calls that wait for memory anyway. The engine's inner loops are the exception. No directive sets these
+limits for one package alone. The figures are ns a record in `EngineBenchmark`, two runs each.
+
+| `MaxInlineLevel`, `FreqInlineSize`, `InlineSmallCode` | The storm | Alarms | Joins | A new cluster |
+|---|---|---|---|---|
+| 9, 150, 1000 | 93; 104 | 147; 152 | 341; 357 | 461 ms after a warm-up of 25 s |
+| **5, 150, 500** | 100; 105 | 148; 177 | 348; 387 | 203 and 228 ms |
+| 4, 60, 500, on another machine | 159; 115, against 83; 89 | | | Warm soonest |
+
+So about 5% of the engine's speed pays for the [cold start](warm-up.md#how-long-it-must-be).
+
+## A node on its own machine
+
+`millrace node` let G1 size its heap, and so missed what `cluster start` had learnt. On 24 machines at 10M records/s, a pre-touched heap with a fixed young generation and a tenuring threshold of 1 cut the longest
+pause from between 30 and 60 ms to 13, and the p99 from 177 to 130, in one run each. That run had 4 GB with 64 MB young. Where nodes hold all the shards, so small a young generation only makes
+[more pauses](whole-second-burst.md#what-did-not-help). So the launcher gives a lone node the sizes of `cluster start`, within a tenth of the free memory, unless the user sizes the heap.

@@ -32,6 +32,14 @@ I expected full cores to show as slow round trips. To check what is at stake, I 
 
 Those are single runs. But the loop goes ahead of computation, so its round trips need not show a full machine, and late windows now force 25 ms too.
 
+### Why 5 ms went
+
+The simulator's CPU is free, so it liked 5 ms. On three nodes sharing 8 cores at 2M records/s, 5 ms took 5.4 and 5.5 cores, and 10 ms took 4.3. So a period costs a node about 3.7 ms of CPU: four
+syncs, a dozen messages, and as many wake-ups with cold caches. We had reckoned on 1.5. A typical second's p99 was 155 and 139 ms against 105, and even the slowest acceptance was shorter at 10 ms, since
+it is set by stalls and not by the period. The median ack rose from 14 to 19 ms. Nodes with many idle cores would gain those 5 ms, which did not seem worth a rule.
+
+Registering 40,000 queries made the nodes look slow, and so a new cluster's first records met 50 ms ticks for 2 s. Slowness now takes the period to 25 ms at most, as late windows do.
+
 ## The tree
 
 Rendezvous hashing moves few children too, but every node must rank all relays, and a rack's loss touches every relay's children. Blocks of ids need no

@@ -94,3 +94,45 @@ Release 0.1.0 has no warm-up. On D, E and F, this build's credit started at 2 Mi
 | G | 1.4 | 2.9 |
 
 So it now takes more than 0.1.0 on three VMs of four. A node whose warm-up is cut short still takes very little while it is cold.
+
+## What the first two seconds were
+
+We sampled each thread's time on a core and waiting for one, and traced single slow requests through the client. Unless a VM is named, the nodes share 8 Zen 3 cores and the driver has 8 others.
+
+| Cause | How it showed | Change |
+|---|---|---|
+| A node accepted one connection for each poll | With no optimising compiler at all, only the first two seconds were late. Requests that were due in the first 100 ms took 1.7 s, and those of 200 ms later took 0.3. Each slow one was the first on a new connection. Netty's epoll listener stops after an accept that does not "fill its buffer", whatever the limit that we had raised | `respectMaybeMoreData(false)`. On two VMs the slowest acceptance of the first second fell from 900 ms to about 150 |
+| The warm-up's load starved the compilers | On 5 cores the load took 4.3, and they had 0.7 | Rounds every 20 ms and not 2, with fewer rows and queries. Subscriptions come and go, since a first window takes paths of its own |
+| The optimising compiler had too much to do | In the first second of real work it took 3.4 cores after a whole warm-up, and a close that needed 4 ms waited 100 | [Less inlining](jvm-profiles.md#inlining): 1.5 and 1.6 cores |
+| Registering the queries slowed the pace | The first records met 50 ms ticks | [25 ms at most](one-pace.md#why-5-ms-went) |
+| The first partial is the costliest | 22 to 27 ms of CPU, where later ones take 5 | It too goes ahead of its epoch's end |
+| The driver's compilers worked on server code | Its throwaway nodes were in its own process | They are processes |
+
+Linux also stalls a process each time that its table of open files doubles, so nodes and driver fill theirs once beforehand. That was reasoned, and not measured apart.
+
+### How long it must be
+
+The p99 of the calm's worst 5 s, in single runs, with the accept mended. Release 0.1.0 is ready after about 6 s, so 12 s of warm-up is the most that would keep within 10 s of it.
+
+| Warm-up | Also | ms |
+|---|---|---|
+| 10 s | The least inlining | 1,023; 1,095 |
+| 10 s | The same, with one optimising thread and not two | 671 |
+| 12 s | | 1,647; 3,103 |
+| 12 s | Afterwards, all nodes' optimising threads held to one core | 559 |
+| 12 s | Computing threads at no lower priority than the compiler's | 397 |
+| 25 s | The earlier limits on inlining | 461 |
+| 25 s | A young generation of 1 GB, so a first pause of 90 ms | 919 |
+| **25 s** | | **203; 228** |
+
+A node needs about 2 s of CPU to start, 5 for the quick compiler, 5 or more for the load and 15 or more for the optimising compiler. Three nodes cannot get that from 8 cores in 12 s. What is left is compiled
+beside the first real work, which itself needs half the cores. Real queries threw away only about 10 compiled methods a second, so our earlier guess was wrong: the code had simply not been reached in the queue.
+
+So **the two aims conflict, and we kept the delay**. With one or two cores no bearable wait is enough, and the warm-up stops after 10 s.
+
+| Also tried | Outcome |
+|---|---|
+| Only the quick compiler | About 210 ms from the fourth second on, but 6.9 cores in the storm against 4.5, and it fell behind |
+| The optimising compiler for the engine alone | 6.2 cores against 5.7 |
+| Compilers at a niceness of 10 from the start | The warm-up's own load starves them. They still took 1.8 cores 15 s into the real work |
+| The optimising threads at 19, or `SCHED_IDLE`, once warm | They still took 2.3 cores at 19. `SCHED_IDLE` left the storm on 7.5 cores |

@@ -88,3 +88,66 @@ A rehearsal on made-up records was the other way. It would cost every start seco
 Giving folders jobs in advance broke a simulator test, rightly. A node whose jobs took 300 ms hid them in its folders, looked idle, and
 kept folding, which made everyone's results 3 s late. Counting those jobs' age for admission made it refuse records instead. The age now
 counts only for routing, and two jobs over 100 ms in a row are believed at once (`FoldPace`).
+
+## The second look: a timeline of each second
+
+With ticks every 5 ms the storm at 2M records/s took 5.4 of 8 Zen 3 cores, and a typical second's p99 was 140 to 155 ms. Temporary marks
+noted when each second passed each stage, every task over 0.7 ms, each safepoint, and each thread's time on a core and waiting for one. The driver had 8 other cores, and a second
+such run shared the machine. Each row is one run with a calm of 12 to 15 s. The cells are medians over its seconds of the second's slowest case, in ms.
+
+| | Tick | Last partial sent | Last shard closed | Decoded, p99 | Slowest acceptance | Sum | Cores |
+|---|---|---|---|---|---|---|---|
+| 5 ms ticks | 3; 4 | 25; 25 | 65; 58 | 106; 83 | 57; 50 | 155; 139 | 5.4; 5.5 |
+| 10 ms ticks | 3 | 20 | 43 | 58 | 44 | 105 | 4.3 |
+| And all of the changes below, two runs | 3; 6 | 20; 21 | 40; 47 | 56; 63 | 45; 46 | 101; 113 | 4.4; 4.6 |
+
+So on that machine nearly all of the gain is the [longer period](one-pace.md#why-5-ms-went). The same build's sum varied from 100 to 150 between runs, with no time stolen by the host, so
+the smaller changes were judged on 5 cores of a Zen 5 VM, and by the stage that each should move.
+
+| Change | Evidence |
+|---|---|
+| A large partial goes out shortly before its epoch ends, and a small one follows (`Workbench`). The lead is its usual size at 40 kB a millisecond | On two VMs, with and without: last partial at 10 and 19 ms, and 15 and 24; last shard at 34 and 50, and 51 and 59. On the 8 cores, 22 and 32, and 50 and 66 |
+| HTTP threads leave 1 ms between polls (`SpacedPolling`) | Their wake-ups fell from 11,800 to 5,300 a second, and their CPU from 0.94 to 0.69 cores. The run without was slower all over, which may explain half of that. With 2 ms: 3,500 and 0.67 |
+| All nodes send their batches 6 ms before a tick | Measured only together with the last. The disk threads went from 0.55 to 0.37 and 0.45 cores |
+| Survivors are copied once less (`MaxTenuringThreshold=1`) | The longest pause in a storm was 16 to 18 ms in three runs of five, against 21 to 31. The median stayed at 10 |
+
+### What did not help
+
+| Tried | Outcome |
+|---|---|
+| ZGC on JDK 17 | Collapsed: 6.7 s on the 8 cores, and 9 s or more on two VMs |
+| Generational ZGC on JDK 25 | No pauses, but a sum of 220 against 124 beside it. Its barriers and marking need cores that are not there |
+| G1 on JDK 25 | 151 against 171 on one VM, and 223 against 209 on another |
+| A young generation of 96 MB | Four times the pauses, and each as long |
+| One of 800 MB | Two thirds of the pauses. Some still fall in every 5 s |
+| Slices of 0.1 ms for the socket, disk and collector threads (`sched_setattr`) | 167 against 139 to 155 |
+| `SCHED_IDLE` for computing and compiling threads | 194. The closes are on the path too |
+| Saving a second's checkpoint 300 ms later | The save does take 17 ms of CPU among the last closes. But its sync holds up the log's whenever it comes, and we could show no gain |
+
+### What stops 50 ms
+
+| Part | ms | Why |
+|---|---|---|
+| Slowest acceptance, with no stall | 15 to 25 | A period for the batch, two syncs, and the next tick |
+| What the second's worst stall adds | 20 to 25 | Three nodes make two pauses of 10 ms a second between them. And for 50 ms after each whole second, every core is busy |
+| Tick, and the last partial | 20 | 3 to 5 ms of CPU. The 200 ms lane closes then too, and threads wait for cores |
+| Merging and closing | 20 to 25 | 3 ms of CPU for most shards, and 7 to 11 for those with a query by meter |
+| Spans, writes and decoding | 15 | Up to 4,800 sends, one for each subscriber and shard |
+
+The first row and the CPU of the last three make about 45 ms with no pause and no wait for a core. So 50 ms needs a collector that never stops, and about twice the cores at the whole second.
+The worst 5 s also always hold a second with a pause inside its close.
+
+### What stops 2 cores
+
+A profile of all three nodes, in cores, at 10 ms ticks on the 8 cores:
+
+| Threads | Cores | Of which |
+|---|---|---|
+| HTTP | 1.3 | About half is the kernel: 20,000 requests, 20,000 acks, 6,000 progress lines and the results, each its own system call. On loopback a send also does the receiver's work |
+| The loops | 1.05 | A fifth is the kernel. Applying ticks, of which the table of producer numbers is half, is a sixth. No other part has a tenth |
+| Computing | 0.9 to 1.1 | Folding is 40%. Three replicas each merge, prepare and close every window, 13% each |
+| Disks | 0.4 to 0.7 | The kernel, for about 900 syncs a second |
+| Compiler and collector | 0.2 to 0.4 | |
+
+Ticks every 25 ms took another 0.8 of a core off on the Zen 5 VM, against 5 ms, but put the slowest acceptance at 77 ms. The requests alone cost over a core, and would need a client that sends many
+producers' requests at once. Having one replica close would save about 0.3, and give up failing over at no cost.
