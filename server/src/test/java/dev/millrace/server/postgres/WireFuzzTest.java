@@ -65,6 +65,7 @@ class WireFuzzTest {
                     : switch (type) {
                         case BOOL -> new byte[1];
                         case INT2 -> new byte[2];
+                        case INTERVAL -> new byte[16];
                         case INT4, FLOAT4, DATE -> new byte[4];
                         case NUMERIC -> new byte[] {0, 2, 0, 0, 0x40, 0, 0, 1, 0, 12, 0x13, (byte) 0x88};
                         default -> new byte[8];
