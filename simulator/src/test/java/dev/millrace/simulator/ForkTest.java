@@ -225,6 +225,7 @@ class ForkTest {
 
     @Test
     void alarmsThatFillTheRoomStopNoSmallQuery() {
+        int keysThatFitInOneFork = 500;
         Scene scene = new Scene(Shape.ofNodes(3).withHeap(4 << 20), COUNT);
         scene.sql(
                 0,
@@ -234,7 +235,7 @@ class ForkTest {
         scene.subscribe(1);
         for (long first = 0; status(scene).stoppedQueries().isEmpty(); first += RECORDS_PER_REQUEST) {
             assertThat(first).isLessThan(100_000);
-            replies.add(scene.ingest(0, LongStream.range(first, first + RECORDS_PER_REQUEST)));
+            replies.add(scene.ingest(0, LongStream.range(first, first + RECORDS_PER_REQUEST).map(id -> id % keysThatFitInOneFork)));
             scene.world.runFor(100);
         }
         assertEveryRecordCounted(scene);

@@ -14,7 +14,7 @@ public final class Effort {
     static final long TEXT_VALUE_WORK = 20;
 
     /** Reading the time is a call to the system. */
-    private static final int POLLS_FOR_A_LOOK = 64;
+    private static final int POLLS_FOR_A_LOOK = 32;
 
     private long work;
     private long chargedWork;
@@ -40,7 +40,7 @@ public final class Effort {
         abandoned = false;
     }
 
-    /** Until the next {@link #begin}, it is abandoned once it is spent or overdue. Its owner must then throw the results away. */
+    /** Until the next {@link #begin}, it is abandoned once it has passed its work or is overdue. Its owner must then throw the results away. */
     public void abandonWhen(BooleanSupplier isOverdue) {
         overdue = isOverdue;
     }
@@ -48,7 +48,7 @@ public final class Effort {
     /** Whether to break off at once, without even estimating the rest. */
     public boolean isAbandoned() {
         abandoned = abandoned
-                || (overdue != null && (spent || (++polls % POLLS_FOR_A_LOOK == 0 && overdue.getAsBoolean())));
+                || (overdue != null && (work > mostWork || (++polls % POLLS_FOR_A_LOOK == 0 && overdue.getAsBoolean())));
         return abandoned;
     }
 

@@ -89,6 +89,9 @@ abstract class FoldTable {
 
     /** Overwrites the slots with their entries. */
     final void add(RowBlock block, int[] rows, int[] foldSlots, int count, FoldWorkspace work) {
+        if (work.effort.isAbandoned()) {
+            return;
+        }
         int[] entries = entriesOfSlots();
         int[] firstMatches = work.cells;
         int firstMatchCount = 0;
