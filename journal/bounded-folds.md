@@ -61,11 +61,20 @@ Three nodes shared four cores of a busy machine. Each row is one batch and one r
 
 In the last, one round named all 1,000. It came 230 ms after the batch's stamp, and making 1,000 forks took 380 ms more.
 
+## One allowance for a second
+
+`Budget` had three times before which a batch got more room, more patience, or no bound but the frame. They overlapped, each also loosened every earlier batch, and a
+lane that needed more than a frame stuck for good. Now each second has one `Leeway`, which only widens: the usual, all the room, and unavoidable.
+
+For founding shards the last no longer lifts a limit. Each shard that asks is rerun by itself, in a graph of its own queries and in the background, as a fork is. So queries in shards that have
+closed the epoch, which could be neither split off nor stopped, are simply not folded. Cutting the partial by rows was the other way, and was rejected for the reason in the first table.
+No seed is known to get there by itself, so it was checked by sending half of all reruns that way: 30 seeds passed. One shard's own partial of over 120 MiB, for an epoch that only a lost replica had closed, would still stick.
+
+[Holding up bystanders](holding-up-bystanders.md) has what changed in blame, and why time now counts too.
+
 ## What is left
 
-- Once a fold is spent, filters that had yet to run pass nothing. So the bytes of their queries show only in a later round, and each round holds the bystanders up again.
-- On 1 GiB heaps the soak's `outage` and `any_queries` still hold the bystander up for as long as 1.9 s, and in `long_text`, with values of up to 15 MiB, nodes still run out of heap.
-- A lone alert's rows of one tick must exist whole. One that matches 8M rows is stopped on a 1 GiB heap, though it could have finished late.
+A lone alert's rows of one tick must exist whole. One that matches 8M rows is stopped on a 1 GiB heap, though it could have finished late.
 
 ## Details that the manual leaves out
 

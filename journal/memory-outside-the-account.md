@@ -35,17 +35,31 @@ Many took just over 1,500 ms, which is how long a node waits for a request that 
 queue admits on this heap, so every frame behind it was dropped. Small frames now have 64 KiB of their own there. In `big_table` the worst ack fell
 from 1,550 to 325 ms.
 
-## What is left
+## The second round
 
-| Episode | Seen | Cause, as far as it is known |
+Deaths went on: 8 in 10 minutes. This time the tool that walks a dump also printed each share's count, and summed every field that counts bytes.
+Comparing those with the real sizes is what found the first cause.
+
+| Seen | Cause | Now |
 |---|---|---|
-| `alarms` | Deaths in some runs, with 600 MB of keys in 29 alarms that had been dropped | Not proved: a fork behind its floor does not wait for room. So each node can fill its room with different forks, and then has to follow the others' too |
-| `long_text` | Deaths in some runs | A merge of long keys doubles one array, beside a 99 MB checkpoint and 120 MB of entries that wait for their epoch's end |
-| `big_table` beside others | One death | A table of 257 MB and the encoded copy that saves it, which is in no account |
-| `any_queries`, `huge_statements` | Delays of 7 s and 4 s | In the first, founding folders were busy with casts to text and with reading long patterns, which count as one unit a row |
-| `outage` | Just over 1 s, and once 10 s | The 10 s came after over 2,000 alerts in a minute, probably at the limit on forks, which emptied ones count towards |
+| 750 MB of alarms' keys, while the account said 134 and the shards' own rooms said 927 | The growth was inside steps under way. A step that *began* behind the floor had no limits, since some replica had been there before. But an alert's shard goes past empty time and the next epoch in one step, so new work ran unlimited | A step ends at the floor |
+| Deaths with only 380 to 670 MB live, while allocating a checkpoint or a result of 80 to 160 MB | G1 on Java 17 never moves a huge array, so a large one needs a free stretch. A piece also exists up to ten times: text, keys, body, partial, frames, inbox, state, checkpoint | An indivisible piece is a fortieth of the heap, and indivisible state an eighth of the room. Both were twice that. From 7.5 GiB up the first is unchanged |
+| A death with 337 MB of tables | The encoded copy that saves a table. This was read from the code, since that run kept no dump | It is encoded as it is written, twice over, because the checksum goes first |
+| A dropped table kept its memory for minutes, and 2,000 emptied forks stayed | After saving 256 MB, a table next saved 5 minutes later, even to say that nothing had changed. That held the log's cut | Only rewriting a live table waits, and an eighth as long |
+| `log_reads` at 454 MB of 10 | A finished read never gave its charge back, and the page itself was in no account | The sender charges the page. A reader that stalls while memory is short loses it, and it is fetched again |
+| 50 to 70 MB, for good | Idle threads kept the warm-up's three nodes | They are let go |
+| `ticks` at up to 12 times its share, on the simulator's heaps | The newest 64 were kept decoded whatever they took | Over budget, all but four are kept encoded |
 
-Counting more work for text casts, powers and patterns halved the delay in `any_queries`. It was not kept, since it also raised the counted work of one
-ordinary workload of filters past what its test allows.
+Wrong guesses:
 
-Making a fork that holds little wait behind its floor too did not cure `alarms`: one of four short runs still lost a node. It was not kept.
+- **That each node filled its room with different forks, and then had to follow the others'.** The account never passed its limit in any trace.
+- **That smaller regions would help**, since 8 MiB regions wasted 205 MB in one dump. With 1 MiB there were six deaths in two minutes on four machines, against one or two. Far more
+  arrays are then huge and pinned, and the free stretches are shorter.
+
+Not tried: a collector that moves huge arrays, which G1 does from Java 21, and checkpoints in pieces.
+
+## What is still outside
+
+- A client that stalls while it reads a table keeps that version of it, even after a DROP.
+- Each fork's replica has scratch space of about 100 kB.
+- A node that serves a table to a peer holds the file twice.

@@ -89,4 +89,4 @@ A rerun for a founding shard folds its whole lane. `Budget` had two dead ends: a
 epoch, where only the limit on work was lifted. Nothing can be split off or stopped in either, so such a batch is now bounded only by the frame. The wedged folders came
 up at once with that change. We did not find out which of the two they had met.
 
-The better cure is a rerun that folds only the partitions that asked. A batch whose lane needs more than a frame would still be stuck.
+The better cure, a rerun that folds only the partitions that asked, has [replaced](bounded-folds.md#one-allowance-for-a-second) that.

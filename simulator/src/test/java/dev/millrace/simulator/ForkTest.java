@@ -235,7 +235,8 @@ class ForkTest {
         scene.subscribe(1);
         for (long first = 0; status(scene).stoppedQueries().isEmpty(); first += RECORDS_PER_REQUEST) {
             assertThat(first).isLessThan(100_000);
-            replies.add(scene.ingest(0, LongStream.range(first, first + RECORDS_PER_REQUEST).map(id -> id % keysThatFitInOneFork)));
+            replies.add(scene.ingest(
+                    0, LongStream.range(first, first + RECORDS_PER_REQUEST).map(id -> id % keysThatFitInOneFork)));
             scene.world.runFor(100);
         }
         assertEveryRecordCounted(scene);

@@ -48,7 +48,8 @@ public final class Effort {
     /** Whether to break off at once, without even estimating the rest. */
     public boolean isAbandoned() {
         abandoned = abandoned
-                || (overdue != null && (work > mostWork || (++polls % POLLS_FOR_A_LOOK == 0 && overdue.getAsBoolean())));
+                || (overdue != null
+                        && (work > mostWork || (++polls % POLLS_FOR_A_LOOK == 0 && overdue.getAsBoolean())));
         return abandoned;
     }
 

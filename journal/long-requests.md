@@ -1,0 +1,41 @@
+# Requests that create many queries
+
+## The problem
+
+One request of 199,000 queries held an unrelated stream for 7.5 s on a busy machine, and the leader was voted out. A profile of the loops showed no hot spot. The request passed through about
+ten stages that each took 100 to 500 ms: encoding and decoding the submission, the proposal and the tick, the draft, two catalogs, 32 shards that each went through all changes, and every folder's graph.
+
+## Options
+
+| Option | For | Against |
+|---|---|---|
+| Make each stage faster | Nothing changes for users | Ten stages must each become several times faster, and the stall still grows with the request |
+| The receiving node sends it in pieces | No change to the sequencer | A refusal or a crash half way breaks "all or none" |
+| Stage the pieces, and commit them in one tick | One `starts_at` | The commit is over half of the cost |
+| **Log it whole, check it whole, and apply it in instalments** | All or none holds through any crash, since the rest is replicated state | The queries start at different ticks, and other definitions wait |
+
+The instalments stay encoded until they are needed, so the loops only copy bytes. One is about 500 short queries or three of the longest, and one goes every 20 ms.
+
+Once checked, a request must not fail. So those that create or alter wait behind it, as does a DROP of a stream that it names. Dropping a query or writing rows cannot make it fail, so they pass.
+A request that drops or replaces anything stays whole, because `DROP` and `CREATE` together promise no gap between the two.
+
+A graph also learns changes stream by stream now (`Backlog`). A batch waits only for its own stream's, and the rest go in at a steady pace.
+
+## Results
+
+Three nodes with 4 GiB heaps on one 8-core VM, and the worst delay of an unrelated stream that is otherwise under 20 ms late. The five small requests followed each other on a new cluster.
+
+| Request | Took | Worst delay |
+|---|---|---|
+| 10,000 queries, five times | 0.5 to 0.8 s | 249, 191, 127, 147 and 55 ms |
+| 199,000 queries | 13 s | 1.05 s, and 0.48 s in another run |
+| `DROP STREAM ... CASCADE` of 10,000 | 0.1 to 0.2 s | 127 to 207 ms |
+| The same of 199,000 | 3.6 s | 4.7 s |
+
+The aim for 10,000 was 50 ms more, and it is missed. The figure falls from one request to the next, which points at cold code; the collector and the compiling of the SQL were not told apart from it.
+What is left of the large one is the check, about 200 ms on each voter's loop, and one entry of some 50 MB in Raft's log. A large DROP is still one tick. It could go in instalments too, if its queries may end at different times.
+
+## Replaying an export
+
+A repeated `CREATE` was compiled before the sequencer could see that it changed nothing. After `ALTER STREAM` had made a name ambiguous, it no longer compiled. Compiling it again on older versions of the stream was
+one cure, but a query can read several. Instead, a `CREATE` of a live name that does not compile goes to the sequencer with its fault, and is refused only if its text differs.
