@@ -264,14 +264,17 @@ public final class Admission implements Ticks.Listener {
         }
 
         /** The request has been acknowledged and folded. The times are as in {@link Credit.Times}. */
-        public void finish(double copyMs, double cpuMs) {
+        public void finish(double copyMs, double foldMs, double cpuMs) {
             long nowMs = clock.steadyMs();
             boolean clusterIsSlack = clusterRows.at(nowMs) < peakClusterRows.at(nowMs) / 2;
             double tookMs = (clock.steadyNanos() - startedNanos) / 1e6;
             spentCpuMs.add(cpuMs, nowMs);
             double blame = Math.min(1, spentCpuMs.perMsAt(nowMs) / BLAMED_SHARE_OF_CORE);
             credit.learn(
-                    loan, new Credit.Times(tookMs, copyMs, blame * blame * cpuMs), (double) paceMs(), clusterIsSlack);
+                    loan,
+                    new Credit.Times(tookMs, copyMs, foldMs, blame * blame * cpuMs),
+                    (double) paceMs(),
+                    clusterIsSlack);
             finishedBytes.add((double) loan.bytes(), nowMs);
             credit.setWorkRate(cores * finishedBytes.at(nowMs) / spentCpuMs.at(nowMs), (double) paceMs());
             progressMs = progressNowMs();

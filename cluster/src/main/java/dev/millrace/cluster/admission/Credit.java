@@ -34,6 +34,12 @@ final class Credit {
      */
     private static final double CPU_WAIT_PER_CPU_MS = 3;
 
+    /**
+     * Where a copy takes longer than a fold, the queue is at a link or a disk, and the tick meets it again at each hop. Otherwise a slow
+     * copy is one more sign of busy cores.
+     */
+    private static final double QUEUES_MET = 4;
+
     private static final double DEEPEST_CUT = 0.1;
 
     /** A large request gets this much longer, since its own work is no sign of a queue. */
@@ -49,9 +55,10 @@ final class Credit {
      * How one request went.
      *
      * @param copyMs about how long it took to become durable
+     * @param foldMs about how long it took from its tick until it was folded
      * @param cpuMs about how much CPU time its parsing and folding took
      */
-    record Times(double tookMs, double copyMs, double cpuMs) {}
+    record Times(double tookMs, double copyMs, double foldMs, double cpuMs) {}
 
     private final long mostBytes;
     private double limitBytes;
@@ -104,7 +111,8 @@ final class Credit {
             floorMs = Math.min(times.copyMs(), FLOOR_RISE * floorMs + 1);
         }
         double load = (double) loan.loadBytes();
-        double explainedMs = times.copyMs() + paceMs + CPU_WAIT_PER_CPU_MS * times.cpuMs() * load / loan.bytes();
+        double queuesMs = (times.copyMs() - floorMs) * (times.copyMs() > times.foldMs() ? QUEUES_MET : 1);
+        double explainedMs = floorMs + queuesMs + paceMs + CPU_WAIT_PER_CPU_MS * times.cpuMs() * load / loan.bytes();
         double allowedMs = Math.max(targetMs(paceMs) + loan.bytes() / BYTES_PER_EXTRA_MS, FLOOR_WEIGHT * times.cpuMs());
         double spare = allowedMs / Math.max(1, Math.min(times.tookMs(), explainedMs));
         if (spare >= 1) {

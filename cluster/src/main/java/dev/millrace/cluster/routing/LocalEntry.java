@@ -63,6 +63,7 @@ public final class LocalEntry {
                                     ack.acceptedAt(),
                                     () -> pass.finish(
                                             log.copyDelayMs(),
+                                            folds.delayMs(),
                                             bodyBytes * log.parseCpuMsPerByte()
                                                     + ack.accepted() * folds.cpuMsPerRow()));
                         } else {

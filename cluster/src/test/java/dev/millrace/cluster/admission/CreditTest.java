@@ -50,14 +50,26 @@ class CreditTest {
     @Test
     void onlyAWaitThatItsOwnWorkExplainsCountsAgainstIt() {
         for (int round = 0; round < 20; round++) {
-            finishRound(new Credit.Times(400, 2, 0.01));
+            finishRound(new Credit.Times(400, 2, 380, 0.01));
         }
         assertThat(credit.limitBytes()).isGreaterThanOrEqualTo(Credit.FIRST_BYTES);
 
         for (int round = 0; round < 3; round++) {
-            finishRound(new Credit.Times(400, 2, 10));
+            finishRound(new Credit.Times(400, 2, 380, 10));
         }
         assertThat(credit.limitBytes()).isLessThan(Credit.FIRST_BYTES);
+    }
+
+    @Test
+    void aSlowCopyExplainsASlowTickUnlessFoldsAreSlowToo() {
+        finishRound(new Credit.Times(20, 2, 1, 0));
+        long before = credit.limitBytes();
+        finishRound(new Credit.Times(250, 60, 150, 0));
+        assertThat(credit.limitBytes()).isGreaterThanOrEqualTo(before);
+
+        finishRound(new Credit.Times(250, 60, 1, 0));
+        finishRound(new Credit.Times(250, 60, 1, 0));
+        assertThat(credit.limitBytes()).isLessThan(before);
     }
 
     @Test
@@ -115,7 +127,7 @@ class CreditTest {
             UnderWay first = underWay.remove();
             nowMs = first.endMs();
             double copyMs = nowMs - first.startMs();
-            credit.learn(first.loan(), new Credit.Times(copyMs, copyMs, 0), PACE_MS, slack);
+            credit.learn(first.loan(), new Credit.Times(copyMs, copyMs, 0, 0), PACE_MS, slack);
             credit.takeBack(first.loan());
             tookMs += nowMs - first.startMs();
             finished++;
