@@ -145,6 +145,11 @@ public final class Admission implements Ticks.Listener {
         return credit.limitBytes() / BATCHES_IN_CREDIT;
     }
 
+    /** From 0 to 1: how far this node's own requests can explain a wait for its CPU. */
+    public double blame() {
+        return Math.min(1, spentCpuMs.perMsAt(clock.steadyMs()) / BLAMED_SHARE_OF_CORE);
+    }
+
     public long requestsRefused() {
         return requestsRefused;
     }
@@ -269,7 +274,7 @@ public final class Admission implements Ticks.Listener {
             boolean clusterIsSlack = clusterRows.at(nowMs) < peakClusterRows.at(nowMs) / 2;
             double tookMs = (clock.steadyNanos() - startedNanos) / 1e6;
             spentCpuMs.add(cpuMs, nowMs);
-            double blame = Math.min(1, spentCpuMs.perMsAt(nowMs) / BLAMED_SHARE_OF_CORE);
+            double blame = blame();
             credit.learn(
                     loan,
                     new Credit.Times(tookMs, copyMs, foldMs, blame * blame * cpuMs),

@@ -128,7 +128,8 @@ public final class Entrance {
             if (producer != null) {
                 producer.hearTag(leg.tag());
             }
-            job = new Router.Job(producer == null ? leg.tag() : producer.tag(), leg.hops(), local.delayMs());
+            job = new Router.Job(
+                    producer == null ? leg.tag() : producer.tag(), leg.hops(), local.delayMs(), local.blame());
         }
 
         @Override

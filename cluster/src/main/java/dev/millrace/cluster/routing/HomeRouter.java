@@ -13,8 +13,11 @@ public final class HomeRouter implements Router {
     /** A delay up to this costs less than the partial that one more node would have to ship. */
     static final double QUICK_MS = 16;
 
-    /** The period that {@link #QUICK_MS} goes with. A longer one means that nodes are slow, or that very many take records already. */
-    private static final double QUICK_PERIOD_MS = 10;
+    /** A node that is stuck for this long is worth going round, whatever the cause. */
+    static final double STUCK_MS = 64;
+
+    /** A delay that has not lasted this long is a hiccup. Were each to move producers, they would sink faster than they climb. */
+    static final long LASTING_MS = 400;
 
     /** What the rule knows of the nodes. */
     interface Knowledge {
@@ -26,10 +29,11 @@ public final class HomeRouter implements Router {
 
         double ownDelayMs();
 
-        long tickPeriodMs();
+        long nowMs();
     }
 
     private final Knowledge known;
+    private long slowSinceMs = Long.MAX_VALUE;
 
     public HomeRouter(Context node) {
         this(new Knowledge() {
@@ -54,8 +58,8 @@ public final class HomeRouter implements Router {
             }
 
             @Override
-            public long tickPeriodMs() {
-                return node.ticks().view().topology().tickPeriodMs();
+            public long nowMs() {
+                return node.environment().clock().steadyMs();
             }
         });
     }
@@ -66,7 +70,12 @@ public final class HomeRouter implements Router {
 
     @Override
     public @Nullable Member choose(Job job) {
-        if (job.ownDelayMs() <= quickMs()) {
+        if (job.ownDelayMs() <= QUICK_MS) {
+            slowSinceMs = Long.MAX_VALUE;
+            return null;
+        }
+        slowSinceMs = Math.min(slowSinceMs, known.nowMs());
+        if (job.ownDelayMs() <= STUCK_MS - job.blame() * (STUCK_MS - QUICK_MS)) {
             return null;
         }
         Member best = null;
@@ -78,13 +87,12 @@ public final class HomeRouter implements Router {
                 bestMs = childMs;
             }
         }
-        return keepsTaker(job, bestMs) ? best : null;
+        return isWorthAHop(job, bestMs) ? best : null;
     }
 
-    /** Nodes that are all busy would only trade requests, and pay for the hops. */
     @Override
     public boolean keepsTaker(Job job, double takerDelayMs) {
-        return takerDelayMs <= Math.max(quickMs(), job.ownDelayMs() / 3);
+        return isWorthAHop(job, takerDelayMs) && slowSinceMs <= known.nowMs() - (long) ((1 - job.blame()) * LASTING_MS);
     }
 
     /**
@@ -99,7 +107,7 @@ public final class HomeRouter implements Router {
         if (parent == null || ancestor == null) {
             return null;
         }
-        double mostMs = Math.max(quickMs(), known.ownDelayMs());
+        double mostMs = Math.max(QUICK_MS, known.ownDelayMs());
         if (!known.hasLatelySpilledHere(parent) && known.delayMs(ancestor) <= mostMs) {
             return ancestor;
         }
@@ -112,7 +120,8 @@ public final class HomeRouter implements Router {
         return known.placeIn(tag).rank() < ClusterView.COPIES;
     }
 
-    private double quickMs() {
-        return QUICK_MS * Math.max(1, known.tickPeriodMs() / QUICK_PERIOD_MS);
+    /** Nodes that are all busy would only trade requests, and pay for the hops. */
+    private static boolean isWorthAHop(Job job, double otherDelayMs) {
+        return otherDelayMs <= Math.max(QUICK_MS, job.ownDelayMs() / 3);
     }
 }

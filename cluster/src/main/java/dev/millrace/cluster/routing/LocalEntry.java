@@ -33,6 +33,10 @@ public final class LocalEntry {
         return delayMs;
     }
 
+    double blame() {
+        return admission.blame();
+    }
+
     double copyDelayMs() {
         return log.copyDelayMs();
     }

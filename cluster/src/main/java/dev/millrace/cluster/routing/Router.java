@@ -38,8 +38,9 @@ public interface Router {
      *
      * @param hops how often it has been passed on
      * @param ownDelayMs how long this node expects to take over it, apart from waiting for ticks
+     * @param blame from 0 to 1, how far that can be put down to the requests that it takes
      */
-    record Job(int tag, int hops, double ownDelayMs) {}
+    record Job(int tag, int hops, double ownDelayMs, double blame) {}
 
     /** What a rule may use of its node. */
     record Context(

@@ -25,7 +25,7 @@ class HomeRouterTest {
 
     private final Set<Member> spillers = new HashSet<>();
     private double ownDelayMs;
-    private long tickPeriodMs = 10;
+    private long nowMs;
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 24, 300})
@@ -100,11 +100,25 @@ class HomeRouterTest {
     }
 
     @Test
-    void aSlowPaceMakesNodesSlowerToSpill() {
-        tickPeriodMs = 50;
+    void aNodeThatTakesLittleSpillsOnlyWhenItIsStuck() {
+        assertThat(routerOf(first).choose(new Router.Job(TAG, 0, HomeRouter.STUCK_MS, 0)))
+                .isNull();
+        assertThat(routerOf(first).choose(new Router.Job(TAG, 0, HomeRouter.STUCK_MS + 1, 0)))
+                .isIn(children);
+    }
 
-        assertThat(routerOf(first).choose(job(70))).isNull();
-        assertThat(routerOf(first).choose(job(90))).isIn(children);
+    @Test
+    void itGivesUpItsProducersOnlyIfThatLasts() {
+        Router router = routerOf(first);
+        Router.Job stuck = new Router.Job(TAG, 0, 100, 0);
+
+        router.choose(stuck);
+        assertThat(router.keepsTaker(stuck, 1)).isFalse();
+        assertThat(router.keepsTaker(job(100), 1)).isTrue();
+        nowMs += HomeRouter.LASTING_MS;
+        assertThat(router.keepsTaker(stuck, 1)).isTrue();
+        router.choose(job(1));
+        assertThat(router.keepsTaker(stuck, 1)).isFalse();
     }
 
     @Test
@@ -143,14 +157,14 @@ class HomeRouterTest {
             }
 
             @Override
-            public long tickPeriodMs() {
-                return tickPeriodMs;
+            public long nowMs() {
+                return nowMs;
             }
         });
     }
 
     private static Router.Job job(double ownDelayMs) {
-        return new Router.Job(TAG, 0, ownDelayMs);
+        return new Router.Job(TAG, 0, ownDelayMs, 1);
     }
 
     private static Map<Integer, Member> firstHomes(List<Member> sound) {
