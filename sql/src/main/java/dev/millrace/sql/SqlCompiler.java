@@ -1,5 +1,6 @@
 package dev.millrace.sql;
 
+import java.util.function.Consumer;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
@@ -32,11 +33,19 @@ public final class SqlCompiler {
      */
     public static List<Statement> compile(
             String request, Function<Name, @Nullable Schema> streams, Function<Name, @Nullable ResultSchema> queries) {
+        return compile(request, streams, queries, statement -> {});
+    }
+
+    /** Shows each statement as soon as it is planned, to a listener who may end the compilation by throwing. */
+    public static List<Statement> compile(
+            String request, Function<Name, @Nullable Schema> streams, Function<Name, @Nullable ResultSchema> queries, Consumer<Statement> onEach) {
         StatementReader reader = new StatementReader(request);
         RequestPlanner planner = new RequestPlanner(streams, queries);
         List<Statement> statements = new ArrayList<>();
         for (StatementContext parsed = reader.next(); parsed != null; parsed = reader.next()) {
-            statements.add(planner.plan(parsed, reader.text()));
+            Statement statement = planner.plan(parsed, reader.text());
+            onEach.accept(statement);
+            statements.add(statement);
         }
         if (statements.isEmpty()) {
             throw new MillraceException(ErrorCode.BAD_SQL, "the request has no statement");

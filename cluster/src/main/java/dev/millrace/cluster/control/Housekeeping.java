@@ -42,8 +42,11 @@ final class Housekeeping {
             archivedThrough = archived;
             decide.accept(new Decision.TicksArchived(archived));
         }
-        long savedThrough =
-                view.shards().stream().mapToLong(this::savedThrough).reduce(tablesSavedThrough(), Math::min);
+        // A newborn fork can start again from its parent, which saves nothing past the fork's edge meanwhile.
+        long savedThrough = view.shards().stream()
+                .filter(shard -> !view.shardMap().isNewborn(shard))
+                .mapToLong(this::savedThrough)
+                .reduce(Math.min(tablesSavedThrough(), view.shardMap().newbornsNeedLogFrom()), Math::min);
         if (savedThrough > view.cut().time()) {
             decide.accept(new Decision.ShardsSaved(savedThrough));
         }

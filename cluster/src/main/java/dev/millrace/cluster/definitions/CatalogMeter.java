@@ -41,14 +41,21 @@ final class CatalogMeter implements Ticks.Listener {
     /** Takes the bytes until {@link #release}, unless it gives a refusal. It never refuses none, so DROP always works. */
     @Nullable
     MillraceException reserve(long bytes) {
+        MillraceException refusal = refusalOf(bytes);
+        memory.take(refusal == null ? bytes : 0);
+        return refusal;
+    }
+
+    /** Safe on any thread, as is {@link #bytesOf}. */
+    @Nullable
+    MillraceException refusalOf(long bytes) {
         if (bytes > 0 && memory.usedBytes() + bytes > memory.limitBytes()) {
             return new MillraceException(
                     ErrorCode.LIMIT_EXCEEDED,
-                    "these queries need " + (bytes >> 10) + " KiB and the others have " + (memory.usedBytes() >> 10)
+                    "these queries need at least " + (bytes >> 10) + " KiB and the others have " + (memory.usedBytes() >> 10)
                             + ", past the limit of " + (memory.limitBytes() >> 10)
                             + " KiB that this node's heap has for them; send fewer at once, drop some, or give the nodes more memory");
         }
-        memory.take(bytes);
         return null;
     }
 

@@ -25,12 +25,15 @@ final class Definitions {
     /** The derived streams that have been defined, with their subqueries, since anything could have dropped them. */
     private final Set<Name> derived = new HashSet<>();
 
-    private Definitions() {}
+    /** Gives what the statement has added. */
+    List<Definition> take(Statement statement) {
+        int before = all.size();
+        add(statement);
+        return all.subList(before, all.size());
+    }
 
-    static List<Definition> of(List<Statement> statements) {
-        Definitions definitions = new Definitions();
-        statements.forEach(definitions::add);
-        return definitions.all;
+    List<Definition> all() {
+        return all;
     }
 
     private void add(Statement statement) {

@@ -96,6 +96,7 @@ public final class SqlRequests {
     private Runnable compileNow(Request request, Known known, boolean viewIsFresh) {
         List<Statement> statements;
         Set<String> consulted = new HashSet<>();
+        Definitions defined = new Definitions();
         try {
             statements = SqlCompiler.compile(
                     request.text(),
@@ -103,7 +104,8 @@ public final class SqlRequests {
                         consulted.add(name.key());
                         return known.stream(name);
                     },
-                    known::results);
+                    known::results,
+                    whileThereIsRoom(defined));
             if (!(statements.get(0) instanceof Statement.Ask)) {
                 request.caller().require(Role.DEFINE);
             }
@@ -126,7 +128,7 @@ public final class SqlRequests {
                     .toList();
             return () -> inquiries.answer(asked, request.reply());
         }
-        List<Definition> definitions = Definitions.of(statements);
+        List<Definition> definitions = defined.all();
         Submission.Definitions submission = asSubmission(request, Instalments.of(definitions));
         Map<Integer, String> notices = noticesFor(statements);
         boolean addsRows = statements.stream()
@@ -140,6 +142,18 @@ public final class SqlRequests {
                 reply(request, outcome, notices);
             }
         });
+    }
+
+    /** Plans take many times the room of their text, so a request that cannot fit is refused before it has them all. */
+    private Consumer<Statement> whileThereIsRoom(Definitions defined) {
+        long[] bytes = {0};
+        return statement -> {
+            bytes[0] += statement instanceof Statement.Ask ? 0 : meter.bytesOf(defined.take(statement));
+            MillraceException noRoom = meter.refusalOf(bytes[0]);
+            if (noRoom != null) {
+                throw noRoom;
+            }
+        };
     }
 
     /** A copy that is held up elsewhere might compile later, and one may have been applied already. The sequencer knows. */

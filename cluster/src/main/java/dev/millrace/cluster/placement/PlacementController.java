@@ -196,7 +196,7 @@ public final class PlacementController {
         ShardId shard = fork.shard();
         if (map.stageOf(fork) == Fork.Stage.NEWBORN) {
             long disks = evidence.standings(shard, view).stream()
-                    .filter(progress -> progress.isCaughtUp(view.cut().time()))
+                    .filter(progress -> progress.isCaughtUp(Math.max(view.cut().time(), fork.needsLogFrom())))
                     .count();
             if (disks >= Math.min(2, ReplicaMoves.copies(view))) {
                 orders.make(new Change.ForkStaged(shard, Fork.Stage.ESTABLISHED));

@@ -327,8 +327,9 @@ public final class SequencerState {
             membership.callUp(callUp.memberId());
         } else if (decision instanceof Decision.ShardsSaved saved) {
             // A fork that is newer than the decision still needs the log from its parent's checkpoints on.
-            if (saved.time() > view.cut().time() && !view.shardMap().hasNewborn()) {
-                make(keeper.cutAt(saved.time(), view));
+            long time = Math.min(saved.time(), view.shardMap().newbornsNeedLogFrom());
+            if (time > view.cut().time()) {
+                make(keeper.cutAt(time, view));
             }
         } else if (decision instanceof Decision.MoveQuery move) {
             registry.beginMove(move.queryId(), registry.heavy()::destinationOf, this::make);

@@ -93,6 +93,11 @@ final class Replica {
     void onTick() {
         inbox.onTick();
         saver.onTick();
+        if (run != null && run.advancedTo() < view.cut().time() && view.shardMap().isNewborn(shard)) {
+            // It began from an old checkpoint of its parent, and no other replica need have a better one.
+            loaded = false;
+            stopRun();
+        }
         if (run != null && (!run.isEmptied() || view.time() - run.advancedTo() >= EMPTIED_STEP_MS)) {
             run.run();
         }

@@ -14,6 +14,8 @@ import java.util.Arrays;
  */
 public record Fork(
         ShardId shard, ShardId parent, int streamId, long[] queryIds, KeyRange keys, long edge, long splitAt) {
+    private static final long LOG_KEPT_BEFORE_EDGE_MS = 30_000;
+
     /** Stored by position, so new ones go last. */
     public enum Stage {
         /** It depends on its parent's checkpoints, which therefore stay at or before the edge. */
@@ -26,5 +28,13 @@ public record Fork(
 
     public boolean has(long queryId) {
         return Arrays.binarySearch(queryIds, queryId) >= 0;
+    }
+
+    /**
+     * While it is newborn, the log is not cut past this, and it is established only with a checkpoint as new. Its parent's last one
+     * nearly always is.
+     */
+    public long needsLogFrom() {
+        return edge - LOG_KEPT_BEFORE_EDGE_MS;
     }
 }

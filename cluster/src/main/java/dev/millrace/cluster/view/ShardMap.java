@@ -120,8 +120,17 @@ public final class ShardMap {
                 && floorOf(shard) >= Math.max(1, view.cut().time());
     }
 
-    public boolean hasNewborn() {
-        return forks().stream().anyMatch(fork -> stageOf(fork) == Fork.Stage.NEWBORN);
+    public boolean isNewborn(ShardId shard) {
+        Fork fork = fork(shard);
+        return fork != null && stageOf(fork) == Fork.Stage.NEWBORN;
+    }
+
+    /** How far the newborn forks let the log be cut. */
+    public long newbornsNeedLogFrom() {
+        return forks().stream()
+                .filter(fork -> stageOf(fork) == Fork.Stage.NEWBORN)
+                .mapToLong(Fork::needsLogFrom)
+                .reduce(Long.MAX_VALUE, Math::min);
     }
 
     /** Whether the shard may save a checkpoint of this time, once its floor is raised to it. */

@@ -21,6 +21,9 @@ public final class GivingWay implements FairScheduler.Pace {
     private static final int CROWD = 16;
     private static final long LONGEST_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    /** A thread's rests while every party has one turn. Forks that got no turns could never end, and would keep the loop busy for good. */
+    private static final long ROUND_NANOS = TimeUnit.SECONDS.toNanos(30);
+
     private final LongSupplier allocatedBytes;
     private final DoubleSupplier loopBusy;
     private final LongConsumer restForNanos;
@@ -46,6 +49,6 @@ public final class GivingWay implements FairScheduler.Pace {
         long bytes = allocatedBytes.getAsLong() - bytesBefore;
         double crowding = Math.min(1, (double) (partiesWaiting - FEW_PARTIES) / (CROWD - FEW_PARTIES));
         double pressure = crowding * crowding * Math.pow(loopBusy.getAsDouble(), 3);
-        restForNanos.accept(Math.min((long) (bytes * NANOS_PER_BYTE * pressure), LONGEST_NANOS));
+        restForNanos.accept(Math.min((long) (bytes * NANOS_PER_BYTE * pressure), Math.min(LONGEST_NANOS, ROUND_NANOS / partiesWaiting)));
     }
 }
