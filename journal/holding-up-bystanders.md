@@ -53,5 +53,3 @@ The bound of 1 s is still passed now and then. The [soak's page](soak-and-second
 - **Full collections** take 200 to 450 ms when tables and forks fill the heap.
 
 The cure by design is for a founding shard to close each stream's epochs apart, so that no stream waits for another's round at all. Coverage, checkpoints and progress are all kept by shard, so that was not attempted.
-
-The log's cut also waits while any fork is newborn. Under a steady supply of new forks it has been three minutes old, which keeps dropped tables, emptied forks and the log itself.

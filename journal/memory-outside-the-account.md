@@ -58,8 +58,27 @@ Wrong guesses:
 
 Not tried: a collector that moves huge arrays, which G1 does from Java 21, and checkpoints in pieces.
 
+## A log that was never cut
+
+Runs of five minutes now lost no node, and the first long one lost four in eleven minutes. Its cut was ten minutes old. The heaps held dropped tables, dropped queries in every graph,
+and 1,700 forks with no query, since all of those are freed only by the cut.
+
+The log was not cut while any fork was newborn, and with a greedy episode every ten seconds one always was. It fed itself too: more forks made the loop busier, a crowd rests by how
+busy the loop is, and so new forks waited minutes for their first turn.
+
+| Option | Why not, or why |
+|---|---|
+| Leave newborn forks out, since the parent saves nothing past their edge | A fork could be established on a checkpoint that a cut in flight then passes, and its parent would move on. That loses its windows |
+| Establish a fork only once it has saved at its edge | The parent could neither save nor split until a slow child had caught up |
+| **Cut to 30 s before a newborn's edge, and establish it only with a checkpoint that new** | Chosen. Both follow from the view, so no race is left, and the parent's last checkpoint is nearly always new enough. One that the cut has passed starts again |
+
+A crowd's rests are also bounded, to 30 s of a thread for one turn of each party.
+
+The first of those deaths was in compiling 32 MiB of SQL: 264 MB of plans, for a request that was about to be refused. It is now refused as soon as its plans pass the room that is left.
+
 ## What is still outside
 
+- Raft keeps its entries in memory until the next snapshot, 108 MB in one dump, and a snapshot is built and scrubbed whole.
 - A client that stalls while it reads a table keeps that version of it, even after a DROP.
 - Each fork's replica has scratch space of about 100 kB.
 - A node that serves a table to a peer holds the file twice.
