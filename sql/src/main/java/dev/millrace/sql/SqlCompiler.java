@@ -1,6 +1,5 @@
 package dev.millrace.sql;
 
-import java.util.function.Consumer;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
@@ -11,6 +10,7 @@ import dev.millrace.sql.syntax.SqlParser.StatementContext;
 import dev.millrace.sql.syntax.StatementReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +38,10 @@ public final class SqlCompiler {
 
     /** Shows each statement as soon as it is planned, to a listener who may end the compilation by throwing. */
     public static List<Statement> compile(
-            String request, Function<Name, @Nullable Schema> streams, Function<Name, @Nullable ResultSchema> queries, Consumer<Statement> onEach) {
+            String request,
+            Function<Name, @Nullable Schema> streams,
+            Function<Name, @Nullable ResultSchema> queries,
+            Consumer<Statement> onEach) {
         StatementReader reader = new StatementReader(request);
         RequestPlanner planner = new RequestPlanner(streams, queries);
         List<Statement> statements = new ArrayList<>();

@@ -52,7 +52,8 @@ final class CatalogMeter implements Ticks.Listener {
         if (bytes > 0 && memory.usedBytes() + bytes > memory.limitBytes()) {
             return new MillraceException(
                     ErrorCode.LIMIT_EXCEEDED,
-                    "these queries need at least " + (bytes >> 10) + " KiB and the others have " + (memory.usedBytes() >> 10)
+                    "these queries need at least " + (bytes >> 10) + " KiB and the others have "
+                            + (memory.usedBytes() >> 10)
                             + ", past the limit of " + (memory.limitBytes() >> 10)
                             + " KiB that this node's heap has for them; send fewer at once, drop some, or give the nodes more memory");
         }

@@ -93,7 +93,9 @@ final class Replica {
     void onTick() {
         inbox.onTick();
         saver.onTick();
-        if (run != null && run.advancedTo() < view.cut().time() && view.shardMap().isNewborn(shard)) {
+        if (run != null
+                && run.advancedTo() < view.cut().time()
+                && view.shardMap().isNewborn(shard)) {
             // It began from an old checkpoint of its parent, and no other replica need have a better one.
             loaded = false;
             stopRun();

@@ -80,6 +80,7 @@ final class ShardRun {
     /** The times of the ticks that have been read and are later than {@code advancedTo}. */
     private final Deque<Long> openTickTimes = new ArrayDeque<>();
 
+    private final long startedAt;
     private long nextTickIndex;
     private long sealedThrough;
     private long advancedTo;
@@ -111,6 +112,7 @@ final class ShardRun {
         limiter = new StepLimits(shard, context, relaxedThrough, host::restart);
         windows = new Windows(shard, context, limiter, start.time(), host, this::run);
         meter = new CostMeter(shard, context, windows, start.time(), checkpoints::hasten);
+        startedAt = start.time();
         nextTickIndex = start.nextTickIndex();
         sealedThrough = advancedTo = start.time();
         inbox.closeThrough(start.time());
@@ -472,14 +474,21 @@ final class ShardRun {
         if (time <= advancedTo) {
             return false;
         }
+        // A fork whose start is too old to establish it must save at its edge, since the next epoch may need a split.
+        boolean mustSave =
+                fork != null && startedAt < fork.needsLogFrom() && advancedTo < fork.edge() && fork.edge() <= time;
+        if (mustSave && !host.admitCheckpoint(windows.retainedBytes())) {
+            return false;
+        }
         while (!openTickTimes.isEmpty() && openTickTimes.element() <= time) {
             openTickTimes.remove();
         }
         long cutTime = ticks.view().cut().time();
         Long checkpointTickIndex = null;
-        if (checkpoints.isDue(time, cutTime)
-                && map.mayRaiseFloor(shard, time)
-                && host.admitCheckpoint(windows.retainedBytes())) {
+        if (mustSave
+                || (checkpoints.isDue(time, cutTime)
+                        && map.mayRaiseFloor(shard, time)
+                        && host.admitCheckpoint(windows.retainedBytes()))) {
             checkpoints.onTaken(time);
             checkpointTickIndex = nextTickIndex - openTickTimes.size();
         }

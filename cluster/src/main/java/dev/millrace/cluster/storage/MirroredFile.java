@@ -63,7 +63,7 @@ public final class MirroredFile {
 
     private static boolean holds(SealedFile file, SealedFile.Content.Intact content) {
         try {
-            return file.read().equals(content);
+            return file.holds(content.bytes());
         } catch (UncheckedIOException unreadable) {
             return false;
         }

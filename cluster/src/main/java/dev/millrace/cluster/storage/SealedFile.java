@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record SealedFile(Disk disk, String path, int version) {
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
+    private static final int PIECE_BYTES = 1 << 20;
     private static final String DRAFT = ".draft";
 
     public sealed interface Content permits Content.Intact, Content.Missing, Content.Corrupt {
@@ -62,8 +63,7 @@ public record SealedFile(Disk disk, String path, int version) {
 
     /** Throws {@link NewerFormatException} if a later release wrote the file. */
     public Content read() {
-        int slash = path.lastIndexOf('/');
-        if (!disk.list(path.substring(0, Math.max(slash, 0))).contains(path.substring(slash + 1))) {
+        if (!exists()) {
             return new Content.Missing();
         }
         Bytes whole;
@@ -82,6 +82,26 @@ public record SealedFile(Disk disk, String path, int version) {
             throw new NewerFormatException(path, found, version);
         }
         return new Content.Intact(in.getRaw(in.remaining()));
+    }
+
+    /** Whether it is as {@link #write} would leave it. It is compared a piece at a time, so that no second copy is needed. */
+    public boolean holds(Bytes content) {
+        if (!exists()) {
+            return false;
+        }
+        Bytes header = new ByteWriter(HEADER_BYTES)
+                .putInt(pass(sink -> sink.accept(content), piece -> {}))
+                .putInt(version)
+                .view();
+        try (Disk.File file = disk.open(path)) {
+            boolean same = file.size() == (long) HEADER_BYTES + content.length()
+                    && Bytes.of(file.read(0, HEADER_BYTES)).equals(header);
+            for (int at = 0; same && at < content.length(); at += PIECE_BYTES) {
+                int length = Math.min(PIECE_BYTES, content.length() - at);
+                same = Bytes.of(file.read((long) HEADER_BYTES + at, length)).equals(content.slice(at, length));
+            }
+            return same;
+        }
     }
 
     /** For an owner that can do without the file, whether it is missing or corrupt. */
@@ -108,6 +128,11 @@ public record SealedFile(Disk disk, String path, int version) {
         checked.accept(new ByteWriter(Integer.BYTES).putInt(version).view());
         source.accept(checked);
         return (int) crc.getValue();
+    }
+
+    private boolean exists() {
+        int slash = path.lastIndexOf('/');
+        return disk.list(path.substring(0, Math.max(slash, 0))).contains(path.substring(slash + 1));
     }
 
     private String draftPath() {

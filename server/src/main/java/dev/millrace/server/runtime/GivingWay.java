@@ -49,6 +49,7 @@ public final class GivingWay implements FairScheduler.Pace {
         long bytes = allocatedBytes.getAsLong() - bytesBefore;
         double crowding = Math.min(1, (double) (partiesWaiting - FEW_PARTIES) / (CROWD - FEW_PARTIES));
         double pressure = crowding * crowding * Math.pow(loopBusy.getAsDouble(), 3);
-        restForNanos.accept(Math.min((long) (bytes * NANOS_PER_BYTE * pressure), Math.min(LONGEST_NANOS, ROUND_NANOS / partiesWaiting)));
+        restForNanos.accept(Math.min(
+                (long) (bytes * NANOS_PER_BYTE * pressure), Math.min(LONGEST_NANOS, ROUND_NANOS / partiesWaiting)));
     }
 }

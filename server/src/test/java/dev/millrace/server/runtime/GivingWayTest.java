@@ -11,7 +11,7 @@ class GivingWayTest {
 
     @Test
     void aCrowdOnABusyNodeRestsForItsBytes() {
-        assertThat(restMs(MB, 0.25, 1000)).isEqualTo(62);
+        assertThat(restMs(MB, 0.25, 100)).isEqualTo(62);
         assertThat(restMs(2 * MB, 0.25, 16)).isEqualTo(125);
     }
 
@@ -32,7 +32,12 @@ class GivingWayTest {
 
     @Test
     void oneLargeStepDoesNotHoldTheThreadForLong() {
-        assertThat(restMs(1000 * MB, 1, 1000)).isEqualTo(500);
+        assertThat(restMs(1000 * MB, 1, 50)).isEqualTo(500);
+    }
+
+    @Test
+    void aHugeCrowdStillGetsItsTurns() {
+        assertThat(restMs(1000 * MB, 1, 1000)).isEqualTo(30);
     }
 
     private static long restMs(long bytes, double loopBusy, int partiesWaiting) {
