@@ -87,5 +87,5 @@ Each operator gives 100,000 rows a second, which a further layer reads.
 A small step costs about a tick and a copy. The number of readers hardly matters, since they are ordinary queries in the mega graph. The number of derived streams does: each is a request, a batch and a subscription
 every second. That set their limit, and it is why 10,000 `LAG` queries with different filters cannot run.
 
-A window of 100,000 rows reaches its reader's subscriber after about 120 ms, so that step probably misses the aim of 50 ms. The first query's own share was not timed apart; the case `wide` does that. The window is delivered whole, and then cut, copied and ticked in pieces of 1 MiB, one after another. `DISTINCT` has the same rows in five windows a second, and takes half as long.
+A window of 100,000 rows reaches its reader's subscriber after about 120 ms, for both layers together. Whether that step meets the aim of 50 ms is not known: the case `wide` times the two apart, and has not been run on separate machines. The window is delivered whole, and then cut, copied and ticked in pieces of 1 MiB, one after another. `DISTINCT` has the same rows in five windows a second, and takes half as long.
 Several pieces in flight would need the sequencer to hold one that overtakes another. That was not built.
