@@ -196,3 +196,28 @@ A shard's replica still hears from every node that folds, which was 180 peers th
 
 - A steady shuffled run at 170M/s on 84 machines is void. The cluster was restarted while the first driver was dropping its queries, so its share was never written, and no answer was checked.
 - A ramp on 84 machines was lost because some nodes were started while the old founders still ran, and joined the old cluster.
+
+## 90 two-core machines: producers sank
+
+We asked for 100 and were given 90, in racks of ten. 300 would have cost more than we had. They started cold, with default settings, at 2M and then 10M records a second.
+Each second's p99 was 390 to 1,270 ms. Every node folded, on about a tenth of a core, and had 78 peers. The replica with the hot query took in up to 65 MB/s.
+
+The rule was at fault, and not the load. Any request that met 16 ms of delay was passed down, and its producer stayed there. On shared machines a node is that slow
+several times a second, and a producer climbs about once a second. So producers sank until the tree was full. Earlier simulations missed it because their idle nodes were never slow.
+
+It shows at once in the simulator if a quarter of the links are slow at any moment. On 40 nodes with 4 regions, over 3 s:
+
+| Links are slow by up to | Rule | Nodes that took records | Share at the busiest four | Ack p99, ms |
+|---|---|---|---|---|
+| 60 ms | Spill and stay at 16 ms | 35 | 35% | 193 |
+| 60 ms | Spill at 64 ms unless loaded, and stay after 150 ms | 10 | 96% | 173 |
+| 60 ms | **The same, and stay after 400 ms** | 8 | 99% | 173 |
+| 120 ms | Spill and stay at 16 ms | 29 | 25% | 383 |
+| 120 ms | Stay after 400 ms | 26 | 54% | 370 |
+
+A node counts as loaded as its requests come to use half a core, which is the measure that credit already had. A loaded node still spills at 16 ms, and at once.
+This replaced the rule that went by the period of ticks, which could not help: these machines were at 10 ms for half of the run.
+Pauses alone did not spread producers in the simulator, since little is under way when a node wakes.
+
+When the leader's rack was destroyed, a new leader took about a second, and the shards that we looked at published within 0.6 s. But a few producers' acks grew to 6 s late
+over the next 8 s, and the storm counts that against every result. The cause was not found. No answer was wrong or missing.

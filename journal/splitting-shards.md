@@ -90,3 +90,9 @@ epoch, where only the limit on work was lifted. Nothing can be split off or stop
 up at once with that change. We did not find out which of the two they had met.
 
 The better cure, a rerun that folds only the partitions that asked, has [replaced](bounded-folds.md#one-allowance-for-a-second) that.
+
+## Late queries on a shared subscription
+
+A stricter check of promptness fails about one seed in 1,500, and the two that we traced had under 3 MB of memory. In both we logged the founding shard of the late query, and it
+never lagged. So its window most likely waited on the subscription, behind the backlog of forks that the same subscriber was catching up on. Lines leave in order on one connection,
+so that is listed as a limit.
