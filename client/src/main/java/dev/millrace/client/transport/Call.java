@@ -17,6 +17,10 @@ final class Call {
     private static final int MOST_AT_ONCE = 3;
 
     private static final long ATTEMPT_TIMEOUT_MS = 10_000;
+
+    /** Those at a lost rack would otherwise hold much of the budget of connections. */
+    private static final long LOSER_TIMEOUT_MS = 1000;
+
     private static final long LEAST_RECHECK_MS = 20;
 
     private final Route route;
@@ -96,11 +100,14 @@ final class Call {
         wakeIn(dispatcher.hedging().delayMs() + allowanceMs);
     }
 
-    /** A copy is free when it stands in for silent nodes, since it then adds nothing to the cluster's load. */
+    /**
+     * A copy is free when it stands in for silent nodes, since it then adds nothing to the cluster's load. Copies among nodes that all
+     * wait for a leader would only slow its successor's start.
+     */
     private void considerHedge() {
         int atLiveNodes = 0;
         for (Attempt attempt : open) {
-            if (attempt.node.silentForMs() > dispatcher.hedging().delayMs() / 2) {
+            if (attempt.node.silentForMs() > dispatcher.hedging().delayMs() / 2 && !attempt.node.waitsOnOthers()) {
                 attempt.node.onSilent();
                 dispatcher.probeIfDue(attempt.node);
             }
@@ -112,7 +119,7 @@ final class Call {
         Node other = mayHelp && atLiveNodes < MOST_AT_ONCE ? route.best(this::isOpenAt) : null;
         if (other != null
                 && other.health() != Node.Health.SILENT
-                && (allSilent || dispatcher.hedging().trySpend())) {
+                && (allSilent || (!other.waitsOnOthers() && dispatcher.hedging().trySpend()))) {
             sendTo(other);
         } else {
             // Checks thin out with age, or their cost alone could keep a backlog from clearing.
@@ -180,7 +187,7 @@ final class Call {
         endTurn();
     }
 
-    /** One that loses the race is left to finish, which saves its connection and shows when its node is back. */
+    /** One that loses the race is left a moment to finish, which saves its connection and shows when its node is back. */
     private final class Attempt extends Exchange {
         private final long sentAtMs = Dispatcher.nowMs();
 
@@ -214,6 +221,7 @@ final class Call {
                 route.follow(next);
             }
             for (Attempt overtaken : open) {
+                overtaken.giveUpIn(dispatcher, LOSER_TIMEOUT_MS + 10 * allowanceMs);
                 if (overtaken.sentAtMs < sentAtMs) {
                     overtaken.node.onFailedToServe();
                 }

@@ -43,6 +43,12 @@ abstract class Exchange implements ConnectionPool.Waiter, Connection.Receiver {
         use(dispatcher.poolFor(node).take());
     }
 
+    /** In place of the timeout that it was started with. */
+    final void giveUpIn(Dispatcher dispatcher, long timeoutMs) {
+        Objects.requireNonNull(timer).cancel(false);
+        startTimer(dispatcher, timeoutMs);
+    }
+
     private void startTimer(Dispatcher dispatcher, long timeoutMs) {
         timer = dispatcher.schedule(timeoutMs, () -> {
             if (connection != null) {

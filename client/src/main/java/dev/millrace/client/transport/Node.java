@@ -66,6 +66,7 @@ final class Node {
     }
 
     void onServed() {
+        nextProbeAtMs = Long.MIN_VALUE / 2;
         health = Health.WELL;
     }
 
@@ -75,6 +76,11 @@ final class Node {
             health = Health.AILING;
             nextProbeAtMs = Dispatcher.nowMs() + AILING_MS;
         }
+    }
+
+    /** Whether it has just answered a probe, and served nothing since. While there is no leader, that is true of every node. */
+    boolean waitsOnOthers() {
+        return health == Health.WELL && Dispatcher.nowMs() < nextProbeAtMs;
     }
 
     void onSilent() {
