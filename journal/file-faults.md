@@ -37,3 +37,14 @@ off for `infer`.
 | `1.780308000123e+12` was refused | Exponents were refused, for a spreadsheet's `1.23457E+11` | In CSV they pass if every digit is written. In JSON and line protocol they pass up to 2^53, as programs drop only zeros: the stricter rule would refuse one stamp in ten |
 | A tag `D:\\` swallowed the next | A backslash could not be escaped | Pairs count before a delimiter only, since clients that never double them send `\\host\share` |
 | A log's open windows were not `partial` | They were compared with the log's clock, months after their stamps | With their own watermark |
+
+## Three more layouts
+
+A file with no header, a footer, and a stamp in the hour that the clocks skipped were each refused whole. None can be told from damage, so each got
+an option, which the refusal names. `--header` takes the line itself, which also settles the separator. `--skip-lines` goes by how a line starts and not by
+a count from the end, so it works on a pipe and on subtotals, and cannot drop a record when the footer is missing.
+
+A sample was then written again in 100 ways, as spreadsheets and people save files. None was misread. Those that were refused, such as `(0.125)` or a
+JSON array, got a message with the line and the cause.
+
+`SampleFilesTest` runs the public recordings as they were published, if `MILLRACE_SAMPLES` names their folder.

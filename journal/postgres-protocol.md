@@ -68,7 +68,39 @@ the lexer finds each `$n` and it is replaced by a quoted literal.
 If a prepared statement's columns change, the driver would misread its rows, because it does not ask for them again. Such a statement is
 refused with `26000`, on which the driver prepares it again by itself. A test replaces a query under a prepared statement to show that.
 
-## Left out
+## Grouping, and the catalogs: what a library may be trusted with
 
-`pg_catalog`. psql's `\d` and the driver's `getTables` send joins, casts and regular expressions over it. Answering them takes a second SQL engine,
-or matching the text that each version of each client sends.
+Real clients failed at once. SQLAlchemy and psql's `\d` send joins and subqueries over `pg_catalog`, and Grafana groups by time. The plan was to put
+a SQL library over the stored results and delete our own reader. But a read must stay inside the `sessions` share, 3% of the heap, and be
+cancellable, and no candidate can promise that for arbitrary SQL:
+
+| Library | What was found |
+|---|---|
+| H2 2.3.232 | It has no limit on memory. The only sound bound from outside is what its thread allocates, and a Grafana-style grouping allocates 680 bytes a row, so a 1 GB heap would stop at 45,000 rows. Its decimals have no bound either: `'1e20000000' + sum(v)` ran for 43 s past a timeout of 1 s |
+| SQLite, through sqlite-jdbc 3.54 | With `hard_heap_limit` at 4 MB it still made a value of 200 MB. It also has no static types, which the protocol needs before the first row |
+| DuckDB, Calcite | Not tried. One is native code whose crash would be the node's, and the other generates Java |
+
+A library would also have given results a second dialect, with other sums, other NULLs and backtracking patterns. So the work was split.
+
+**Results and tables** keep our own reader, with no second planner. `ReadBinder` uses the standing queries' binder and `Grouping`, and `GroupScan` runs
+the plan on the engine, as one window of a private query. On a node with a 256 MB heap, whose share is 8 MB, a count, an exact sum and a
+`COUNT(DISTINCT)` of a million rows fit, and a million groups are refused. Joins are left to standing queries.
+
+**The catalogs** go to H2, since their queries differ with each version of each client and their data is small. It is fenced in four ways:
+
+- A grammar of our own parses the text and writes H2's, from fixed lists of tables, functions and types. There are no decimals, and `||`, `LIKE` and `~` are our functions.
+- Each statement has a database of its own in memory, and a user with no rights.
+- All that its thread allocates is charged to the share. A join of seven tables is refused when it reaches the share.
+- The session's thread watches for cancellation, and our tables and functions check too, since H2 does not while it plans.
+
+Most of what clients ask is about indexes, policies and triggers, with arrays and functions that H2 lacks. None of that had to be written: those
+catalogs are always empty, so a SELECT that needs one of their rows becomes a SELECT of no rows.
+
+Charging allocation has a price with 40,000 queries and a 4 GB heap. `\dt` and `\d` fit. JDBC's `getColumns` did not at first, because a `LEFT JOIN`
+on a NULL scanned `pg_class` once for each column, so such a join is now dropped too. Grafana's list of columns filters on a function of the table's name, reads
+all 240,000 columns, and is still refused there.
+
+psycopg 3 takes a savepoint to look up a type, which SQLAlchemy does as it connects. With held changes, a savepoint is a length of their text.
+
+The build tests Debian's clients. Its SQLAlchemy 1.4 has no dialect for psycopg 3, so that case is skipped there. With `-Dpython=` the same test passed on
+SQLAlchemy 2.1.4, psycopg 3.2.3 and asyncpg 0.31, and on psql 16.

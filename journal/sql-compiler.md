@@ -54,3 +54,11 @@ With a hash map it takes 2.7 s.
 | `CAST('x' AS INT)` | NULL, and counted | One bad record must not stop a query |
 | Text as a number or time | Ingest's own readers | The same text means the same everywhere |
 | Constant expressions | Only signs and casts of literals are folded | More would write each operator's meaning twice. The cost is that `kw > 2 * 3` is not indexed |
+
+## IF EXISTS, and a window with no GROUP BY
+
+Only the sequencer knows for sure whether a name is taken. So a guard travels in front of its statement's definitions, and the sequencer skips them. The
+planner only keeps the existing schema for the request's later statements, and if it guessed wrong their checksums have the request planned again.
+
+`SELECT k, window_start FROM TUMBLE(...)` is still refused. It could be planned as an alert with a computed start. But in a subquery it would then be joined
+and grouped by the alert's own millisecond and not by the window that was written, which is a wrong answer with no error. The refusal points to `DATE_BIN`.

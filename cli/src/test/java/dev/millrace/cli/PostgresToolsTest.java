@@ -145,6 +145,8 @@ class PostgresToolsTest {
             SELECT l.feeder FROM loads l ORDER BY kw LIMIT 2 OFFSET 1                        => [1, 2]
             SELECT max(n) FROM (SELECT count(*) AS n FROM loads GROUP BY feeder) AS counts   => [2]
             SELECT f.* FROM (SELECT id, upper(name) FROM feeders) f ORDER BY 1               => [1|NORTH, 2|SOUTH]
+            SELECT sum(DISTINCT feeder), avg(DISTINCT feeder), last_value(kw ORDER BY ts DESC) FROM loads => [6|2.0|1.0]
+            SELECT last(feeder ORDER BY kw), first_value(kw ORDER BY feeder DESC) FROM loads => [3|8.0]
             SELECT count(*) FROM pg_trigger                                                  => [0]
             """)
     void readsGroupAndNest(String sql, String expected) throws SQLException {
@@ -170,6 +172,12 @@ class PostgresToolsTest {
                                 + Double.valueOf(sum.getValue().toString()))
                         .toList());
         execute(jdbc, "DROP STREAM many CASCADE");
+    }
+
+    @Test
+    void aNameMayBeginAsACatalogsDoes() throws SQLException {
+        execute(jdbc, "CREATE TABLE pg_unit (id INT PRIMARY KEY); INSERT INTO pg_unit VALUES (7)");
+        assertThat(rows(jdbc, "SELECT id FROM pg_unit")).containsExactly("7");
     }
 
     @Test

@@ -30,6 +30,8 @@ final class NaiveAggregates {
             case MIN -> Collections.min(values, NaiveAggregates::compare);
             case MAX -> Collections.max(values, NaiveAggregates::compare);
             case SUM, AVG -> total(aggregate, values);
+            case SUM_DISTINCT, AVG_DISTINCT ->
+                total(aggregate, values.stream().distinct().toList());
             case VAR_SAMP -> variance(values, values.size() - 1);
             case VAR_POP -> variance(values, values.size());
             case STDDEV_SAMP -> root(variance(values, values.size() - 1));
@@ -55,7 +57,7 @@ final class NaiveAggregates {
             return exact.toBigInteger().bitLength() < Long.SIZE ? Long.valueOf(exact.longValue()) : null;
         }
         double sum = Double.parseDouble(exact.toString());
-        return finite(aggregate.kind() == Aggregate.Kind.AVG ? sum / values.size() : sum);
+        return finite(aggregate.kind().name().startsWith("AVG") ? sum / values.size() : sum);
     }
 
     /** From the deviations, each scaled by the count so that the mean needs no division. */

@@ -96,6 +96,7 @@ final class RandomQueries {
                     .formatted(pick("y", "t", "b", "f"));
             String kept = pick(
                     "COUNT(DISTINCT " + pick("t", "x", "b", "a") + ")",
+                    pick("SUM", "AVG") + "(DISTINCT " + pick("x", "b", "a") + ")",
                     "MEDIAN(y)",
                     pick("PERCENTILE_CONT(", "PERCENTILE_DISC(") + pick("0", "0.3", "0.95", "1")
                             + ") WITHIN GROUP (ORDER BY " + pick("x", "y", "b") + ")");

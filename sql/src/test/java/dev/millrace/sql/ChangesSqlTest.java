@@ -18,7 +18,7 @@ class ChangesSqlTest {
 
     @ParameterizedTest
     @CsvSource(delimiterString = "=>", quoteCharacter = '`', textBlock = """
-            SUM(DISTINCT x) @                                    => only COUNT takes DISTINCT
+            MAX(DISTINCT x) @                                    => only COUNT, SUM and AVG take DISTINCT
             STDDEV(t) @                                          => STDDEV needs a number, not VARCHAR
             ABS(x) FILTER (WHERE k = 1) @                        => only an aggregate takes FILTER
             SUM(x) FILTER (WHERE k) @                            => FILTER needs a BOOLEAN

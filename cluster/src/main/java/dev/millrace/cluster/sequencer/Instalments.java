@@ -46,11 +46,16 @@ public final class Instalments {
         }
         List<Definition> instalments = new ArrayList<>();
         long bytes = 0;
+        // A guard stays with its statement.
+        int guardedThrough = 0;
         for (int from = 0, to = 1; to <= statements.size(); to++) {
             bytes += statements.get(to - 1) instanceof Definition.OfQuery query
                     ? Catalog.bytesOfLive(query.encodedPlan())
                     : 0;
-            if (bytes >= INSTALMENT_BYTES || (to == statements.size() && from > 0)) {
+            guardedThrough = statements.get(to - 1) instanceof Definition.OfGuard guard
+                    ? to + guard.definitions()
+                    : guardedThrough;
+            if ((bytes >= INSTALMENT_BYTES && to >= guardedThrough) || (to == statements.size() && from > 0)) {
                 instalments.add(new Definition.OfInstalment(
                         Statements.CODEC.encode(new Statements(statements.subList(from, to)))));
                 from = to;
@@ -82,6 +87,7 @@ public final class Instalments {
                 && !request.statements().stream()
                         .allMatch(statement -> statement instanceof Definition.OfDrop
                                 || statement instanceof Definition.OfPurge
+                                || statement instanceof Definition.OfGuard
                                 || statement instanceof Definition.OfRows
                                 || (statement instanceof Definition.OfStreamDrop drop
                                         && !streamKeys.contains(
@@ -150,6 +156,8 @@ public final class Instalments {
             return query.replaces() ? null : query.stream().key();
         } else if (statement instanceof Definition.OfStream stream) {
             return stream.statement().name().key();
+        } else if (statement instanceof Definition.OfGuard guarded) {
+            return guarded.guard().ofQuery() ? "" : guarded.guard().name().key();
         } else if (statement instanceof Definition.OfAlteration alteration) {
             return alteration.statement().name().key();
         }

@@ -108,6 +108,24 @@ class SequencerStateTest {
         assertThat(submit(request)).isEqualTo(outcome);
     }
 
+    @Test
+    void aGuardIsNeverPartedFromItsStatement() {
+        List<Definition> guarded = IntStream.range(0, 2000)
+                .boxed()
+                .<Definition>flatMap(n -> Stream.of(
+                        new Definition.OfGuard(new Statement.Guard(Name.unquoted("m" + n / 2), true, false), 1),
+                        query("m" + n / 2, "text " + n)))
+                .toList();
+        List<Tick.Receipt> receipts =
+                state.apply(proposal(envelope(inInstalments(guarded)))).receipts();
+        assertThat(receipts).isEmpty();
+        while (receipts.isEmpty()) {
+            receipts = state.apply(proposal()).receipts();
+        }
+        assertThat(((Outcome.Defined) receipts.get(0).outcome()).results()).hasSize(2000);
+        assertThat(state.view().catalog().liveQueryCount()).isEqualTo(1000);
+    }
+
     private Submission inInstalments(List<Definition> statements) {
         return new Submission.Definitions(
                 Caller.ANYONE, Instalments.of(statements), new ProducerNumber("p", envelopesMade), 9);

@@ -29,7 +29,7 @@ public enum StateKind {
             case VAR_SAMP, VAR_POP, STDDEV_SAMP, STDDEV_POP -> MOMENTS;
             case FIRST_VALUE -> argument == ColumnType.VARCHAR ? TEXT_FIRST : NUMBER_FIRST;
             case LAST_VALUE -> argument == ColumnType.VARCHAR ? TEXT_LAST : NUMBER_LAST;
-            case COUNT_DISTINCT, PERCENTILE_CONT, PERCENTILE_DISC ->
+            case COUNT_DISTINCT, SUM_DISTINCT, AVG_DISTINCT, PERCENTILE_CONT, PERCENTILE_DISC ->
                 throw new IllegalArgumentException(aggregate.kind() + " has no state of its own");
         };
     }

@@ -5,10 +5,11 @@ import dev.millrace.records.ColumnVector;
 import dev.millrace.sql.plan.Aggregate;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.math.BigInteger;
 import java.util.HashSet;
 import java.util.Set;
 
-/** How often each value of one column came up in one group: all that COUNT(DISTINCT) and the percentiles need. */
+/** How often each value of one column came up in one group: all that the DISTINCT aggregates and the percentiles need. */
 public final class ValueCounts {
     private final ColumnVector decoded;
 
@@ -58,12 +59,38 @@ public final class ValueCounts {
             result.longs[0] = distinctCount();
         } else if (total == 0) {
             return false;
+        } else if (kind == Aggregate.Kind.SUM_DISTINCT || kind == Aggregate.Kind.AVG_DISTINCT) {
+            return sumDistinct(kind == Aggregate.Kind.AVG_DISTINCT ? distinctCount() : 1, result);
         } else if (kind == Aggregate.Kind.PERCENTILE_DISC) {
             OrderedLongs.set(result, 0, numberAt(Math.max(0, (long) Math.ceil(fraction * (double) total) - 1)));
         } else {
             result.doubles[0] = interpolated(fraction * (double) (total - 1)) + 0.0;
         }
         return true;
+    }
+
+    public boolean isEmpty() {
+        return total == 0;
+    }
+
+    /** Exact, as SUM is. False if it overflows. */
+    private boolean sumDistinct(long divisor, ColumnVector result) {
+        WideSum sum = WideSum.ofInteger(0);
+        for (int i = 0; i < numbers.size(); i++) {
+            if (i == 0 || numbers.getLong(i) != numbers.getLong(i - 1)) {
+                OrderedLongs.set(decoded, 0, numbers.getLong(i));
+                sum = sum.plus(
+                        decoded.type == ColumnType.DOUBLE
+                                ? WideSum.of(decoded.doubles[0])
+                                : WideSum.ofInteger(decoded.longs[0]));
+            }
+        }
+        if (result.type != ColumnType.DOUBLE) {
+            result.longs[0] = sum.units().longValue();
+            return sum.units().bitLength() < Long.SIZE;
+        }
+        result.doubles[0] = sum.over(BigInteger.ONE) / (double) divisor + 0.0;
+        return Double.isFinite(result.doubles[0]);
     }
 
     private long distinctCount() {

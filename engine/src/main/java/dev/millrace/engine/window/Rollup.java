@@ -58,6 +58,9 @@ final class Rollup {
 
     final GroupRows fine;
     final Shape shape;
+    /** How many sums of the last window were too large for their type. */
+    int overflows;
+
     private final GroupBlock block = new GroupBlock();
     private final @Nullable ColumnVector[] keptValues;
     private final int[] rowCells = new int[GroupRows.CAPACITY];
@@ -73,6 +76,7 @@ final class Rollup {
     WindowGroups of(
             WindowGroups window, int @Nullable [] order, CellLayout layout, StandingQuery query, int rowsInBlock) {
         block.limit = rowsInBlock;
+        overflows = 0;
         Gathering gathering = new Gathering(layout);
         for (int next = 0; next < window.size(); ) {
             next = block.fill(window, order, next, window.size());
@@ -138,6 +142,8 @@ final class Rollup {
                 if (values.get(summary.argument)
                         .finish(summary.kind, summary.fraction, results.get(i).values())) {
                     layout.accumulate(shape.fine.states().size() + i, results.get(i), FIRST_ROW, cell, 1, coarse);
+                } else if (!values.get(summary.argument).isEmpty()) {
+                    overflows++;
                 }
             }
             values.forEach(ValueCounts::clear);

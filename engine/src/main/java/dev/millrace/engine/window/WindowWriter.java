@@ -66,6 +66,9 @@ final class WindowWriter {
         hasLargeScratch |= projection.isLarge;
         WindowGroups window =
                 rollup == null ? kept : rollup.of(kept, order, projection.groupRows.layout, query, block.limit);
+        if (rollup != null) {
+            results.addFaults(query, rollup.overflows);
+        }
         boolean anyGroup;
         if (projection.selects()) {
             Standings passing = new Standings(projection.ranking);

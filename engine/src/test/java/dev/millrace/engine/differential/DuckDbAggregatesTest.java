@@ -24,6 +24,7 @@ class DuckDbAggregatesTest {
     /** Each as Millrace and as DuckDB spell it. */
     private static final List<Sql> AGGREGATES = List.of(
             Sql.same("VARIANCE(y), VAR_POP(y), STDDEV(j), STDDEV_POP(y), VAR_SAMP(j), STDDEV_SAMP(y)"),
+            Sql.same("SUM(DISTINCT j)::BIGINT, AVG(DISTINCT j), SUM(DISTINCT y)"),
             Sql.same("COUNT(DISTINCT t), COUNT(DISTINCT x), COUNT(DISTINCT b), COUNT(*)"),
             Sql.same("MEDIAN(y), PERCENTILE_CONT(0.95) WITHIN GROUP (ORDER BY j), MIN(s)"),
             Sql.same("PERCENTILE_DISC(0.25) WITHIN GROUP (ORDER BY x), PERCENTILE_DISC(1) WITHIN GROUP (ORDER BY b)"),

@@ -69,7 +69,7 @@ final class Commands {
         }
         if (UNSUPPORTED.contains(verb)) {
             throw SqlState.FEATURE_NOT_SUPPORTED.because(verb + " is not supported");
-        } else if (verb.equals("SELECT") && !outline.namesSystemCatalog()) {
+        } else if (verb.equals("SELECT") && !Sandbox.answers(outline)) {
             return select(statement, formats, binder);
         }
         String text = outline.with(binder.apply(statement.types(Map::of)));

@@ -6,6 +6,7 @@ import dev.millrace.cluster.view.Caller;
 import dev.millrace.fuzz.Fuzzer;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.MillraceException;
+import dev.millrace.server.postgres.catalog.Sandbox;
 import dev.millrace.server.postgres.wire.ClientMessage;
 import dev.millrace.server.postgres.wire.Framer;
 import dev.millrace.server.postgres.wire.Opening;
@@ -113,7 +114,7 @@ class WireFuzzTest {
             List<Expr> values = Collections.nCopies(outline.parameters(), Parameters.sample(PgType.INT4));
             switch (outline.keyword(0)) {
                 case "SELECT" -> {
-                    if (outline.namesSystemCatalog()) {
+                    if (Sandbox.answers(outline)) {
                         CatalogQuery.translate(outline.with(values), Set.of("pg_class"), SessionFacts.NONE);
                         return;
                     }

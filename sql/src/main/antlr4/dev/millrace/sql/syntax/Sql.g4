@@ -160,7 +160,8 @@ value
       (FROM condition | condition (from=FROM condition | ',' condition)?) ')' # trim
     | CAST '(' condition AS type ')'                                  # cast
     | CASE compared=condition? branch+ (ELSE otherwise=condition)? END # choice
-    | (IDENTIFIER | REPLACE | LEFT | RIGHT) '(' (star='*' | DISTINCT? condition (',' condition)*)? ')' withinGroup? filter? over? # call
+    | (IDENTIFIER | REPLACE | LEFT | RIGHT)
+      '(' (star='*' | DISTINCT? condition (',' condition)* (ORDER BY by=sortKey)?)? ')' withinGroup? filter? over? # call
     | (qualifier=name '.')? columnName=name                           # reference
     | '(' condition ')'                                               # parenthesized
     | value '::' type                                                 # postfixCast

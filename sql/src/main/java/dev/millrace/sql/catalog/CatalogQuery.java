@@ -3,6 +3,7 @@ package dev.millrace.sql.catalog;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import dev.millrace.sql.plan.SessionFacts;
+import dev.millrace.sql.syntax.Outline;
 import dev.millrace.sql.syntax.SqlErrors;
 import dev.millrace.sql.syntax.Tokens;
 import java.util.ArrayList;
@@ -31,6 +32,14 @@ public record CatalogQuery(String sql, Set<String> tables) {
     private static final int MOST_CHARS = 16 << 10;
 
     static final int MOST_DEPTH = 100;
+
+    /** Whether a statement reads a catalog. A user's own name may begin with {@code pg_} too. */
+    public static boolean isOnCatalogs(Outline statement, Set<String> known) {
+        return statement.sources().stream()
+                .anyMatch(name -> name.equals("pg_catalog")
+                        || name.equals("information_schema")
+                        || (name.startsWith("pg_") && (known.contains(name) || QueryWriter.EMPTY.contains(name))));
+    }
 
     /** The known tables are those that have rows. */
     public static CatalogQuery translate(String text, Set<String> known, SessionFacts facts) {

@@ -8,6 +8,9 @@ import dev.millrace.sql.catalog.CatalogSqlParser.RelationContext;
 import dev.millrace.sql.catalog.CatalogSqlParser.SelectContext;
 import dev.millrace.sql.plan.SessionFacts;
 import dev.millrace.sql.syntax.SqlErrors;
+import dev.millrace.sql.syntax.Tokens;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,13 +26,12 @@ import org.jspecify.annotations.Nullable;
  * and an outer join to one gives NULLs.
  */
 final class QueryWriter {
-    private static final Set<String> EMPTY =
-            Set.of(("pg_am pg_attrdef pg_collation pg_constraint pg_depend pg_description"
-                            + " pg_enum pg_extension pg_foreign_table pg_index pg_indexes pg_inherits pg_matviews pg_opclass"
-                            + " pg_partitioned_table pg_policy pg_proc pg_publication pg_publication_namespace pg_publication_rel"
-                            + " pg_range pg_rewrite pg_sequence pg_shdescription pg_statistic_ext pg_tablespace pg_trigger pg_views"
-                            + " key_column_usage referential_constraints routines table_constraints views")
-                    .split(" ", -1));
+    static final Set<String> EMPTY = Set.of(("pg_am pg_attrdef pg_collation pg_constraint pg_depend pg_description"
+                    + " pg_enum pg_extension pg_foreign_table pg_index pg_indexes pg_inherits pg_matviews pg_opclass"
+                    + " pg_partitioned_table pg_policy pg_proc pg_publication pg_publication_namespace pg_publication_rel"
+                    + " pg_range pg_rewrite pg_sequence pg_shdescription pg_statistic_ext pg_tablespace pg_trigger pg_views"
+                    + " key_column_usage referential_constraints routines table_constraints views")
+            .split(" ", -1));
     private static final int MOST_RELATIONS = 32;
 
     private final Set<String> known;
@@ -100,7 +102,7 @@ final class QueryWriter {
     private String write(FromContext from) {
         StringBuilder sql = new StringBuilder(write(from.relation()));
         for (JoinContext join : from.join()) {
-            if (isEmpty(join.relation())) {
+            if (isEmpty(join.relation()) || (join.left != null && join.expr() != null && needsAbsent(join.expr()))) {
                 absent.put(aliasOf(join.relation()), true);
             } else {
                 sql.append(join.left == null ? " JOIN " : " LEFT JOIN ").append(write(join.relation()));
@@ -122,6 +124,27 @@ final class QueryWriter {
                 relation.path() == null ? "(" + write(relation.query()) + ")" : table(Names.last(relation.path()));
         absent.put(aliasOf(relation), false);
         return source + " AS " + Names.quoted(aliasOf(relation));
+    }
+
+    /** Whether a condition needs a value to equal one that is always NULL. H2 would scan the table for each row to find that out. */
+    private boolean needsAbsent(CatalogSqlParser.ExprContext condition) {
+        Deque<CatalogSqlParser.ExprContext> needed = new ArrayDeque<>(List.of(condition));
+        while (!needed.isEmpty()) {
+            CatalogSqlParser.ExprContext next = needed.pop();
+            if (next instanceof CatalogSqlParser.ParenthesizedContext inner) {
+                needed.push(inner.expr());
+            } else if (next instanceof CatalogSqlParser.BinaryContext binary
+                    && Set.of("AND", "=").contains(Tokens.keyword(binary.symbol))) {
+                binary.expr().stream()
+                        .filter(operand -> !binary.symbol.getText().equals("=")
+                                || operand instanceof CatalogSqlParser.ReferenceContext)
+                        .forEach(needed::push);
+            } else if (next instanceof CatalogSqlParser.ReferenceContext reference
+                    && expressions.write(reference).equals("NULL")) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private String clause(String words, CatalogSqlParser.@Nullable ExprContext expr) {

@@ -47,7 +47,9 @@ public record Aggregate(Kind kind, Expr argument, ColumnType type, Expr.@Nullabl
         LAST_VALUE,
         COUNT_DISTINCT,
         PERCENTILE_CONT,
-        PERCENTILE_DISC;
+        PERCENTILE_DISC,
+        SUM_DISTINCT,
+        AVG_DISTINCT;
 
         public boolean isCount() {
             return this == COUNT || this == COUNT_DISTINCT;
@@ -59,7 +61,7 @@ public record Aggregate(Kind kind, Expr argument, ColumnType type, Expr.@Nullabl
 
         /** Whether no state of a fixed size gives it, so that each distinct value must be kept. */
         public boolean keepsValues() {
-            return this == COUNT_DISTINCT || isPercentile();
+            return this == COUNT_DISTINCT || this == SUM_DISTINCT || this == AVG_DISTINCT || isPercentile();
         }
     }
 }

@@ -12,6 +12,7 @@ import dev.millrace.sql.syntax.Tokens;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
@@ -66,8 +67,14 @@ final class Aggregates {
     static void checkClauses(String function, CallContext call) {
         if (call.star != null && !function.equals("COUNT")) {
             throw SqlErrors.bad(call.star, "only COUNT takes *");
-        } else if (call.DISTINCT() != null && !function.equals("COUNT")) {
-            throw SqlErrors.bad(call.DISTINCT().getSymbol(), "only COUNT takes DISTINCT");
+        } else if (call.DISTINCT() != null && !Set.of("COUNT", "SUM", "AVG").contains(function)) {
+            throw SqlErrors.bad(call.DISTINCT().getSymbol(), "only COUNT, SUM and AVG take DISTINCT");
+        } else if (call.by != null
+                && !Set.of("FIRST_VALUE", "FIRST", "LAST_VALUE", "LAST").contains(function)) {
+            throw SqlErrors.bad(call.by.start, "only FIRST_VALUE and LAST_VALUE take ORDER BY");
+        } else if (call.by != null && call.by.nulls != null) {
+            throw SqlErrors.bad(
+                    call.by.nulls, "NULLS is not supported here: a record is left out if what it goes by is NULL");
         } else if (call.filter() != null && named(function) == null) {
             throw SqlErrors.bad(call.filter().start, "only an aggregate takes FILTER");
         }
@@ -87,7 +94,9 @@ final class Aggregates {
 
     static Aggregate call(Kind named, CallContext call, Function<ConditionContext, Expr> binder) {
         String function = Tokens.keyword(call.start);
-        Kind kind = call.DISTINCT() != null ? Kind.COUNT_DISTINCT : named;
+        Kind kind = call.DISTINCT() != null
+                ? Kind.valueOf(named + "_DISTINCT")
+                : call.by != null ? Kind.FIRST_VALUE : named;
         List<Expr> arguments = call.star != null
                 ? List.of(Literals.TRUE)
                 : call.condition().stream().map(binder).toList();
@@ -108,11 +117,16 @@ final class Aggregates {
                     Types.require(binder.apply(call.filter().condition()), ColumnType.BOOLEAN, "FILTER", place);
             argument = Calls.choose(List.of(condition), List.of(argument, Types.BARE_NULL), place);
         }
-        if (isOrdered) {
-            if (arguments.get(1).type() == ColumnType.VARCHAR) {
-                throw SqlErrors.bad(call.condition(1).start, function + " goes by a number or a time, not VARCHAR");
+        if (isOrdered || call.by != null) {
+            ConditionContext written = call.by != null ? call.by.condition() : call.condition(1);
+            Expr by = isOrdered ? arguments.get(1) : binder.apply(written);
+            if (by.type() == ColumnType.VARCHAR) {
+                throw SqlErrors.bad(written.start, function + " goes by a number or a time, not VARCHAR");
             }
-            argument = new Aggregate.Ordered(argument, arguments.get(1), function.equals("MAX_BY")).toExpr();
+            boolean takesGreatest = call.by != null
+                    ? (named == Kind.LAST_VALUE) == (call.by.DESC() == null)
+                    : function.equals("MAX_BY");
+            argument = new Aggregate.Ordered(argument, by, takesGreatest).toExpr();
         }
         return new Aggregate(kind, argument, typeOf(kind, argument.type()), fraction);
     }
@@ -129,7 +143,8 @@ final class Aggregates {
 
     private static boolean needsNumber(Kind kind, Expr argument) {
         return switch (kind) {
-            case SUM, AVG, VAR_SAMP, VAR_POP, STDDEV_SAMP, STDDEV_POP, PERCENTILE_CONT -> true;
+            case SUM, AVG, SUM_DISTINCT, AVG_DISTINCT, VAR_SAMP, VAR_POP, STDDEV_SAMP, STDDEV_POP, PERCENTILE_CONT ->
+                true;
             case PERCENTILE_DISC -> argument.type() != ColumnType.TIMESTAMP;
             case COUNT, COUNT_DISTINCT, MIN, MAX, FIRST_VALUE, LAST_VALUE -> false;
         };
@@ -138,8 +153,8 @@ final class Aggregates {
     private static ColumnType typeOf(Kind kind, ColumnType argument) {
         return switch (kind) {
             case COUNT, COUNT_DISTINCT -> ColumnType.BIGINT;
-            case SUM -> Types.widened(argument);
-            case AVG, VAR_SAMP, VAR_POP, STDDEV_SAMP, STDDEV_POP, PERCENTILE_CONT -> ColumnType.DOUBLE;
+            case SUM, SUM_DISTINCT -> Types.widened(argument);
+            case AVG, AVG_DISTINCT, VAR_SAMP, VAR_POP, STDDEV_SAMP, STDDEV_POP, PERCENTILE_CONT -> ColumnType.DOUBLE;
             case MIN, MAX, FIRST_VALUE, LAST_VALUE, PERCENTILE_DISC -> argument;
         };
     }

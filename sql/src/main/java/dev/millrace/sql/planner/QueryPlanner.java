@@ -185,7 +185,11 @@ final class QueryPlanner {
         }
         if (!byWindow) {
             Token place = select.keys.isEmpty() ? select.source().start : select.keys.get(0).start;
-            throw SqlErrors.bad(place, "a query with a window must GROUP BY window_end, or window_start, or both");
+            String other = select.keys.isEmpty() && from.grouping.aggregates().isEmpty()
+                    ? "; to give each record with its window's start, select DATE_BIN from the stream itself"
+                    : "";
+            throw SqlErrors.bad(
+                    place, "a query with a window must GROUP BY window_end, or window_start, or both" + other);
         }
     }
 

@@ -2,11 +2,14 @@ package dev.millrace.sql.syntax;
 
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.Limits;
+import dev.millrace.records.Name;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Literals;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import org.antlr.v4.runtime.Token;
 
 /**
@@ -14,10 +17,10 @@ import org.antlr.v4.runtime.Token;
  *
  * @param words the first few tokens, as written
  * @param parameters the highest n of any {@code $n}
- * @param namesSystemCatalog whether it reads from one of PostgreSQL's catalogs, or from {@code information_schema}
+ * @param sources the first few different plain names that follow FROM, in small letters
  */
-public record Outline(String text, List<String> words, int parameters, boolean namesSystemCatalog) {
-    public static final Outline EMPTY = new Outline("", List.of(), 0, false);
+public record Outline(String text, List<String> words, int parameters, Set<String> sources) {
+    public static final Outline EMPTY = new Outline("", List.of(), 0, Set.of());
 
     private static final int MOST_WORDS = 16;
     private static final int MOST_PARAMETERS = 65_535;
@@ -40,14 +43,17 @@ public record Outline(String text, List<String> words, int parameters, boolean n
             }
             List<String> words = new ArrayList<>();
             int parameters = 0;
-            boolean system = false;
+            Set<String> sources = new HashSet<>();
             Token last = first;
             for (Token token = first; !endsStatement(token); token = lexer.nextToken()) {
                 switch (token.getType()) {
                     case SqlLexer.UNCLOSED -> throw SyntaxErrors.badToken(token);
                     case SqlLexer.PARAMETER -> parameters = Math.max(parameters, parameterNumber(token));
-                    case SqlLexer.IDENTIFIER ->
-                        system |= last.getType() == SqlLexer.FROM && isSystemName(Tokens.keyword(token));
+                    case SqlLexer.IDENTIFIER -> {
+                        if (last.getType() == SqlLexer.FROM && sources.size() < MOST_WORDS) {
+                            sources.add(Name.unquoted(token.getText()).key());
+                        }
+                    }
                     default -> {}
                 }
                 if (words.size() < MOST_WORDS) {
@@ -61,11 +67,7 @@ public record Outline(String text, List<String> words, int parameters, boolean n
                             script.substring(first.getStartIndex(), last.getStopIndex() + 1),
                             List.copyOf(words),
                             parameters,
-                            system);
-        }
-
-        private static boolean isSystemName(String name) {
-            return name.equals("INFORMATION_SCHEMA") || name.startsWith("PG_");
+                            sources);
         }
 
         private static boolean endsStatement(Token token) {

@@ -11,6 +11,7 @@ import dev.millrace.server.postgres.wire.SqlState;
 import dev.millrace.sql.catalog.CatalogQuery;
 import dev.millrace.sql.plan.Regex;
 import dev.millrace.sql.plan.SessionFacts;
+import dev.millrace.sql.syntax.Outline;
 import java.lang.management.ManagementFactory;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -79,6 +80,10 @@ public final class Sandbox {
         this.listed = listed;
         this.context = context;
         this.lease = lease;
+    }
+
+    public static boolean answers(Outline select) {
+        return CatalogQuery.isOnCatalogs(select, SystemTables.NAMES);
     }
 
     /** As of a fresh tick, so it lists all that has been acknowledged. */
