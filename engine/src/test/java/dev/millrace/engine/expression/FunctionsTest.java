@@ -194,6 +194,16 @@ class FunctionsTest {
         assertThatThrownBy(() -> compile(expression)).hasMessageContainingAll("line 1, column", message);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"s ~ 'a{990}'", "ts AT TIME ZONE 'Europe/London'"})
+    void whatAShortTextStandsForCountsTowardsTheRequestsLimit(String expression) {
+        String request = STREAM
+                + ("CREATE QUERY q AS SELECT COALESCE(" + (expression + ",").repeat(1000) + "NULL) AS x FROM r;")
+                        .repeat(200);
+        assertThatThrownBy(() -> SqlCompiler.compile(request, name -> null))
+                .hasMessageContaining("terms in one request");
+    }
+
     /** Libraries of mathematics differ in the last bits. */
     private static boolean agree(@Nullable Object ours, @Nullable Object theirs) {
         return (ours instanceof Double one && theirs instanceof Double other)

@@ -9,6 +9,7 @@ public final class Regex {
     /** The most steps that a character of text may cost. */
     public static final int MOST_SIZE = 2000;
 
+    private static final String IGNORE_CASE = "(?i)";
     private static final int MOST_GROUPS = 32;
 
     private final Pattern pattern;
@@ -20,9 +21,8 @@ public final class Regex {
         if (!flags.matches("[gic]{0,8}")) {
             throw new IllegalArgumentException("the only flags are i, c and g");
         }
-        boolean embedded = source.startsWith("(?i)");
-        ignoresCase = embedded || flags.lastIndexOf('i') > flags.lastIndexOf('c');
-        RegexDialect dialect = new RegexDialect(embedded ? source.substring("(?i)".length()) : source, ignoresCase);
+        ignoresCase = source.startsWith(IGNORE_CASE) || flags.lastIndexOf('i') > flags.lastIndexOf('c');
+        RegexDialect dialect = new RegexDialect(withoutOption(source), ignoresCase);
         size = dialect.size();
         try {
             pattern = Pattern.compile(dialect.inRe2(), Pattern.DOTALL | (dialect.isLazy() ? 0 : Pattern.LONGEST_MATCH));
@@ -38,6 +38,15 @@ public final class Regex {
     /** Its length, with each counted repeat written out. */
     public int size() {
         return size;
+    }
+
+    /** The same without compiling it, which takes time in proportion. */
+    public static int sizeOf(String source) {
+        return new RegexDialect(withoutOption(source), false).size();
+    }
+
+    private static String withoutOption(String source) {
+        return source.startsWith(IGNORE_CASE) ? source.substring(IGNORE_CASE.length()) : source;
     }
 
     public int groups() {

@@ -4,7 +4,10 @@ import dev.millrace.records.EncodedRows;
 import dev.millrace.records.Limits;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Operator;
+import dev.millrace.sql.plan.Regex;
+import dev.millrace.sql.plan.Scalar;
 import dev.millrace.sql.syntax.SqlErrors;
+import java.util.List;
 import org.antlr.v4.runtime.Token;
 
 /**
@@ -53,13 +56,22 @@ final class PlanBudget {
             if (depth == Limits.EXPRESSION_DEPTH) {
                 throw SqlErrors.tooDeep(place);
             }
+            requestTerms += call.operator() == Operator.FUNCTION ? hiddenTerms(call) : 0;
             for (Expr operand : call.operands()) {
-                if (call.operator() == Operator.FUNCTION && operand instanceof Expr.TextLiteral text) {
-                    // A zone's name stands for all its rules.
-                    requestTerms += text.value().length() / CHARS_PER_TERM;
-                }
                 walk(operand, depth + 1, place);
             }
         }
+    }
+
+    /** A zone's name stands for all its rules, and a short pattern for all its repeats. */
+    private static int hiddenTerms(Expr.Call function) {
+        List<Expr> arguments = Scalar.argumentsOf(function);
+        if (Scalar.of(function).family == Scalar.Family.REGEX) {
+            return Regex.sizeOf(((Expr.TextLiteral) arguments.get(1)).value());
+        }
+        return arguments.stream()
+                .mapToInt(argument ->
+                        argument instanceof Expr.TextLiteral text ? text.value().length() / CHARS_PER_TERM : 0)
+                .sum();
     }
 }
