@@ -96,8 +96,9 @@ the plan on the engine, as one window of a private query. On a node with a 256 M
 Most of what clients ask is about indexes, policies and triggers, with arrays and functions that H2 lacks. None of that had to be written: those
 catalogs are always empty, so a SELECT that needs one of their rows becomes a SELECT of no rows.
 
-Charging allocation has a price with 40,000 queries and a 4 GB heap. `\dt` and `\d` fit. JDBC's `getColumns` did not at first, because a `LEFT JOIN`
-on a NULL scanned `pg_class` once for each column, so such a join is now dropped too. Grafana's list of columns filters on a function of the table's name, reads
+Charging allocation has a price with 40,000 queries and a 4 GB heap. `\dt` and `\d` fit. JDBC's `getColumns` did not at first. A `LEFT JOIN`
+on a NULL would scan `pg_class` once for each column, so such a join is now dropped, but that was not the cause. `EXPLAIN` showed H2 reading every column first: it
+asks a table's first index for its cost without saying what is compared. Grafana's list of columns filters on a function of the table's name, reads
 all 240,000 columns, and is still refused there.
 
 psycopg 3 takes a savepoint to look up a type, which SQLAlchemy does as it connects. With held changes, a savepoint is a length of their text.

@@ -147,6 +147,12 @@ class PostgresToolsTest {
             SELECT f.* FROM (SELECT id, upper(name) FROM feeders) f ORDER BY 1               => [1|NORTH, 2|SOUTH]
             SELECT sum(DISTINCT feeder), avg(DISTINCT feeder), last_value(kw ORDER BY ts DESC) FROM loads => [6|2.0|1.0]
             SELECT last(feeder ORDER BY kw), first_value(kw ORDER BY feeder DESC) FROM loads => [3|8.0]
+            SELECT typname FROM pg_type WHERE oid IN (25, 16, '20') ORDER BY oid             => [bool, int8, text]
+            SELECT tablename FROM pg_tables WHERE tablename IN ('loads', 'feeders') ORDER BY 1 => [feeders, loads]
+            SELECT oid FROM pg_type WHERE oid >= 20 AND oid <= 23 ORDER BY oid               => [20, 21, 23]
+            SELECT table_catalog FROM information_schema.tables GROUP BY table_catalog       => [millrace]
+            SELECT count(*) FROM pg_namespace WHERE oid IN (SELECT relnamespace FROM pg_class) => [1]
+            SELECT oid FROM pg_type ORDER BY oid LIMIT 3                                     => [16, 19, 20]
             SELECT count(*) FROM pg_trigger                                                  => [0]
             """)
     void readsGroupAndNest(String sql, String expected) throws SQLException {

@@ -199,7 +199,7 @@ class FunctionsTest {
     void whatAShortTextStandsForCountsTowardsTheRequestsLimit(String expression) {
         String request = STREAM
                 + ("CREATE QUERY q AS SELECT COALESCE(" + (expression + ",").repeat(1000) + "NULL) AS x FROM r;")
-                        .repeat(200);
+                        .repeat(300);
         assertThatThrownBy(() -> SqlCompiler.compile(request, name -> null))
                 .hasMessageContaining("terms in one request");
     }

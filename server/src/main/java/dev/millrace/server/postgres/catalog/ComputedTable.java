@@ -1,6 +1,9 @@
 package dev.millrace.server.postgres.catalog;
 
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.h2.command.query.AllColumnsForPlan;
@@ -51,6 +54,13 @@ final class ComputedTable extends VirtualTable {
         return index;
     }
 
+    /** H2 takes the first for a plain scan, and tells only later ones which columns are compared. */
+    @Override
+    @SuppressWarnings("NonApiType") // H2's own signature.
+    public ArrayList<Index> getIndexes() {
+        return new ArrayList<>(List.of(index, index));
+    }
+
     @Override
     public long getMaxDataModificationId() {
         return 0;
@@ -98,7 +108,7 @@ final class ComputedTable extends VirtualTable {
                 : value instanceof Boolean flag ? ValueBoolean.get(flag) : ValueVarchar.get((String) value);
     }
 
-    /** It may give more rows than were asked for, since H2 tests each again. */
+    /** For equality only. H2 tests any other condition itself. */
     private final class ByFirstColumn extends VirtualTableIndex {
         ByFirstColumn() {
             super(ComputedTable.this, null, IndexColumn.wrap(new Column[] {getColumn(0)}));
@@ -119,11 +129,20 @@ final class ComputedTable extends VirtualTable {
 
         @Override
         public Cursor find(SessionLocal session, SearchRow first, SearchRow last, boolean reverse) {
-            Value key = first == null || last == null || !definition.isKeyed() ? null : first.getValue(0);
-            Long oid = key != null && last != null && !(key instanceof ValueNull) && key.equals(last.getValue(0))
-                    ? key.getLong()
-                    : null;
-            return new Scan(definition.source().rows(oid));
+            Value key = first == null || last == null ? null : first.getValue(0);
+            if (key == null || key instanceof ValueNull || last == null || !key.equals(last.getValue(0))) {
+                return new Scan(definition.source().rows(null), value -> true);
+            }
+            // For IN, H2 asks once for each value, so a row that was not asked for would come twice.
+            return new Scan(
+                    definition.source().rows(definition.isKeyed() ? key.getLong() : null),
+                    value -> session.areEqual(value, key));
+        }
+
+        /** H2 sorts by no index that has none. Rows with one key are together, which is all that its grouping needs. */
+        @Override
+        public @Nullable String getCreateSQL() {
+            return null;
         }
 
         @Override
@@ -134,23 +153,25 @@ final class ComputedTable extends VirtualTable {
 
     private final class Scan implements Cursor {
         private final Iterator<Object[]> rows;
+        private final Predicate<Value> wanted;
         private @Nullable Row row;
 
-        Scan(Iterator<Object[]> rows) {
+        Scan(Iterator<Object[]> rows, Predicate<Value> wanted) {
+            this.wanted = wanted;
             this.rows = rows;
         }
 
         @Override
         public boolean next() {
-            check.run();
             row = null;
-            if (rows.hasNext()) {
+            while (row == null && rows.hasNext()) {
+                check.run();
                 Object[] varying = rows.next();
                 Value[] values = constants.clone();
                 for (int place = 0; place < varying.length; place++) {
                     values[place] = wrap(varying[place]);
                 }
-                row = Row.get(values, 0);
+                row = wanted.test(values[0]) ? Row.get(values, 0) : null;
             }
             return row != null;
         }

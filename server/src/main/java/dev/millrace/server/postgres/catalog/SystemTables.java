@@ -146,9 +146,10 @@ final class SystemTables {
                         .iterator());
     }
 
+    /** A small table claims its key without using it, so that H2 puts it inside the loop over a large one. */
     private static Definition fixed(String columns, Stream<Object[]> rows) {
         List<Object[]> all = rows.toList();
-        return new Definition(columns, all.size(), false, oid -> all.iterator());
+        return new Definition(columns, all.size(), columns.startsWith("oid:n"), oid -> all.iterator());
     }
 
     private static Object[] row(Object... values) {
