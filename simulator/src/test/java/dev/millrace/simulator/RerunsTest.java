@@ -11,6 +11,8 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a partial is made again, and when it is not. */
 class RerunsTest {
@@ -60,6 +62,23 @@ class RerunsTest {
         assertThat(scene.results()).containsExactly((long) ROWS);
         assertThat(scene.world.wallMs() - (acceptedAt - acceptedAt % 1000 + 1000))
                 .isLessThan(30);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2000, 3000, 6000})
+    void aReplicaThatWasPausedCatchesUpFromTheOthersCheckpoints(int pauseMs) {
+        Scene scene = new Scene(4, COUNT);
+        scene.world.runFor(5000);
+        scene.world.every(20, () -> {
+            var unused = scene.ingest(0, 1, ROWS);
+        });
+        scene.world.runFor(1000);
+        scene.machine(3).pause();
+        scene.world.runFor(pauseMs);
+        scene.machine(3).resume();
+        scene.world.runFor(4000);
+        assertThat(scene.await(scene.node(3).isReady())).isTrue();
+        assertThat(total(scene, "rerun", StepCounts::ranForOthers)).isZero();
     }
 
     @Test

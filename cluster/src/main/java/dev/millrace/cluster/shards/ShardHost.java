@@ -16,6 +16,7 @@ import dev.millrace.cluster.runtime.WorkQueue;
 import dev.millrace.cluster.tables.TableHost;
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.ticks.Ticks;
+import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.Tick;
@@ -53,6 +54,9 @@ public final class ShardHost implements Ticks.Listener {
     /** Long enough for an election. */
     private static final long STALL_WATCHED_MS = 400;
 
+    private static final long ABSENT_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+    private static final long HELD_AFTER_ABSENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
     private final Environment environment;
     private final Ticks ticks;
     private final Delivery delivery;
@@ -66,6 +70,7 @@ public final class ShardHost implements Ticks.Listener {
     private final CatchUp catchUp = new CatchUp();
     private long layoutVersion = -1;
     private long batchesCameAtMs;
+    private long viewMovedAtNanos = Long.MAX_VALUE;
     private long chaseAtNanos = Long.MIN_VALUE;
 
     public ShardHost(
@@ -111,11 +116,33 @@ public final class ShardHost implements Ticks.Listener {
             batchesCameAtMs = environment.clock().steadyMs();
             stallWatch.start();
         }
-        onViewReplaced();
+        holdRerunsAfterAbsence();
+        if (tick.changes().stream().anyMatch(Change.TimeSkipped.class::isInstance)) {
+            // Nobody had ticks, so no other replica is ahead.
+            chaseAtNanos = Long.MIN_VALUE;
+        }
+        followView();
     }
 
     @Override
     public void onViewReplaced() {
+        holdRerunsAfterAbsence();
+        followView();
+    }
+
+    /**
+     * A node that was frozen or cut off would have all that it missed folded again, by nodes that results are waiting for. It soon finds
+     * that it is far behind, and takes the other replicas' checkpoints instead.
+     */
+    private void holdRerunsAfterAbsence() {
+        long nowNanos = environment.clock().steadyNanos();
+        if (nowNanos - ABSENT_AFTER_NANOS > viewMovedAtNanos) {
+            chaseAtNanos = nowNanos + HELD_AFTER_ABSENCE_NANOS;
+        }
+        viewMovedAtNanos = nowNanos;
+    }
+
+    private void followView() {
         Member self = ticks.self();
         if (self != null && layoutVersion != ticks.view().layoutVersion()) {
             followPlacement(self);
@@ -159,10 +186,11 @@ public final class ShardHost implements Ticks.Listener {
     }
 
     private boolean chaseIfTicksStalled() {
-        if (ticks.silenceMs() > Chaser.STALLED_AFTER_MS) {
+        boolean watches = environment.clock().steadyMs() - batchesCameAtMs < STALL_WATCHED_MS;
+        if (watches && ticks.silenceMs() > Chaser.STALLED_AFTER_MS) {
             chaseUnlessResting();
         }
-        return environment.clock().steadyMs() - batchesCameAtMs < STALL_WATCHED_MS;
+        return watches;
     }
 
     private void chaseUnlessResting() {
