@@ -97,4 +97,8 @@ The first form took effect at the end of the epoch, and so judged a reading that
 | As conditions in the view, tested on each reading of what is raised | Nobody there knows when a key has cleared, so they pile up, and each costs a pass over every key |
 | **Beside the keys, in the shard's state** | Built. A tick carries the condition, and the shard tests it once |
 
-Shelving hides nothing from subscribers, since a controller must not go blind because a person found a key noisy. These statements have staged tests through restarts, and the random simulator does not draw them.
+Shelving hides nothing from subscribers, since a controller must not go blind because a person found a key noisy.
+
+At first only staged tests covered these statements. Once the random simulator drew them, and replaced rules too, 9 of the first 120 seeds failed alike: "no such alarm" for one
+that existed. A node that had yet to hear of it, and could not reach the leader, took its own view for the truth. It knew to doubt a missing stream, and not a missing query.
+For the same reason, a numbered repeat was refused after the alarm's DROP, though it had been applied. The keys, times and marks matched the reference from the start.

@@ -15,6 +15,7 @@ final class Known {
     private final Map<String, Schema> streams = new HashMap<>();
     private final Catalog catalog;
     private final long queryVersion;
+    private boolean readStreams;
     private boolean readQueries;
 
     Known(Catalog catalog) {
@@ -27,6 +28,7 @@ final class Known {
 
     @Nullable
     Schema stream(Name name) {
+        readStreams = true;
         return streams.get(name.key());
     }
 
@@ -39,6 +41,10 @@ final class Known {
         return newest == null || (newest.isDropped() && newest.ending() == QueryInfo.Ending.DROPPED)
                 ? null
                 : ResultSchema.of(newest.registration().wholePlan(), newest.columnNames());
+    }
+
+    boolean wasRead() {
+        return readStreams || readQueries;
     }
 
     boolean isStillSo(Catalog now) {

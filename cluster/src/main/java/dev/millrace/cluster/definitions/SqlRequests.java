@@ -23,10 +23,8 @@ import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.Notices;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -95,17 +93,9 @@ public final class SqlRequests {
     /** Safe on any thread. Gives what is left to do on the loop. */
     private Runnable compileNow(Request request, Known known, boolean viewIsFresh) {
         List<Statement> statements;
-        Set<String> consulted = new HashSet<>();
         Definitions defined = new Definitions();
         try {
-            statements = SqlCompiler.compile(
-                    request.text(),
-                    name -> {
-                        consulted.add(name.key());
-                        return known.stream(name);
-                    },
-                    known::results,
-                    whileThereIsRoom(defined));
+            statements = SqlCompiler.compile(request.text(), known::stream, known::results, whileThereIsRoom(defined));
             if (!(statements.get(0) instanceof Statement.Ask)) {
                 request.caller().require(Role.DEFINE);
             }
@@ -113,9 +103,7 @@ public final class SqlRequests {
                 request.caller().require(Role.INGEST);
             }
         } catch (MillraceException error) {
-            if (request.number() != null
-                    && !consulted.isEmpty()
-                    && request.caller().has(Role.DEFINE)) {
+            if (request.number() != null && known.wasRead() && request.caller().has(Role.DEFINE)) {
                 return () -> refuseForGood(request, error, viewIsFresh);
             }
             return viewIsFresh
@@ -191,6 +179,7 @@ public final class SqlRequests {
 
     /** A statement may be bad only because this node has yet to hear of a new stream, column or query. */
     private void refuseUnlessChanged(Request request, Known known, MillraceException error) {
+        boolean lacksName = error.code() == ErrorCode.UNKNOWN_STREAM || error.code() == ErrorCode.UNKNOWN_QUERY;
         ticks.afterFreshTick(
                 () -> {
                     if (known.isStillSo(ticks.view().catalog())) {
@@ -199,8 +188,7 @@ public final class SqlRequests {
                         compile(request, true);
                     }
                 },
-                noTick -> request.reply()
-                        .completeExceptionally(error.code() == ErrorCode.UNKNOWN_STREAM ? noTick : error));
+                noTick -> request.reply().completeExceptionally(lacksName ? noTick : error));
     }
 
     private static Submission.Definitions asSubmission(Request request, List<Definition> definitions) {

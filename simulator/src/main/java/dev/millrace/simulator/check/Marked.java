@@ -2,6 +2,7 @@ package dev.millrace.simulator.check;
 
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.view.Change;
+import dev.millrace.simulator.history.AlarmOrders;
 import dev.millrace.simulator.history.AlarmSpec;
 import dev.millrace.simulator.history.History;
 import dev.millrace.simulator.history.Life;
@@ -39,6 +40,9 @@ final class Marked implements Promise {
             return alarm != null
                     ? result.restsOnGap()
                     : history.hasGapIn(Math.max(window.start(), life.startsAt()), window.end());
+        }
+        for (AlarmOrders.Applied applied : history.alarmOrders.of(life.spec().name(), life.startsAt())) {
+            alarm = applied.after() < window.end() ? applied.order().rule() : alarm;
         }
         boolean hasTimers = alarm != null && (alarm.silence() || alarm.raiseMs() > 0 || alarm.clearMs() > 0);
         return hasTimers && history.holdUps.stream().anyMatch(holdUp -> covers(holdUp, window));

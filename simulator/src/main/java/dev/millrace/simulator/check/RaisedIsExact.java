@@ -1,9 +1,12 @@
 package dev.millrace.simulator.check;
 
 import dev.millrace.cluster.delivery.ResultLine;
+import dev.millrace.simulator.history.AlarmOrders;
 import dev.millrace.simulator.history.History;
 import dev.millrace.simulator.history.Life;
 import dev.millrace.simulator.history.Request;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,13 +22,14 @@ final class RaisedIsExact implements Promise {
         for (History.RaisedRead read : history.raisedReads) {
             ResultLine.Raised raised = read.line();
             String name = raised.query().name().written();
-            Set<List<@Nullable Object>> expected =
-                    new HashSet<>(replay(reference.results(name), raised).values());
+            Set<List<@Nullable Object>> expected = new HashSet<>(
+                    replay(reference.results(name), raised, raised.asOf()).values());
             List<List<@Nullable Object>> told = rowsOf(
                     Reference.valuesOf(raised.keys().rows()), raised.keys().rowCount());
             require(
                     told.size() == expected.size() && expected.containsAll(told),
                     () -> name + " had raised " + expected + " as of " + raised.asOf() + ", not " + told);
+            checkHandling(history, reference.results(name), raised, told);
             for (Request request : history.requests) {
                 require(
                         !request.isAcknowledged()
@@ -41,16 +45,52 @@ final class RaisedIsExact implements Promise {
         }
     }
 
+    /** Each key has when it was acknowledged and when its shelf ends. An order just at the line's position may not be in it yet. */
+    private void checkHandling(
+            History history,
+            List<Reference.Result> results,
+            ResultLine.Raised raised,
+            List<List<@Nullable Object>> rows) {
+        String name = raised.query().name().written();
+        List<AlarmOrders.Applied> orders =
+                history.alarmOrders.of(name, raised.query().startsAt());
+        List<@Nullable Object> told = raised.keys().handling().length() == 0
+                ? Collections.<@Nullable Object>nCopies(2 * rows.size(), null)
+                : Reference.valuesOf(raised.keys().handling());
+        List<@Nullable Object> expected = new ArrayList<>(Collections.<@Nullable Object>nCopies(2 * rows.size(), null));
+        int keyCount = raised.query().columnNames().indexOf("alarm");
+        for (AlarmOrders.Applied applied : orders) {
+            if (applied.after() > raised.asOf() || (applied.after() == raised.asOf() && expected.equals(told))) {
+                break;
+            }
+            Map<List<@Nullable Object>, List<@Nullable Object>> then = replay(results, raised, applied.after());
+            for (int i = 0; i < rows.size(); i++) {
+                List<@Nullable Object> key = rows.get(i).subList(0, keyCount);
+                AlarmOrders.Kind kind =
+                        applied.order().isFor(key) ? applied.order().kind() : null;
+                if (kind == AlarmOrders.Kind.SHELVE && then.containsKey(key)) {
+                    expected.set(2 * i + 1, applied.time() + AlarmOrders.SHELF_MS);
+                } else if (kind == AlarmOrders.Kind.ACKNOWLEDGE
+                        && rows.get(i).equals(then.get(key))
+                        && expected.get(2 * i) == null) {
+                    expected.set(2 * i, applied.time());
+                }
+            }
+        }
+        require(
+                expected.equals(told),
+                () -> name + "'s keys " + rows + " were handled " + expected + " as of " + raised.asOf() + ", not "
+                        + told);
+    }
+
     /** The row that raised each key, by the key. */
     private static Map<List<@Nullable Object>, List<@Nullable Object>> replay(
-            List<Reference.Result> results, ResultLine.Raised raised) {
+            List<Reference.Result> results, ResultLine.Raised raised, long asOf) {
         int keyCount = raised.query().columnNames().indexOf("alarm");
         Map<List<@Nullable Object>, List<@Nullable Object>> rows = new HashMap<>();
         for (Reference.Result result : results) {
             Life life = result.life();
-            if (life.startsAt() == raised.query().startsAt()
-                    && result.end() <= raised.asOf()
-                    && raised.asOf() < life.endsAt()) {
+            if (life.startsAt() == raised.query().startsAt() && result.end() <= asOf && raised.asOf() < life.endsAt()) {
                 for (List<@Nullable Object> row : rowsOf(result.values(), result.rowCount())) {
                     rows.compute(
                             row.subList(0, keyCount), (key, before) -> "raised".equals(row.get(keyCount)) ? row : null);

@@ -1,5 +1,6 @@
 package dev.millrace.simulator.check;
 
+import dev.millrace.simulator.history.AlarmOrders;
 import dev.millrace.simulator.history.AlarmSpec;
 import dev.millrace.simulator.history.History;
 import dev.millrace.simulator.history.JoinSpec;
@@ -7,7 +8,10 @@ import dev.millrace.simulator.history.Life;
 import dev.millrace.simulator.history.QuerySpec;
 import dev.millrace.simulator.history.Row;
 import dev.millrace.simulator.history.TableWrite;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -38,6 +42,7 @@ final class SerialAlarm {
         boolean raised;
         boolean timing;
         boolean sawGap;
+        boolean toClear;
         long since;
         long elapsedMs;
         long reported;
@@ -48,18 +53,20 @@ final class SerialAlarm {
     }
 
     private final Life life;
-    private final AlarmSpec spec;
     private final History history;
     private final boolean followsJoin;
     private final Map<Long, KeyState> keys = new TreeMap<>();
     private final List<Reference.Result> results = new ArrayList<>();
     private final List<List<@Nullable Object>> changes = new ArrayList<>();
+    private final Deque<AlarmOrders.Applied> orders;
+    private AlarmSpec spec;
     private boolean changesSawGap;
 
     SerialAlarm(Life life, AlarmSpec spec, History history) {
         this.life = life;
         this.spec = spec;
         this.history = history;
+        orders = new ArrayDeque<>(history.alarmOrders.of(life.spec().name(), life.startsAt()));
         followsJoin = spec.key() == QuerySpec.Grouping.BY_K
                 && !spec.expectsTable()
                 && life.spec().join() != JoinSpec.NONE;
@@ -72,12 +79,13 @@ final class SerialAlarm {
         }
         List<TableWrite> writes = history.tableWrites;
         Set<Long> writeTimes = writes.stream().map(TableWrite::since).collect(Collectors.toSet());
-        long lastInput = Math.max(readings.isEmpty() ? 0 : readings.lastKey(), lastWrite());
+        long lastInput = Math.max(readings.isEmpty() ? 0 : readings.lastKey(), lastChangeFromOutside());
         if (spec.expectsTable()) {
             LongStream.range(0, Row.KEYS).forEach(k -> followTable(k, life.startsAt(), writes));
         }
         for (long now = life.startsAt(); now < life.endsAt() && (now < lastInput || !timing().isEmpty()); now++) {
             boolean running = !history.standsStillIn(now, now + 1);
+            takeOrders(now + 1);
             for (Reading reading : readings.getOrDefault(now + 1, List.of())) {
                 if (!spec.expectsTable() || keys.containsKey(reading.rank())) {
                     take(reading, now, running);
@@ -88,9 +96,14 @@ final class SerialAlarm {
                     followTable(writes.get(i).k(), now + 1, writes.subList(0, i + 1));
                 }
             }
+            clearByHand(now);
             if (writeTimes.contains(now + 1)) {
                 dropShutOut(now + 1, now);
             }
+            timing().stream()
+                    .filter(this::isOverdue)
+                    .sorted(Comparator.comparingLong(state -> state.since))
+                    .forEach(this::raiseAsOfWhenDue);
             for (KeyState state : running ? timing() : List.<KeyState>of()) {
                 if (state.since <= now) {
                     changeIfDue(state, now);
@@ -105,8 +118,10 @@ final class SerialAlarm {
     /** An empty window can neither raise nor clear this rule: its SUM is NULL, and its COUNT is not over 1. */
     List<Reference.Result> overWindows(NavigableMap<Long, List<Reading>> readings, QuerySpec.Window window) {
         long last = Math.min(
-                life.endsAt(), Math.max(readings.isEmpty() ? 0 : readings.lastKey(), lastWrite() + window.slideMs()));
+                life.endsAt(),
+                Math.max(readings.isEmpty() ? 0 : readings.lastKey(), lastChangeFromOutside() + window.slideMs()));
         for (long end = readings.isEmpty() ? last + 1 : readings.firstKey(); end <= last; end += window.slideMs()) {
+            takeOrders(end);
             long start = end - window.sizeMs();
             boolean gap = history.hasGapIn(start, end);
             boolean surplus = history.standsStillIn(start, start);
@@ -123,6 +138,7 @@ final class SerialAlarm {
                 state.timing &= gap;
                 state.sawGap |= gap;
             }
+            clearByHand(end);
             dropShutOut(end, end);
             endResult(end);
         }
@@ -147,8 +163,47 @@ final class SerialAlarm {
         return verdict != withMoreRows || (surplus && verdict);
     }
 
-    private long lastWrite() {
-        return history.tableWrites.stream().mapToLong(TableWrite::since).max().orElse(0);
+    private long lastChangeFromOutside() {
+        return Math.max(
+                history.tableWrites.stream().mapToLong(TableWrite::since).max().orElse(0),
+                orders.isEmpty() ? 0 : orders.getLast().after() + 1);
+    }
+
+    /** Takes those that come before the result which ends here. */
+    private void takeOrders(long end) {
+        while (!orders.isEmpty() && orders.getFirst().after() < end) {
+            AlarmOrders.Order order = orders.removeFirst().order();
+            spec = order.rule();
+            for (KeyState state : keys.values()) {
+                state.toClear |= order.kind() == AlarmOrders.Kind.CLEAR && state.raised && order.isFor(state.key);
+                state.timing &= order.kind() != AlarmOrders.Kind.REPLACE || spec.silence();
+            }
+        }
+    }
+
+    private void clearByHand(long at) {
+        for (long rank : List.copyOf(keys.keySet())) {
+            KeyState state = Objects.requireNonNull(keys.get(rank));
+            if (state.toClear) {
+                forget(rank, at, "an operator cleared it");
+                if (spec.silence() && (spec.expectsTable() || state.key.isEmpty())) {
+                    take(new Reading(rank, state.key), at, true);
+                }
+            }
+        }
+    }
+
+    /** Only a silence that has been shortened can be. */
+    private boolean isOverdue(KeyState state) {
+        return spec.silence() && state.timing && state.elapsedMs > spec.raiseMs();
+    }
+
+    private void raiseAsOfWhenDue(KeyState state) {
+        long at = state.since;
+        for (long ranMs = 0; ranMs < spec.raiseMs() || history.standsStillIn(at, at + 1); at++) {
+            ranMs += history.standsStillIn(at, at + 1) ? 0 : 1;
+        }
+        change(state, at);
     }
 
     private boolean isShutOut(long k, long time) {
@@ -159,17 +214,23 @@ final class SerialAlarm {
     private void dropShutOut(long time, long at) {
         for (long k : List.copyOf(keys.keySet())) {
             if (isShutOut(k, time)) {
-                KeyState state = Objects.requireNonNull(keys.remove(k));
-                if (state.raised) {
-                    List<@Nullable Object> row =
-                            new ArrayList<>(List.of(k, "cleared", at, spec.silence() ? state.since : at));
-                    if (!spec.silence()) {
-                        row.add(null);
-                    }
-                    row.add("a table change took the key out of the alarm's filter");
-                    changes.add(row);
-                }
+                forget(k, at, "a table change took the key out of the alarm's filter");
             }
+        }
+    }
+
+    private void forget(long rank, long at, String reason) {
+        KeyState state = Objects.requireNonNull(keys.remove(rank));
+        if (state.raised) {
+            List<@Nullable Object> row = new ArrayList<>(state.key);
+            row.addAll(List.of("cleared", at, spec.silence() ? state.since : at));
+            if (!spec.silence()) {
+                row.add(null);
+            }
+            if (followsJoin) {
+                row.add(reason);
+            }
+            changes.add(row);
         }
     }
 
@@ -197,6 +258,9 @@ final class SerialAlarm {
     private void take(Reading reading, long now, boolean running) {
         KeyState state = keys.computeIfAbsent(reading.rank(), rank -> new KeyState(reading.key()));
         if (spec.silence()) {
+            if (isOverdue(state)) {
+                raiseAsOfWhenDue(state);
+            }
             if (state.raised) {
                 change(state, now);
             }
@@ -232,6 +296,7 @@ final class SerialAlarm {
 
     private void change(KeyState state, long now) {
         state.raised = !state.raised;
+        state.toClear = false;
         state.timing = false;
         List<@Nullable Object> row = new ArrayList<>(state.key);
         row.addAll(List.of(state.raised ? "raised" : "cleared", now, state.since));

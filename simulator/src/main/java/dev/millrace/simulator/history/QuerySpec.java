@@ -62,6 +62,10 @@ public record QuerySpec(
                 + (window.leastCount() > 1 ? " HAVING COUNT(*) >= " + window.leastCount() : "") + window.extras().tail;
     }
 
+    public QuerySpec with(AlarmSpec rule) {
+        return new QuerySpec(name, stream, filter, join, window, rule, retentionMs);
+    }
+
     /** Only such a query may be stopped for want of room. */
     public boolean isGreedy() {
         return stream.equals(StreamSpec.GREEDY);

@@ -86,6 +86,7 @@ final class AlarmWatcher {
             lastTickTime = tick.time();
             for (Change change : tick.changes()) {
                 history.shardEvents.take(change);
+                history.alarmOrders.take(change);
                 if (change instanceof Change.ShardSplit split) {
                     history.forks.add(split.child());
                     fleet.note(split.child().shard() + " is split off "

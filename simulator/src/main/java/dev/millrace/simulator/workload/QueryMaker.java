@@ -43,13 +43,17 @@ final class QueryMaker {
         QuerySpec.Grouping key = window != null ? window.grouping() : dice.oneOf(QuerySpec.Grouping.MODEST);
         boolean silence = window == null && dice.chance(0.5);
         boolean expectsTable = silence && hasTable && dice.chance(0.6);
-        AlarmSpec alarm = new AlarmSpec(
-                expectsTable ? QuerySpec.Grouping.BY_K : key,
-                silence,
-                expectsTable,
-                silence ? dice.anyScale(20, 4000) : holdMs(),
-                holdMs());
+        AlarmSpec alarm = rule(expectsTable ? QuerySpec.Grouping.BY_K : key, silence, expectsTable);
         return new QuerySpec(name, dice.oneOf(streams), filter(), join(), window, alarm, retentionMs);
+    }
+
+    AlarmSpec withOtherHolds(AlarmSpec alarm) {
+        AlarmSpec other = rule(alarm.key(), alarm.silence(), alarm.expectsTable());
+        return other.raiseMs() == alarm.raiseMs() ? withOtherHolds(alarm) : other;
+    }
+
+    private AlarmSpec rule(QuerySpec.Grouping key, boolean silence, boolean expectsTable) {
+        return new AlarmSpec(key, silence, expectsTable, silence ? dice.anyScale(20, 4000) : holdMs(), holdMs());
     }
 
     private long holdMs() {

@@ -86,7 +86,7 @@ public final class Workload {
         if (!producing && !producers.stream().allMatch(Producer::isSettled)) {
             behind.add("a producer");
         }
-        if (!alarms.hasReached(time)) {
+        if (!alarms.hasReached(time) || !history.alarmOrders.areAllApplied()) {
             behind.add("a read of the ticks");
         }
         if (readsUnderWay > 0) {
@@ -166,6 +166,12 @@ public final class Workload {
                     dice.anyScale(300, 8000),
                     () -> changingQueries,
                     new Reviser(fleet, history, definer, followers::add)::reviseOne);
+        }
+        if (dice.chance(0.5)) {
+            repeat(
+                    dice.anyScale(200, 4000),
+                    () -> changingQueries,
+                    new AlarmHandler(dice, history, definer, queries)::handleOne);
         }
     }
 
