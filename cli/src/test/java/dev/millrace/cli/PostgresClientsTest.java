@@ -90,6 +90,39 @@ class PostgresClientsTest {
                         "still here");
     }
 
+    @Test
+    void eachKeysLatestRowIsLookedUp() throws Exception {
+        execute(jdbc, """
+                CREATE STREAM l (site VARCHAR, k INT, kw DOUBLE, ts TIMESTAMP, WATERMARK FOR ts AS ts - INTERVAL '1' SECOND);
+                CREATE QUERY l_now AS SELECT DISTINCT ON (site, k) k, kw, site FROM l ORDER BY k, site, ts DESC""");
+        cluster.ingest("l", "site,k,kw,ts\nthe north site,1,1,2026-01-02T00:00:00Z\nsouth,1,2,2026-01-02T00:00:00Z\n");
+        // An older reading, one as old as its key's, and one that is late but its key's first.
+        cluster.ingest(
+                "l",
+                "site,k,kw,ts\nthe north site,1,3,2026-01-01T00:00:00Z\nsouth,1,4,2026-01-02T00:00:00Z\nsouth,,5,2026-01-01T00:00:00Z\n");
+        cluster.ingest(
+                "l",
+                IntStream.range(2, 3000)
+                        .mapToObj(k -> "west," + k + ",1,2026-01-03T00:00:00Z\n")
+                        .collect(Collectors.joining("", "site,k,kw,ts\n", "")));
+
+        assertThat(cluster.psql(Map.of(), """
+                SELECT site, kw FROM l_now WHERE k IN (1, 0) AND (site = 'south' OR 'the north site' = site) ORDER BY kw;
+                SELECT kw AS late FROM l_now WHERE k IS NULL;
+                SELECT kw AS either FROM l_now WHERE site = 'south' AND (k = 1.0 OR k = 1 OR kw = 5) ORDER BY kw;
+                SELECT COUNT(*), SUM(kw) FROM l_now;
+                """))
+                .contains(
+                        "site|kw\nthe north site|1\nsouth|4\n(2 rows)",
+                        "late\n5\n(1 row)",
+                        "either\n4\n5\n(2 rows)",
+                        "count|sum\n3001|3008\n");
+        assertThatThrownBy(() -> execute(jdbc, "CREATE QUERY l_over AS SELECT * FROM l_now"))
+                .hasMessageContaining("gives no results");
+        execute(jdbc, "DROP QUERY l_now");
+        assertThatThrownBy(() -> execute(jdbc, "SELECT * FROM l_now")).hasMessageContaining("was dropped");
+    }
+
     /** After its fifth run, the driver prepares a statement on the server, and takes its rows in binary. */
     @Test
     void everyTypeGoesInAsAParameterAndComesBack() throws Exception {

@@ -58,6 +58,7 @@ record PostgresCluster(Path dir, int port, boolean secure) {
     void ingest(String stream, String csv) throws IOException {
         command(
                 "ingest",
+                "--allow-late",
                 stream,
                 Files.writeString(Files.createTempFile(dir, stream, ".csv"), csv)
                         .toString());

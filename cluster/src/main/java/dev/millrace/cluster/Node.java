@@ -26,6 +26,7 @@ import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Token;
+import dev.millrace.engine.Lookup;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.records.Ack;
 import dev.millrace.records.MillraceException;
@@ -127,6 +128,11 @@ public final class Node implements Backend {
     @Override
     public CompletableFuture<List<ResultLine>> raised(List<String> names) {
         return onLoop(reply -> parts.alarms.read(names, reply));
+    }
+
+    @Override
+    public CompletableFuture<List<ResultLine>> latest(String query, Lookup lookup) {
+        return onLoop(reply -> parts.alarms.lookUp(query, lookup, reply));
     }
 
     @Override

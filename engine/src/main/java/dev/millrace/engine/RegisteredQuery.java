@@ -25,8 +25,7 @@ public record RegisteredQuery(
         byte[] encodedPlan,
         boolean takesOver,
         long completeFrom) {
-    private static final int ALARM_CASE =
-            List.of(QueryPlan.class.getPermittedSubclasses()).indexOf(QueryPlan.Alarm.class);
+    private static final List<Class<?>> CASES = List.of(QueryPlan.class.getPermittedSubclasses());
 
     /** A query on {@code accepted_at}. */
     public RegisteredQuery(
@@ -66,9 +65,22 @@ public record RegisteredQuery(
         return wholePlan().source();
     }
 
-    /** Cheap, since an encoded plan begins with the position of its case. */
     public boolean isAlarm() {
-        return encodedPlan[0] == ALARM_CASE;
+        return is(QueryPlan.Alarm.class);
+    }
+
+    public boolean keepsLatestRows() {
+        return is(QueryPlan.Latest.class);
+    }
+
+    /** Whether its state rests on every record since it began, so that no understudy could rebuild it. */
+    public boolean keepsKeys() {
+        return isAlarm() || keepsLatestRows();
+    }
+
+    /** Cheap, since an encoded plan begins with the position of its case. */
+    private boolean is(Class<? extends QueryPlan> kind) {
+        return CASES.get(encodedPlan[0]) == kind;
     }
 
     public QueryPlan wholePlan() {

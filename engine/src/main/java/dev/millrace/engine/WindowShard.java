@@ -117,6 +117,10 @@ public interface WindowShard {
     @Nullable
     RaisedNow raised(long queryId);
 
+    /** As {@link #raised}, for a query that keeps each key's latest row. */
+    @Nullable
+    RaisedNow latest(long queryId, Lookup lookup);
+
     /** The alarms that are holding back, as of the last advance. See {@link RaisedNow#heldBack}. */
     List<Long> holdingBack();
 

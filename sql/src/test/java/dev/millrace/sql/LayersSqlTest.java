@@ -79,6 +79,10 @@ final class LayersSqlTest {
             SELECT INCREASE(kw) FROM TUMBLE(m, accepted_at, INTERVAL '1' HOUR) GROUP BY window_end | 8 | any window must be on that column
             SELECT MAX_BY(kw, tag) FROM TUMBLE(s, accepted_at, INTERVAL '1' HOUR) GROUP BY window_end | 19 | a number or a time
             SELECT DISTINCT k FROM m | 8 | must select ts
+            SELECT DISTINCT ON (k) k FROM m | 1 | needs ORDER BY its keys
+            SELECT DISTINCT ON (k) k FROM m ORDER BY k, ts | 42 | needs ORDER BY its keys
+            SELECT DISTINCT ON (k) ts FROM m ORDER BY k, ts DESC | 21 | be selected
+            SELECT * FROM (SELECT DISTINCT ON (k) k FROM m ORDER BY k, ts DESC) | 16 | gives no results
             SELECT 1 FROM SESSION(m, accepted_at, INTERVAL '1' HOUR) GROUP BY window_end | 26 | goes by measured time
             SELECT k FROM SESSION(m, ts, INTERVAL '1' HOUR) GROUP BY window_end, k LIMIT 1 | 15 | cannot go with
             SELECT 1 FROM CUMULATE(m, ts, INTERVAL '7' HOUR, INTERVAL '1' DAY) GROUP BY window_end | 31 | must divide its size

@@ -7,6 +7,7 @@ import dev.millrace.records.Schema;
 import dev.millrace.sql.SqlCompiler;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.Derivation;
+import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.ResultSchema;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -50,9 +51,16 @@ final class Script {
         if (queries.isEmpty()) {
             throw new CommandFailure("the statements create no query or alarm");
         }
-        return names.isEmpty()
+        List<Statement.CreateQuery> wanted = names.isEmpty()
                 ? List.copyOf(queries.values())
                 : names.stream().map(this::query).distinct().toList();
+        for (Statement.CreateQuery query : wanted) {
+            if (query.plan() instanceof QueryPlan.Latest) {
+                throw new CommandFailure("line " + query.line()
+                        + ": a query with DISTINCT ON is looked up on a cluster; name the others with --query");
+            }
+        }
+        return wanted;
     }
 
     /** These queries, each after all that it reads. */

@@ -19,6 +19,7 @@ import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.Token;
+import dev.millrace.engine.Lookup;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.records.Ack;
 import dev.millrace.records.ErrorCode;
@@ -109,6 +110,11 @@ final class CheckedSession implements Session {
     @Override
     public CompletableFuture<List<ResultLine>> raised(List<String> alarms) {
         return checked(() -> node.raised(alarms), Role.READ);
+    }
+
+    @Override
+    public CompletableFuture<List<ResultLine>> latest(String query, Lookup lookup) {
+        return checked(() -> node.latest(query, lookup), Role.READ);
     }
 
     @Override

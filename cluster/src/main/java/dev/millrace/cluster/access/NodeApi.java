@@ -13,6 +13,7 @@ import dev.millrace.cluster.tables.TableVersion;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.cluster.view.StreamInfo;
+import dev.millrace.engine.Lookup;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.records.Ack;
 import dev.millrace.records.MillraceException;
@@ -62,6 +63,9 @@ public interface NodeApi {
      * ResultLine.Stopped}. It reflects every record that was acknowledged before the call, once its window has ended.
      */
     CompletableFuture<List<ResultLine>> raised(List<String> alarms);
+
+    /** As {@link #raised}, for some of the rows that a query with DISTINCT ON keeps. */
+    CompletableFuture<List<ResultLine>> latest(String query, Lookup lookup);
 
     /** Where a query's results begin and end now. The end covers every record that was acknowledged before the call. */
     CompletableFuture<KeptResults> keptResults(Name query);

@@ -10,6 +10,7 @@ import dev.millrace.cluster.runtime.Messenger;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.engine.Lookup;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Answers what is raised now, and begins subscriptions with it. Every method is called on the loop. */
 public final class RaisedAlarms {
@@ -41,7 +43,12 @@ public final class RaisedAlarms {
      * gives its {@link ResultLine.Stopped} instead.
      */
     public void read(List<String> names, CompletableFuture<List<ResultLine>> reply) {
-        read(names, reply::complete, reply::completeExceptionally);
+        read(names, null, reply::complete, reply::completeExceptionally);
+    }
+
+    /** As {@link #read}, where the line has some of a query's latest rows. */
+    public void lookUp(String name, Lookup lookup, CompletableFuture<List<ResultLine>> reply) {
+        read(List.of(name), lookup, reply::complete, reply::completeExceptionally);
     }
 
     /** As {@link Delivery#subscribe}, where a cursor may ask to begin with what is raised. */
@@ -51,7 +58,7 @@ public final class RaisedAlarms {
         if (names.isEmpty()) {
             delivery.subscribe(cursors, subscriber, reply);
         } else {
-            read(names, lines -> follow(cursors, lines, subscriber, reply), reply::completeExceptionally);
+            read(names, null, lines -> follow(cursors, lines, subscriber, reply), reply::completeExceptionally);
         }
     }
 
@@ -85,11 +92,15 @@ public final class RaisedAlarms {
         return all;
     }
 
-    private void read(List<String> names, Consumer<List<ResultLine>> then, Consumer<MillraceException> otherwise) {
+    private void read(
+            List<String> names,
+            @Nullable Lookup lookup,
+            Consumer<List<ResultLine>> then,
+            Consumer<MillraceException> otherwise) {
         if (underWay == MOST_UNDER_WAY) {
             otherwise.accept(new MillraceException(
                     ErrorCode.OVERLOADED,
-                    "this node is reading " + MOST_UNDER_WAY + " sets of raised alarms already",
+                    "this node is reading " + MOST_UNDER_WAY + " sets of raised alarms or latest rows already",
                     RETRY_AFTER_MS));
             return;
         }
@@ -100,12 +111,12 @@ public final class RaisedAlarms {
                 () -> {
                     List<QueryInfo> alarms;
                     try {
-                        alarms = find(names);
+                        alarms = find(names, lookup != null);
                     } catch (MillraceException refusal) {
                         fail.accept(refusal);
                         return;
                     }
-                    new RaisedRead(loop, messenger, ticks.view(), alarms, succeed, fail).start();
+                    new RaisedRead(loop, messenger, ticks.view(), alarms, lookup, succeed, fail).start();
                 },
                 fail);
     }
@@ -117,22 +128,26 @@ public final class RaisedAlarms {
         };
     }
 
-    private List<QueryInfo> find(List<String> names) {
+    private List<QueryInfo> find(List<String> names, boolean forLatestRows) {
         Catalog catalog = ticks.view().catalog();
         if (names.isEmpty()) {
             return catalog.queries().stream()
                     .filter(query -> !query.isDropped() && query.registration().isAlarm())
                     .toList();
         }
-        return names.stream().map(name -> newest(catalog.findLives(name), name)).toList();
+        return names.stream()
+                .map(name -> newest(catalog.findLives(name), name, forLatestRows))
+                .toList();
     }
 
-    private static QueryInfo newest(List<QueryInfo> lives, String name) {
+    private static QueryInfo newest(List<QueryInfo> lives, String name, boolean forLatestRows) {
         if (lives.isEmpty()) {
             throw new MillraceException(ErrorCode.UNKNOWN_QUERY, "there is no query named " + name);
         }
         QueryInfo newest = lives.get(lives.size() - 1);
-        if (!newest.registration().isAlarm()) {
+        if (forLatestRows && (!newest.registration().keepsLatestRows() || newest.isDropped())) {
+            throw new MillraceException(ErrorCode.UNKNOWN_QUERY, "query " + name + " was dropped, with its rows");
+        } else if (!forLatestRows && !newest.registration().isAlarm()) {
             throw new MillraceException(
                     ErrorCode.BAD_REQUEST, "query " + name + " is not an alarm, so it has nothing raised");
         }

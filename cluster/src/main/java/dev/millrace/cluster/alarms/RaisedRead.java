@@ -10,6 +10,7 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.Stay;
+import dev.millrace.engine.Lookup;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.RaisedNow;
 import dev.millrace.records.ErrorCode;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One reading of some alarms. It asks each shard's replicas in turn, until one has got as far as this node's view had. */
 final class RaisedRead {
@@ -33,6 +35,7 @@ final class RaisedRead {
     private final Messenger messenger;
     private final ClusterView view;
     private final List<QueryInfo> alarms;
+    private final @Nullable Lookup lookup;
     private final Consumer<List<ResultLine>> then;
     private final Consumer<MillraceException> otherwise;
     private final Map<Long, ResultLine> linesById = new HashMap<>();
@@ -44,12 +47,14 @@ final class RaisedRead {
             Messenger messenger,
             ClusterView view,
             List<QueryInfo> alarms,
+            @Nullable Lookup lookup,
             Consumer<List<ResultLine>> then,
             Consumer<MillraceException> otherwise) {
         this.loop = loop;
         this.messenger = messenger;
         this.view = view;
         this.alarms = alarms;
+        this.lookup = lookup;
         this.then = then;
         this.otherwise = otherwise;
     }
@@ -108,7 +113,7 @@ final class RaisedRead {
             this.waitedMs = waitedMs;
             this.members = members;
             long[] ids = members.stream().mapToLong(QueryInfo::id).distinct().toArray();
-            request = new AskRaised(shard, ids, shard.lane().epochStart(view.time()));
+            request = new AskRaised(shard, ids, shard.lane().epochStart(view.time()), lookup);
             turn = Math.max(0, ReplicaRead.replicasOf(shard, view).indexOf(messenger.address()));
         }
 
@@ -117,7 +122,7 @@ final class RaisedRead {
             if (failed || waitedMs >= PATIENCE_MS || replicas.isEmpty()) {
                 fail(
                         ErrorCode.UNAVAILABLE,
-                        "no replica of alarm " + members.get(0).name().written() + " is up to date");
+                        "no replica of " + members.get(0).name().written() + " is up to date");
                 return;
             }
             messenger.ask(

@@ -9,6 +9,7 @@ import dev.millrace.cluster.view.Listing;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.engine.QueryStop;
+import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.expression.Like;
 import dev.millrace.engine.expression.TextOrder;
 import dev.millrace.records.Column;
@@ -58,6 +59,10 @@ final class Listings {
             }
         }
         return listing.build();
+    }
+
+    private static String kindOf(RegisteredQuery query, boolean windowed) {
+        return query.isAlarm() ? "alarm" : query.keepsLatestRows() ? "latest" : windowed ? "window" : "alert";
     }
 
     private static List<QueryInfo> alarms(Inventory inventory) {
@@ -120,7 +125,7 @@ final class Listings {
             listing.add(
                     query.name().written(),
                     inventory.sourceOf(query.registration()),
-                    query.registration().isAlarm() ? "alarm" : windowed == null ? "alert" : "window",
+                    kindOf(query.registration(), windowed != null),
                     windowed == null ? null : windowed.slideMs(),
                     windowed == null ? null : windowed.sizeMs(),
                     query.retentionMs(),

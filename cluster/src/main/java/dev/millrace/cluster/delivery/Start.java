@@ -6,6 +6,7 @@ import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.WindowClock;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
+import dev.millrace.sql.plan.QueryPlan;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -39,6 +40,10 @@ record Start(List<QueryInfo> lives, long after, boolean fromNow) {
         List<QueryInfo> lives = view.catalog().findLives(cursor.name());
         if (lives.isEmpty()) {
             throw new MillraceException(ErrorCode.UNKNOWN_QUERY, "there is no query named " + cursor.name());
+        }
+        if (lives.get(lives.size() - 1).registration().keepsLatestRows()) {
+            throw new MillraceException(
+                    ErrorCode.BAD_REQUEST, cursor.name() + ": " + QueryPlan.Latest.GIVES_NO_RESULTS);
         }
         long now = lives.get(lives.size() - 1).clock().endAt(view.time(), view);
         long after = Objects.requireNonNullElse(cursor.after(), now);

@@ -170,7 +170,7 @@ public final class PlacementController {
     /** No understudy could rebuild an alarm's keys, or see the rows on measured time that were stamped ahead. */
     private boolean mayRejoin(QueryInfo query, ShardId shard) {
         if (map.foldsUntil(shard, query) != Long.MAX_VALUE
-                || query.registration().isAlarm()
+                || query.registration().keepsKeys()
                 || query.measured() != null
                 || view.catalog().understudy(query.name()) != null) {
             return false;

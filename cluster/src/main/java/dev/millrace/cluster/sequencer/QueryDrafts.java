@@ -255,6 +255,13 @@ final class QueryDrafts {
             return existing.newestDefinition().definition();
         }
         RegisteredQuery registered = existing.life().definition().registration();
+        if (registered.keepsLatestRows()
+                || registered.withPlan(create.encodedPlan()).keepsLatestRows()) {
+            throw Draft.refusal(
+                    ErrorCode.BAD_SQL,
+                    create.line(),
+                    "a query with DISTINCT ON cannot replace or be replaced; to start afresh, use DROP and CREATE");
+        }
         if (registered.isAlarm() || registered.withPlan(create.encodedPlan()).isAlarm()) {
             return replaceRule(existing.life().definition(), create, stream);
         }

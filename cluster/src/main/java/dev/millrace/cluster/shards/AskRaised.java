@@ -1,15 +1,21 @@
 package dev.millrace.cluster.shards;
 
 import dev.millrace.cluster.view.ShardId;
+import dev.millrace.engine.Lookup;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.RaisedNow;
 import dev.millrace.engine.WindowShard;
 import dev.millrace.records.Limits;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Asks a replica what some of a shard's alarms have raised, at this time or a later one. */
-public record AskRaised(ShardId shard, long[] queryIds, long notBefore) {
+/** Asks a replica what some of a shard's alarms have raised, at this time or a later one. With a lookup, it asks for latest rows. */
+public record AskRaised(
+        ShardId shard,
+        long[] queryIds,
+        long notBefore,
+        @Nullable Lookup lookup) {
     public sealed interface Reply permits Answer, NotNow, TooLarge {}
 
     /** It leaves out the alarms that the shard is not running. */
@@ -27,7 +33,7 @@ public record AskRaised(ShardId shard, long[] queryIds, long notBefore) {
         List<OfAlarm> alarms = new ArrayList<>();
         long bytes = 0;
         for (long queryId : queryIds) {
-            RaisedNow raised = windows.raised(queryId);
+            RaisedNow raised = lookup == null ? windows.raised(queryId) : windows.latest(queryId, lookup);
             if (raised != null) {
                 bytes += raised.rows().length();
                 if (bytes > Limits.ALARM_RESULT_BYTES) {

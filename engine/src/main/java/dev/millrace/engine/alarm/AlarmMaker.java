@@ -39,6 +39,10 @@ public final class AlarmMaker {
                 : new Lags(plan, (QueryPlan.Sequence.Lags) plan.addition(), keys, log.gaps());
     }
 
+    public Alarm make(QueryPlan.Latest plan) {
+        return new LatestRows(plan, readingsFor(plan.source(), plan.keyCount()).keys);
+    }
+
     /** Null if no table can shut one of the alarm's keys out. */
     public @Nullable KeyFilter filterFor(QueryPlan.Alarm plan) {
         KeyCondition condition = KeyCondition.of(plan);

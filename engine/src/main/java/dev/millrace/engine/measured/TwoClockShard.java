@@ -4,6 +4,7 @@ import dev.millrace.engine.FoldCost;
 import dev.millrace.engine.FollowedTable;
 import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.Lane;
+import dev.millrace.engine.Lookup;
 import dev.millrace.engine.Outgrowth;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.RaisedNow;
@@ -258,6 +259,11 @@ public final class TwoClockShard implements WindowShard {
     public @Nullable RaisedNow raised(long queryId) {
         MeasuredStream stream = streamsByQuery.get(queryId);
         return stream == null ? onArrival.raised(queryId) : stream.raised(queryId);
+    }
+
+    @Override
+    public @Nullable RaisedNow latest(long queryId, Lookup lookup) {
+        return onArrival.latest(queryId, lookup);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.millrace.engine.window;
 
 import dev.millrace.engine.FollowedTable;
+import dev.millrace.engine.Lookup;
 import dev.millrace.engine.RaisedNow;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.alarm.Alarm;
@@ -8,6 +9,7 @@ import dev.millrace.engine.alarm.AlarmMaker;
 import dev.millrace.engine.alarm.Changes;
 import dev.millrace.engine.alarm.Handling;
 import dev.millrace.engine.alarm.KeyFilter;
+import dev.millrace.engine.alarm.LatestRows;
 import dev.millrace.engine.alarm.Outages;
 import dev.millrace.engine.alarm.Readings;
 import dev.millrace.engine.alarm.Surroundings;
@@ -105,13 +107,16 @@ final class Alarms {
     }
 
     void add(StandingQuery query, RegisteredQuery registered, QueryPlan.Sequence plan) {
-        query.alarm = new StandingAlarm(
-                query,
-                maker().make(plan, registered),
-                maker().readingsFor(plan.source(), plan.keyCount()),
-                null,
-                plan,
-                registered);
+        add(query, registered, plan, plan.keyCount(), maker().make(plan, registered));
+    }
+
+    void add(StandingQuery query, RegisteredQuery registered, QueryPlan.Latest plan) {
+        add(query, registered, plan, plan.keyCount(), maker().make(plan));
+    }
+
+    private void add(StandingQuery query, RegisteredQuery registered, QueryPlan plan, int keyCount, Alarm keys) {
+        query.alarm =
+                new StandingAlarm(query, keys, maker().readingsFor(plan.source(), keyCount), null, plan, registered);
         byId.put(query.id, query.alarm);
     }
 
@@ -294,6 +299,14 @@ final class Alarms {
             return null;
         }
         return alarm.handling == null ? alarm.keys.raised() : alarm.handling.addTo(alarm.keys.raised());
+    }
+
+    @Nullable
+    RaisedNow latest(long queryId, Lookup lookup) {
+        StandingAlarm alarm = byId.get(queryId);
+        return alarm != null && !alarm.query.stopped && alarm.keys instanceof LatestRows rows
+                ? rows.find(lookup)
+                : null;
     }
 
     Saved checkpoint(long time) {

@@ -4,6 +4,7 @@ import dev.millrace.engine.FoldCost;
 import dev.millrace.engine.FollowedTable;
 import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.Lane;
+import dev.millrace.engine.Lookup;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.RaisedNow;
 import dev.millrace.engine.RegisteredQuery;
@@ -111,6 +112,8 @@ public final class Shard {
             quietAlarms = quietAlarms == null && projection == null ? new QuietAlarms() : quietAlarms;
         } else if (whole instanceof QueryPlan.Sequence sequence) {
             results.alarms.add(query, registered, sequence);
+        } else if (whole instanceof QueryPlan.Latest latest) {
+            results.alarms.add(query, registered, latest);
         }
         watch(fold);
     }
@@ -266,6 +269,10 @@ public final class Shard {
 
     public @Nullable RaisedNow raised(long queryId) {
         return results.alarms.raised(queryId);
+    }
+
+    public @Nullable RaisedNow latest(long queryId, Lookup lookup) {
+        return results.alarms.latest(queryId, lookup);
     }
 
     public List<QueryStop> stops() {

@@ -22,6 +22,7 @@ import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Token;
+import dev.millrace.engine.Lookup;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.records.Ack;
 import dev.millrace.records.Column;
@@ -145,6 +146,11 @@ final class FakeNode implements Session, Gate {
     @Override
     public CompletableFuture<List<ResultLine>> raised(List<String> alarms) {
         return CompletableFuture.completedFuture(List.of());
+    }
+
+    @Override
+    public CompletableFuture<List<ResultLine>> latest(String query, Lookup lookup) {
+        throw new UnsupportedOperationException();
     }
 
     @Override

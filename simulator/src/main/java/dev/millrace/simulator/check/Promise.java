@@ -20,6 +20,7 @@ public interface Promise {
                         new Final(),
                         new Marked(),
                         new RaisedIsExact(),
+                        new LatestIsExact(),
                         new Seamless(),
                         new Stacked(),
                         new EvenlyStamped(),

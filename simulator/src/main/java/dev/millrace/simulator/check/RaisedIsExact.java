@@ -24,25 +24,32 @@ final class RaisedIsExact implements Promise {
             String name = raised.query().name().written();
             Set<List<@Nullable Object>> expected = new HashSet<>(
                     replay(reference.results(name), raised, raised.asOf()).values());
-            List<List<@Nullable Object>> told = rowsOf(
-                    Reference.valuesOf(raised.keys().rows()), raised.keys().rowCount());
+            List<List<@Nullable Object>> told = rowsOf(raised);
             require(
                     told.size() == expected.size() && expected.containsAll(told),
                     () -> name + " had raised " + expected + " as of " + raised.asOf() + ", not " + told);
             checkHandling(history, reference.results(name), raised, told);
-            for (Request request : history.requests) {
-                require(
-                        !request.isAcknowledged()
-                                || request.reply().heardAt() >= read.askedAt()
-                                || raised.query()
-                                                .shard()
-                                                .lane()
-                                                .epochStart(
-                                                        request.reply().ack().acceptedAt() + 1)
-                                        <= raised.asOf(),
-                        () -> name + " was read as of " + raised.asOf() + " after " + request.reply());
-            }
+            requireFresh(this, history, raised, read.askedAt());
         }
+    }
+
+    static void requireFresh(Promise promise, History history, ResultLine.Raised line, long askedAt) {
+        for (Request request : history.requests) {
+            promise.require(
+                    !request.isAcknowledged()
+                            || request.reply().heardAt() >= askedAt
+                            || line.query()
+                                            .shard()
+                                            .lane()
+                                            .epochStart(request.reply().ack().acceptedAt() + 1)
+                                    <= line.asOf(),
+                    () -> line.query().name().written() + " was read as of " + line.asOf() + " after "
+                            + request.reply());
+        }
+    }
+
+    static List<List<@Nullable Object>> rowsOf(ResultLine.Raised line) {
+        return rowsOf(Reference.valuesOf(line.keys().rows()), line.keys().rowCount());
     }
 
     /** Each key has when it was acknowledged and when its shelf ends. An order just at the line's position may not be in it yet. */

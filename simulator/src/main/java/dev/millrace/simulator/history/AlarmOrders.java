@@ -23,6 +23,8 @@ public final class AlarmOrders {
     }
 
     /**
+     * One statement.
+     *
      * @param highestK if it is for some keys only
      * @param rule the alarm's from then on
      */

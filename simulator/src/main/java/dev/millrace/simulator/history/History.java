@@ -61,6 +61,7 @@ public final class History {
     public final List<Layered> layered = new ArrayList<>();
     public final List<ResultLine.Raised> raisedOverResults = new ArrayList<>();
     public final List<RaisedRead> raisedReads = new ArrayList<>();
+    public final List<LatestRead> latestReads = new ArrayList<>();
     public final AlarmOrders alarmOrders = new AlarmOrders();
 
     /** From each tick that the next followed over a second later, to that next. */

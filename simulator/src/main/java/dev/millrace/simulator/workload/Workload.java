@@ -159,6 +159,10 @@ public final class Workload {
         repeat(dice.anyScale(500, 4000), () -> changingQueries, this::sampleLog);
         repeat(dice.anyScale(300, 3000), () -> producing, alarms::askWhatIsRaised);
         if (dice.chance(0.3)) {
+            LatestReader reader = new LatestReader(fleet, history, definer, dice.oneOf(modestStreams));
+            repeat(dice.anyScale(300, 3000), () -> producing, reader::readOnce);
+        }
+        if (dice.chance(0.3)) {
             repeat(dice.anyScale(500, 8000), () -> changingQueries, layerer::addOne);
         }
         if (dice.chance(0.5)) {

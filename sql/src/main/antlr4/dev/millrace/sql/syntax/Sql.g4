@@ -83,7 +83,7 @@ named : name AS '(' selects ')' ;
 union : UNION (ALL | DISTINCT)? ;
 
 select
-    : SELECT DISTINCT? item (',' item)*
+    : SELECT (DISTINCT (ON '(' distinctOn+=condition (',' distinctOn+=condition)* ')')?)? item (',' item)*
       FROM source (AS? alias=name)?? join*
       (WHERE where=condition)?
       (GROUP BY keys+=condition (',' keys+=condition)*)?

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * A checked query, without its names. A <em>record row</em> is the stream's columns and then {@code accepted_at}.
  * Queries that differ only in their names have equal plans.
  */
-public sealed interface QueryPlan permits QueryPlan.Windowed, QueryPlan.Alert, QueryPlan.Alarm, QueryPlan.Sequence {
+public sealed interface QueryPlan
+        permits QueryPlan.Windowed, QueryPlan.Alert, QueryPlan.Alarm, QueryPlan.Sequence, QueryPlan.Latest {
     /** Over a record row. A query with no WHERE has the literal TRUE. */
     Expr filter();
 
@@ -143,6 +144,32 @@ public sealed interface QueryPlan permits QueryPlan.Windowed, QueryPlan.Alert, Q
                     ? previous.lags.stream().map(lag -> read.get(lag.column))
                     : Stream.of(ColumnType.TIMESTAMP, ColumnType.TIMESTAMP);
             return Stream.concat(read.stream().limit(read.size() - 1L), added).toList();
+        }
+    }
+
+    /**
+     * Keeps one row for each key, which can be looked up. It gives no results.
+     *
+     * @param source each of its rows has the key, a time and any other values. A row replaces its key's unless its time is less
+     * @param columns the positions in those rows of what is kept
+     */
+    record Latest(Alert source, int keyCount, List<Integer> columns) implements QueryPlan {
+        public static final String GIVES_NO_RESULTS =
+                "a query with DISTINCT ON gives no results to follow; look its rows up with SELECT";
+
+        @Override
+        public Expr filter() {
+            return source.filter();
+        }
+
+        @Override
+        public List<Expr> outputs() {
+            return source.outputs();
+        }
+
+        @Override
+        public List<ColumnType> resultTypes() {
+            return columns.stream().map(source.resultTypes()::get).toList();
         }
     }
 }

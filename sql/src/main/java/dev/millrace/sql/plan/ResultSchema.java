@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 /**
  * What a query that reads another's results knows of them.
  *
+ * @param columns none if it gives no results
  * @param endColumns those that hold the window's end
  * @param nullColumns those that are always NULL, and so fit any type
  */
@@ -18,7 +19,7 @@ public record ResultSchema(List<Column> columns, Cadence cadence, List<Integer> 
     private static final Expr WINDOW_END = new Expr.Input(1, ColumnType.TIMESTAMP);
 
     public static ResultSchema of(QueryPlan plan, List<String> columnNames) {
-        List<ColumnType> types = plan.resultTypes();
+        List<ColumnType> types = plan instanceof QueryPlan.Latest ? List.of() : plan.resultTypes();
         List<Expr> outputs = plan.source().equals(plan) ? plan.outputs() : List.of();
         return new ResultSchema(
                 IntStream.range(0, types.size())

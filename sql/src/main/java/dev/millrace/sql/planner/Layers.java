@@ -203,6 +203,9 @@ final class Layers {
     }
 
     private Branch subquery(Planned planned, Token place) {
+        if (planned.plan() instanceof QueryPlan.Latest) {
+            throw SqlErrors.bad(place, QueryPlan.Latest.GIVES_NO_RESULTS);
+        }
         Origin origin = planned.origin();
         Name name = ContentNames.of(
                 "subquery",
@@ -313,8 +316,11 @@ final class Layers {
         if (ownName != null && ownName.key().equals(name.key())) {
             throw SqlErrors.bad(relation.start, "a query cannot read its own results");
         }
+        ResultSchema results = Objects.requireNonNull(queries.apply(name));
+        if (results.columns().isEmpty()) {
+            throw SqlErrors.bad(relation.start, QueryPlan.Latest.GIVES_NO_RESULTS);
+        }
         // However it is spelt, its readers share one derived stream.
-        return List.of(new Branch(
-                new Name(name.key(), true), Objects.requireNonNull(queries.apply(name)), null, relation.start));
+        return List.of(new Branch(new Name(name.key(), true), results, null, relation.start));
     }
 }

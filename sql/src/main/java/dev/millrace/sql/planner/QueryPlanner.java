@@ -44,6 +44,9 @@ final class QueryPlanner {
 
     QueryPlan plan() {
         WindowContext window = select.source().window();
+        if (!select.distinctOn.isEmpty()) {
+            return planLatest(window);
+        }
         if (select.DISTINCT() != null) {
             return planDistinct(window);
         }
@@ -76,6 +79,22 @@ final class QueryPlanner {
             throw SqlErrors.bad(
                     select.source().start, "ORDER BY and LIMIT need a window: select FROM TUMBLE(...) or HOP(...)");
         }
+        return planRecords();
+    }
+
+    private QueryPlan planLatest(@Nullable WindowContext window) {
+        if (window != null || from.columns.results() != null || !select.keys.isEmpty() || select.having != null) {
+            throw SqlErrors.bad(
+                    select.DISTINCT().getSymbol(), "DISTINCT ON reads a stream, with no window, GROUP BY or HAVING");
+        }
+        QueryPlan plan = DistinctOn.plan(select, planRecords(), key -> bindKey(key, Clause.ALERT_SELECT));
+        if (series() != null) {
+            throw SqlErrors.bad(select.DISTINCT().getSymbol(), "DISTINCT ON cannot go with LAG");
+        }
+        return plan;
+    }
+
+    private QueryPlan.Alert planRecords() {
         bindOutputs(Clause.ALERT_SELECT);
         List<Expr> exprs = new ArrayList<>();
         for (Output output : outputs) {

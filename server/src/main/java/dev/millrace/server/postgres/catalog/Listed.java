@@ -60,7 +60,7 @@ record Listed(long oid, String name, String kind, Supplier<List<Attribute>> colu
     }
 
     private static List<Attribute> columnsOf(QueryInfo query) {
-        return Relation.ofResults(query).columns().stream()
+        return Relation.of(query).columns().stream()
                 .map(column ->
                         new Attribute(column.name(), PgType.of(column.value().type()), false))
                 .toList();

@@ -2,32 +2,63 @@ package dev.millrace.server.postgres.read;
 
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.engine.Lookup;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.server.postgres.wire.SqlState;
+import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.QueryPlan;
+import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of what an alarm has raised. */
+/** The rows of what an alarm has raised, or the latest ones that a query keeps. */
 final class RaisedScan implements Source {
+    interface Pages {
+        /** Null after the last. */
+        @Nullable
+        CompletableFuture<List<ResultLine>> next(long bytesInLast);
+    }
+
     private final Context context;
-    private final QueryInfo alarm;
+    private final QueryInfo query;
     private final MemoryBudget.Lease lease;
-    private @Nullable ByteReader values;
+    private Pages pages;
+    private Bytes page = Bytes.EMPTY;
+    private ByteReader values = new ByteReader(page);
     private long asOf;
 
-    RaisedScan(Context context, QueryInfo alarm) {
+    private RaisedScan(Context context, QueryInfo query, Pages pages) {
         this.context = context;
-        this.alarm = alarm;
-        lease = context.memory().lease("what this alarm has raised");
+        this.query = query;
+        this.pages = pages;
+        lease = context.memory().lease("the rows of " + query.name().written());
+    }
+
+    static RaisedScan ofAlarm(Context context, QueryInfo alarm) {
+        Iterator<String> name = List.of(alarm.name().key()).iterator();
+        return new RaisedScan(
+                context, alarm, bytes -> name.hasNext() ? context.node().raised(List.of(name.next())) : null);
+    }
+
+    static RaisedScan ofLatest(Context context, QueryInfo query, Expr filter) {
+        Lookup.Keys keys =
+                WantedKeys.of(filter, (QueryPlan.Latest) query.registration().wholePlan());
+        return new RaisedScan(
+                context, query, new LatestPages(context.node(), query.name().key(), keys));
     }
 
     @Override
     public int fill(ColumnBatch batch) {
-        if (values == null) {
-            values = fetch();
+        while (values.remaining() == 0) {
+            CompletableFuture<List<ResultLine>> next = pages.next(page.length());
+            if (next == null) {
+                return 0;
+            }
+            take(context.interruption().await(next).get(0));
         }
         int last = batch.columnCount() - 1;
         int count = 0;
@@ -42,21 +73,24 @@ final class RaisedScan implements Source {
 
     @Override
     public void close() {
-        values = new ByteReader(Bytes.EMPTY);
+        pages = bytes -> null;
+        page = Bytes.EMPTY;
+        values = new ByteReader(page);
         lease.release();
     }
 
-    private ByteReader fetch() {
-        ResultLine line = context.interruption()
-                .await(context.node().raised(List.of(alarm.name().key())))
-                .get(0);
+    private void take(ResultLine line) {
         if (!(line instanceof ResultLine.Raised raised)) {
             throw Select.stopped((ResultLine.Stopped) line);
-        } else if (raised.query().id() != alarm.id()) {
-            throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.because("the alarm has just been defined anew; ask again");
+        } else if (raised.query().id() != query.id()
+                || (raised.query().isDropped() && query.registration().keepsLatestRows())) {
+            throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.because(
+                    query.name().written() + " has just been dropped or defined anew; ask again");
         }
-        lease.grow(raised.keys().rows().length());
+        page = raised.keys().rows();
+        lease.release();
+        lease.grow(page.length());
         asOf = raised.asOf();
-        return new ByteReader(raised.keys().rows());
+        values = new ByteReader(page);
     }
 }

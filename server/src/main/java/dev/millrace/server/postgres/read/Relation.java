@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 
 /**
  * The columns that a SELECT can name. A row of results is {@code window_start}, {@code window_end}, the query's own columns,
- * {@code partial} and {@code gap}. A row of what is raised is the alarm's own columns and {@code as_of}.
+ * {@code partial} and {@code gap}. A row of what is raised, or a latest row, is the query's own columns and {@code as_of}.
  * The query's own copies of the window's bounds cannot be named.
  */
 public final class Relation {
@@ -21,7 +21,10 @@ public final class Relation {
 
     private Relation() {}
 
-    public static ReadPlanner.Input ofResults(QueryInfo query) {
+    public static ReadPlanner.Input of(QueryInfo query) {
+        if (query.registration().keepsLatestRows()) {
+            return ofRaised(query);
+        }
         Builder row = new Builder(query);
         row.addBuiltIn("window_start", ColumnType.TIMESTAMP);
         row.addBuiltIn("window_end", ColumnType.TIMESTAMP);

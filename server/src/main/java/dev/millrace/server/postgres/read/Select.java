@@ -92,7 +92,7 @@ public final class Select {
         if (planner.readsRaised() && !kept.query().registration().isAlarm()) {
             throw SqlState.WRONG_OBJECT_TYPE.because(kept.query().name().written() + " is not an alarm");
         }
-        input = planner.readsRaised() ? Relation.ofRaised(kept.query()) : Relation.ofResults(kept.query());
+        input = planner.readsRaised() ? Relation.ofRaised(kept.query()) : Relation.of(kept.query());
     }
 
     private <T> @Nullable T unlessUnknown(CompletableFuture<T> lookup) {
@@ -115,15 +115,20 @@ public final class Select {
             int[] rowsLeft = {1};
             return batch -> Math.max(0, rowsLeft[0]--);
         }
+        if (kept.query().registration().keepsLatestRows()) {
+            return RaisedScan.ofLatest(context, kept.query(), plan.where());
+        }
         return planner.readsRaised()
-                ? new RaisedScan(context, kept.query())
+                ? RaisedScan.ofAlarm(context, kept.query())
                 : new WindowScan(context, kept, rangeOf(plan.where(), kept));
     }
 
     private Rows rowsBeforeOffset(ReadPlan plan) {
         if (plan.groups() != null) {
             return rank(Stream.of(new GroupScan(context, sourceFor(plan), plan.groups())), plan);
-        } else if (kept == null || planner.readsRaised()) {
+        } else if (kept == null
+                || planner.readsRaised()
+                || kept.query().registration().keepsLatestRows()) {
             return rank(Stream.of(sourceFor(plan)), plan);
         }
         KeptResults results = kept;

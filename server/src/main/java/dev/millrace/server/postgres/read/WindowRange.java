@@ -53,7 +53,7 @@ record WindowRange(long after, long through) {
         return isEnd ? range : new WindowRange(range.after, ALL.through);
     }
 
-    private static boolean isConstant(Expr expr) {
+    static boolean isConstant(Expr expr) {
         return expr instanceof Expr.Call call
                 ? call.operands().stream().allMatch(WindowRange::isConstant)
                 : Literals.isLiteral(expr);
