@@ -10,8 +10,8 @@
  *       {@code sequencer}, {@code control}.
  *   <li>Records in: {@code log}, {@code admission}, {@code coverage}, {@code fold}, {@code tables}, {@code reruns},
  *       {@code routing}.
- *   <li>Results out: {@code results}, {@code delivery}, {@code shards}, {@code alarms}.
- *   <li>Clients' other calls: {@code definitions},  {@code status}, {@code overview}, {@code access}.
+ *   <li>Results out: {@code results}, {@code delivery}, {@code derived}, {@code shards}, {@code alarms}.
+ *   <li>Clients' other calls: {@code definitions}, {@code status}, {@code overview}, {@code access}.
  * </ol>
  *
  * <p>Nothing here starts a thread or reads a real clock: all of that comes from

@@ -31,15 +31,16 @@ public enum Lane {
 
     public static final List<Lane> ORDINARY = List.of(ALERTS, SHORT_PANES, LONG_PANES, WHOLE_SECONDS);
 
-    public static final List<Lane> HEAVY = List.of(HEAVY_ALERTS, HEAVY_SHORT_PANES, HEAVY_LONG_PANES);
-
     private final long epochMs;
 
     Lane(long epochMs) {
         this.epochMs = epochMs;
     }
 
-    /** A watermark on the clock closes windows a fixed time after their ends. One on the data closes them at the tick that moves it, whatever their edges, and they can wait for an epoch's end. Those over results cannot, since each layer would. */
+    /**
+     * A watermark on the clock closes windows a fixed time after their ends. One on the data closes them at the tick that moves it,
+     * whatever their edges, and they can wait for an epoch's end. Windows over results cannot wait, since each layer would add a wait.
+     */
     public static Lane of(QueryPlan plan) {
         if (!(plan.source() instanceof QueryPlan.Windowed)) {
             return ALERTS;

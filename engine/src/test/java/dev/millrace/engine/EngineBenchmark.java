@@ -117,12 +117,12 @@ public final class EngineBenchmark {
     }
 
     private void run() {
-        liveHeap();
-        long heapBefore = liveHeap();
+        LiveHeap.bytes();
+        long heapBefore = LiveHeap.bytes();
         long started = cpuNanos();
         queries.forEach(graphs.get(0)::add);
         long addNanos = cpuNanos() - started;
-        long graphBytes = liveHeap() - heapBefore;
+        long graphBytes = LiveHeap.bytes() - heapBefore;
         graphs.stream().skip(1).forEach(graph -> queries.forEach(graph::add));
         queries.forEach(query -> shardOf(query).add(query));
         runFor(WARMUP_SECONDS);
@@ -151,7 +151,7 @@ public final class EngineBenchmark {
                 costs.bursts.get(costs.bursts.size() - 1) / 1e6,
                 addNanos / 1_000_000,
                 graphBytes / 1e6,
-                (liveHeap() - heapBefore) / 1e6,
+                (LiveHeap.bytes() - heapBefore) / 1e6,
                 shards.values().stream()
                                 .flatMap(List::stream)
                                 .mapToLong(WindowShard::retainedBytes)
@@ -298,11 +298,6 @@ public final class EngineBenchmark {
 
     private WindowShard shardOf(RegisteredQuery query) {
         return shards.get(query.lane()).get(query.partition());
-    }
-
-    private static long liveHeap() {
-        System.gc();
-        return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
     }
 
     private static WindowShard newShard(Lane lane) {

@@ -159,7 +159,7 @@ final class ClockStepTest {
         scene.world.runFor(3000);
 
         assertThat(late).isPositive();
-        assertThat(windowsSoFar(scene)).hasSizeGreaterThan(4).allMatch(ResultLine.Window::gap);
+        assertThat(scene.windows()).hasSizeGreaterThan(4).allMatch(ResultLine.Window::gap);
     }
 
     private static void setClocks(Scene scene, long errorMs) {
@@ -206,13 +206,6 @@ final class ClockStepTest {
     private static List<ResultLine.Window> windows(Scene scene) {
         scene.subscribe(0);
         scene.world.runFor(1500);
-        return windowsSoFar(scene);
-    }
-
-    private static List<ResultLine.Window> windowsSoFar(Scene scene) {
-        return scene.lines.stream()
-                .filter(ResultLine.Window.class::isInstance)
-                .map(ResultLine.Window.class::cast)
-                .toList();
+        return scene.windows().toList();
     }
 }

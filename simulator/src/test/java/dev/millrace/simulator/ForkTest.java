@@ -75,7 +75,7 @@ class ForkTest {
                         .flatMap(shard -> shard.replicas().stream())
                         .distinct())
                 .hasSizeGreaterThan(8);
-        assertThat(windows(scene).mapToLong(ResultLine.Window::end).max().orElseThrow())
+        assertThat(scene.windows().mapToLong(ResultLine.Window::end).max().orElseThrow())
                 .isGreaterThan(scene.world.wallMs() - 300);
         assertEveryRecordCounted(scene);
     }
@@ -189,13 +189,13 @@ class ForkTest {
         scene.lines.clear();
         IntStream.range(0, alerts).forEach(n -> scene.subscribe(n % 3, "p" + n));
 
-        for (int second = 0; second < 10 && windows(scene).count() < alerts; second++) {
+        for (int second = 0; second < 10 && scene.windows().count() < alerts; second++) {
             scene.world.runFor(1000);
         }
-        assertThat(windows(scene).count()).isEqualTo(alerts);
+        assertThat(scene.windows().count()).isEqualTo(alerts);
 
-        assertThat(windows(scene)).allMatch(window -> window.rowCount() == meters);
-        assertThat(windows(scene).map(ResultLine.Window::rows).distinct()).hasSize(1);
+        assertThat(scene.windows()).allMatch(window -> window.rowCount() == meters);
+        assertThat(scene.windows().map(ResultLine.Window::rows).distinct()).hasSize(1);
         assertThat(status(scene).stoppedQueries()).isEmpty();
     }
 
@@ -266,20 +266,16 @@ class ForkTest {
     private void assertEveryRecordCounted(Scene scene) {
         scene.world.runFor(5000);
         assertThat(replies).allSatisfy(reply -> assertThat(reply).isCompleted());
-        assertThat(windows(scene).map(ResultLine.Window::end).toList())
+        assertThat(scene.windows().map(ResultLine.Window::end).toList())
                 .isSorted()
                 .doesNotHaveDuplicates();
         long counted = 0;
-        for (ResultLine.Window window : windows(scene).toList()) {
+        for (ResultLine.Window window : scene.windows().toList()) {
             for (ByteReader in = new ByteReader(window.rows()); in.remaining() > 0; ) {
                 counted += (Long) ResultValues.read(in);
             }
         }
         assertThat(counted).isEqualTo((long) replies.size() * RECORDS_PER_REQUEST * SLIDES_IN_WINDOW);
-    }
-
-    private static Stream<ResultLine.Window> windows(Scene scene) {
-        return scene.lines.stream().filter(ResultLine.Window.class::isInstance).map(ResultLine.Window.class::cast);
     }
 
     private static Stream<ResultLine> endings(Scene scene) {

@@ -24,11 +24,11 @@ final class GapTest {
         scene.subscribe(1);
         scene.world.runFor(1_000);
 
-        assertThat(windows())
+        assertThat(scene.windows())
                 .filteredOn(window -> window.end() > stoppedAt && window.start() < resumedAt)
                 .hasSizeGreaterThan(2)
                 .allMatch(ResultLine.Window::gap);
-        assertThat(windows())
+        assertThat(scene.windows())
                 .filteredOn(window -> window.end() < stoppedAt - 100 || window.start() > resumedAt + 1_500)
                 .hasSizeGreaterThan(6)
                 .noneMatch(ResultLine.Window::gap);
@@ -55,7 +55,7 @@ final class GapTest {
         scene.subscribe(1, "fine");
         scene.world.runFor(1_000);
 
-        assertThat(windows())
+        assertThat(scene.windows())
                 .filteredOn(window -> window.end() > stoppedAt + 300)
                 .hasSizeGreaterThan(20)
                 .allMatch(ResultLine.Window::gap);
@@ -66,12 +66,5 @@ final class GapTest {
             scene.await(scene.ingest(0, 1, 1));
             scene.world.runFor(100);
         }
-    }
-
-    private List<ResultLine.Window> windows() {
-        return scene.lines.stream()
-                .filter(ResultLine.Window.class::isInstance)
-                .map(ResultLine.Window.class::cast)
-                .toList();
     }
 }

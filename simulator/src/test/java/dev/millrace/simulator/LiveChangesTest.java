@@ -15,7 +15,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,13 +36,13 @@ class LiveChangesTest {
         load(scene, 7000);
         scene.world.runFor(4000);
 
-        assertThat(windows(scene).mapToLong(LiveChangesTest::counted).sum()).isEqualTo(replies.size());
-        assertThat(windows(scene).map(ResultLine.Window::end)).isSorted().doesNotHaveDuplicates();
-        assertThat(windows(scene)
+        assertThat(scene.windows().mapToLong(LiveChangesTest::counted).sum()).isEqualTo(replies.size());
+        assertThat(scene.windows().map(ResultLine.Window::end)).isSorted().doesNotHaveDuplicates();
+        assertThat(scene.windows()
                         .map(window -> window.query().columnNames().get(0))
                         .distinct())
                 .containsExactly("before", "after");
-        assertThat(windows(scene).skip(1)).noneMatch(ResultLine.Window::isPartial);
+        assertThat(scene.windows().skip(1)).noneMatch(ResultLine.Window::isPartial);
         assertThat(scene.lines).noneMatch(ResultLine.Ended.class::isInstance);
         List<Long> live = scene.results();
         scene.lines.clear();
@@ -147,10 +146,6 @@ class LiveChangesTest {
 
     private static CompletableFuture<Ack> ingest(Scene scene, int node, String json) {
         return scene.node(node).ingest("s", RecordFormat.NDJSON, Bytes.of(json.getBytes(StandardCharsets.UTF_8)), null);
-    }
-
-    private static Stream<ResultLine.Window> windows(Scene scene) {
-        return scene.lines.stream().filter(ResultLine.Window.class::isInstance).map(ResultLine.Window.class::cast);
     }
 
     private void load(Scene scene, int durationMs) {

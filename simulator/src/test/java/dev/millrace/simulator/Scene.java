@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** A small cluster with one stream and one query, for tests that stage a scene of their own. */
 final class Scene {
@@ -96,10 +97,13 @@ final class Scene {
 
     /** The query must select one integer, and give one row in each window. */
     List<Long> results() {
-        return lines.stream()
-                .filter(ResultLine.Window.class::isInstance)
-                .map(line -> (Long) ResultValues.read(new ByteReader(((ResultLine.Window) line).rows())))
+        return windows()
+                .map(window -> (Long) ResultValues.read(new ByteReader(window.rows())))
                 .toList();
+    }
+
+    Stream<ResultLine.Window> windows() {
+        return lines.stream().filter(ResultLine.Window.class::isInstance).map(ResultLine.Window.class::cast);
     }
 
     <T> T await(CompletableFuture<T> reply) {

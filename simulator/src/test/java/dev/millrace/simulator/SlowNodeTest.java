@@ -10,7 +10,6 @@ import dev.millrace.simulator.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SlowNodeTest {
@@ -53,7 +52,7 @@ class SlowNodeTest {
     private void assertEveryRecordCounted(Scene scene) {
         scene.world.runFor(5000);
         assertThat(replies).allSatisfy(reply -> assertThat(reply).isCompleted());
-        assertThat(windows(scene).map(ResultLine.Window::end).toList())
+        assertThat(scene.windows().map(ResultLine.Window::end).toList())
                 .isSorted()
                 .doesNotHaveDuplicates();
         assertThat(scene.results().stream().mapToLong(Long::longValue).sum())
@@ -62,16 +61,12 @@ class SlowNodeTest {
 
     private List<String> replicasOfQuery(Scene scene) {
         load(scene, 1000);
-        String shard = windows(scene).findFirst().orElseThrow().query().shard().toString();
+        String shard = scene.windows().findFirst().orElseThrow().query().shard().toString();
         return status(scene).shards().stream()
                 .filter(status -> status.shard().equals(shard))
                 .findAny()
                 .orElseThrow()
                 .replicas();
-    }
-
-    private static Stream<ResultLine.Window> windows(Scene scene) {
-        return scene.lines.stream().filter(ResultLine.Window.class::isInstance).map(ResultLine.Window.class::cast);
     }
 
     private static ClusterStatus status(Scene scene) {

@@ -97,10 +97,6 @@ final class SegmentFile implements AutoCloseable {
         }
     }
 
-    long size() {
-        return file.size();
-    }
-
     void sync() {
         file.sync();
     }

@@ -98,16 +98,6 @@ public final class MemoryAccount {
             return usedBytes() > limitBytes();
         }
 
-        /** An empty share takes anything, so that the largest piece of work that is allowed fits on the smallest node. */
-        public boolean tryTake(long bytes) {
-            long before = add(bytes) - bytes;
-            if (before > 0 && before + bytes > limitBytes()) {
-                add(-bytes);
-                return false;
-            }
-            return true;
-        }
-
         /** For bytes that exist already. The caller starts nothing new while the share {@linkplain #isFull is full}. */
         public void take(long bytes) {
             add(bytes);

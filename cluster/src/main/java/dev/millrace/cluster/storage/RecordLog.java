@@ -188,11 +188,6 @@ public final class RecordLog implements AutoCloseable {
         disk.delete(pathOf(segment));
     }
 
-    /** Deletes the segments with lower numbers, oldest first. */
-    public void deleteBefore(int segment) {
-        segments().stream().takeWhile(old -> old < segment).forEach(this::delete);
-    }
-
     /** Does not sync. */
     @Override
     public void close() {

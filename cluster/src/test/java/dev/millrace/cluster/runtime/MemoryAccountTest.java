@@ -19,17 +19,6 @@ class MemoryAccountTest {
     }
 
     @Test
-    void onlyAnEmptyShareTakesMoreThanItsLimit() {
-        MemoryAccount.Share folds = account.share(MemoryUse.FOLDS);
-
-        assertThat(folds.tryTake(folds.limitBytes() + 1)).isTrue();
-        assertThat(folds.tryTake(1)).isFalse();
-        folds.giveBack(2);
-        assertThat(folds.tryTake(1)).isTrue();
-        assertThat(folds.usedBytes()).isEqualTo(folds.limitBytes());
-    }
-
-    @Test
     void windowsHaveWhatTablesLeave() {
         MemoryAccount.Share.Holding tables = account.share(MemoryUse.TABLES).newHolding();
         MemoryAccount.Share windows = account.share(MemoryUse.WINDOWS);

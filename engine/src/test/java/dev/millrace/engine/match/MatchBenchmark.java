@@ -1,5 +1,6 @@
 package dev.millrace.engine.match;
 
+import dev.millrace.engine.LiveHeap;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.sql.plan.Expr;
 import java.util.ArrayList;
@@ -45,7 +46,7 @@ public final class MatchBenchmark implements MatchSink {
         List<Expr> filters = IntStream.range(0, FILTERS + nearMisses)
                 .mapToObj(i -> schema.compile(workload.filter().apply(random, i >= FILTERS)))
                 .toList();
-        long heapBefore = liveHeap();
+        long heapBefore = LiveHeap.bytes();
         long started = System.nanoTime();
         PredicateIndex index = new PredicateIndex();
         for (int i = 0; i < filters.size(); i++) {
@@ -69,7 +70,7 @@ public final class MatchBenchmark implements MatchSink {
             longest = Math.max(longest, took);
         }
         kept.addAll(List.of(index, filters));
-        long bytes = liveHeap() - heapBefore;
+        long bytes = LiveHeap.bytes() - heapBefore;
         kept.clear();
         return "%5.1f matches %5d ns (warm-up %5d, worst block %4d ms, add %4.1f us, %3d MB)"
                 .formatted(
@@ -94,9 +95,4 @@ public final class MatchBenchmark implements MatchSink {
 
     @Override
     public void faulted(int template, int slot, long faults) {}
-
-    private static long liveHeap() {
-        System.gc();
-        return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
-    }
 }

@@ -1,5 +1,6 @@
 package dev.millrace.engine.table;
 
+import dev.millrace.engine.LiveHeap;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
@@ -53,10 +54,10 @@ public final class TableBenchmark {
                 .longs((long) BLOCKS * ColumnBatch.MAX_ROWS, 0, ROWS)
                 .map(idOf)
                 .toArray();
-        long before = liveHeap();
+        long before = LiveHeap.bytes();
         Table table = timed(name + ": load", 1e6, "ms", () -> load(batches));
         System.out.printf(
-                "  heap %.0f MB, estimated %.0f MB%n", (liveHeap() - before) / 1e6, table.retainedBytes() / 1e6);
+                "  heap %.0f MB, estimated %.0f MB%n", (LiveHeap.bytes() - before) / 1e6, table.retainedBytes() / 1e6);
         timed("  look up", wanted.length, "ns a key", () -> lookUp(table, wanted));
         Bytes saved = timed("  encode", 1e6, "ms", () -> Saved.bytesOf(table));
         Table restored =
@@ -67,13 +68,13 @@ public final class TableBenchmark {
     }
 
     private static void measureMap(String name, Map<Long, Version> map, LongUnaryOperator idOf, long[] wanted) {
-        long before = liveHeap();
+        long before = LiveHeap.bytes();
         for (long row = 0; row < ROWS; row++) {
             map.put(idOf.applyAsLong(row), new Version(0, new long[] {row / 200, row / 1000, row / 50_000}, null));
         }
         LongFunction<Version> get = map instanceof Long2ObjectOpenHashMap<Version> unboxed ? unboxed::get : map::get;
         timed(
-                "  %s: heap %.0f MB; look up".formatted(name, (liveHeap() - before) / 1e6),
+                "  %s: heap %.0f MB; look up".formatted(name, (LiveHeap.bytes() - before) / 1e6),
                 wanted.length,
                 "ns a key",
                 () -> {
@@ -143,10 +144,5 @@ public final class TableBenchmark {
         T result = task.get();
         System.out.printf("%s: %.0f %s%n", what, (threads.getCurrentThreadCpuTime() - started) / divisor, unit);
         return result;
-    }
-
-    private static long liveHeap() {
-        System.gc();
-        return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
     }
 }

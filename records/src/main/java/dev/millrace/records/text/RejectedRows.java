@@ -53,10 +53,6 @@ public final class RejectedRows {
         return 3 * source.length() + wellFormed.length + kept.length() + 32;
     }
 
-    public int rowCount() {
-        return rows.rowCount();
-    }
-
     /** Hands over the rows, and starts afresh. */
     public EncodedRows finish() {
         return rows.finish();

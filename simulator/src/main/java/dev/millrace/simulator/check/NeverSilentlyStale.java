@@ -9,7 +9,7 @@ final class NeverSilentlyStale implements Promise {
     /** The beat is 100 ms, and so is the grain of the measure. */
     private static final long LONGEST_SILENCE_MS = 400;
 
-    /** The contract's 2 s, and time for frames that were already on their way. */
+    /** The promised 2 s, and time for frames that were already on their way. */
     private static final long LONGEST_CUT_OFF_MS = 3500;
 
     @Override

@@ -8,7 +8,7 @@ import dev.millrace.simulator.history.Row;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** What was refused is not in the log, and a good request is refused for good only where the contract says so. */
+/** What was refused is not in the log, and a good request is refused for good only where the HTTP API says so. */
 final class RefusedNotDropped implements Promise {
     @Override
     public void check(History history, Reference reference) {

@@ -1,2 +1,2 @@
-/** One class for each promise of the contract, and the serial reference that they judge by. */
+/** One class for each promise in docs/promises.md, and the serial reference that they judge by. */
 package dev.millrace.simulator.check;

@@ -10,7 +10,7 @@ import dev.millrace.simulator.fleet.Operator;
 import dev.millrace.simulator.world.FakeDisk;
 
 /**
- * Faults that lose stored data, and changes of membership. The contract covers the loss of one disk, so after each of
+ * Faults that lose stored data, and changes of membership. The promises cover the loss of one disk, so after each of
  * these the next waits until the cluster says that it is ready.
  */
 final class Losses {

@@ -71,10 +71,6 @@ public record QuerySpec(
         return stream.equals(StreamSpec.GREEDY);
     }
 
-    public boolean expires() {
-        return retentionMs != StreamSpec.DEFAULT_RETENTION_MS;
-    }
-
     private static String interval(long ms) {
         return "INTERVAL '" + BigDecimal.valueOf(ms, 3).toPlainString() + "' SECOND";
     }

@@ -1,2 +1,2 @@
-/** Clients that keep to the contract, reach nodes only through their API, and write down all that they see. */
+/** Clients that keep to the API's rules, reach nodes only through it, and write down all that they see. */
 package dev.millrace.simulator.workload;

@@ -64,7 +64,7 @@ class RecordLogTest {
         log.roll();
         long second = log.append(Bytes.EMPTY);
         assertThat(log.read(first)).isEqualTo(large);
-        log.deleteBefore(log.activeSegment());
+        log.delete(RecordLog.segmentOf(first));
         assertThat(log.segments()).containsExactly(2);
         assertThat(log.read(first)).isNull();
         assertThat(log.read(second)).isEqualTo(Bytes.EMPTY);

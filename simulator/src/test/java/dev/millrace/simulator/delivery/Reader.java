@@ -23,7 +23,6 @@ final class Reader {
     MillraceException error;
     long longestStallMs;
     long longestDelayMs;
-    int node;
 
     private final Rig rig;
     private final Map<String, Long> firstCursors = new LinkedHashMap<>();
@@ -45,7 +44,6 @@ final class Reader {
 
     Reader connect(int nodeId) {
         cancel();
-        node = nodeId;
         error = null;
         heardAtMs = rig.world.nowMs();
         int current = attempt;
