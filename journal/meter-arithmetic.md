@@ -33,6 +33,19 @@ A fold has no column for a record's offset, so equal records are one group with 
 
 A day in a zone begins at the first instant that shows midnight. That rule would make a repeated hour one window of two hours, so shorter windows end at every instant that shows an edge.
 
-## Not built
+## Each key's latest row
 
-The latest value of each key, with a look-up. `LAST_VALUE` over a `HOP` or `CUMULATE` gives it for a bounded time, and writes every key in every window. The fitting design is a derived stream that is a table's changes.
+| Option | Verdict |
+|---|---|
+| `LAST_VALUE` over a `HOP` or `CUMULATE` | It holds for a bounded time, and writes every key in every window: 2M rows a slide to answer one question |
+| A derived stream that is a table's changes | Every node keeps every table, so each reading would be applied on all 300. Dropped on paper |
+| An alarm that gives a row for each change | Subscribers and readers would need nothing new, but it stores every reading a second time. Dropped on paper |
+| **State beside the alarms', with no results** | Built, as `DISTINCT ON`. Checkpoints, forks, the memory account and the fresh read of what is raised all served as they were |
+
+Rows are written over in place, so that 2M readings a second make no garbage. They lie in 256 maps by a hash of the key. That keeps a rehash short, and lets a full scan go in pages, where
+one reply of 60 MB from each of many sessions could have filled a heap. The price is that a scan is no snapshot, so each row has its `as_of`.
+
+## A period as a key
+
+Three of Nexmark's queries, and most people who know PostgreSQL, write `GROUP BY DATE_TRUNC('day', ts)` with no window. The planner finds the `TUMBLE` that the key stands for, and leaves the key among the others, so its value
+is the function's own. `INCREASE` is refused there: it looks back within its group, and would have lost the step into each period without a word.

@@ -47,6 +47,20 @@ class MeterArithmeticTest {
         FROM TUMBLE(r, ts, INTERVAL '1' DAY) GROUP BY window_end, meter""", """
         SELECT ts::DATE::TIMESTAMP AS window_start, meter, arg_max(ts, kw) AS peak_at, arg_min(note, kw) FILTER (kwh > 300) AS low
         FROM r GROUP BY ALL"""),
+                Arguments.of("a week as a key", """
+        SELECT date_trunc('week', ts) AS since, meter, COUNT(*) AS n FROM r GROUP BY 1, 2 HAVING COUNT(*) > 1""", """
+        SELECT date_trunc('week', ts)::TIMESTAMP AS since, meter, COUNT(*) AS n FROM r GROUP BY 1, 2 HAVING COUNT(*) > 1"""),
+                Arguments.of("a month and a bin as keys", """
+        SELECT date_trunc('month', ts) AS since, date_bin('5 hours', ts, TIMESTAMP '2027-01-01 00:20:00') AS bin, COUNT(*) AS n
+        FROM r GROUP BY since, bin""", """
+        SELECT date_trunc('month', ts)::TIMESTAMP AS since, time_bucket(INTERVAL 5 HOUR, ts, TIMESTAMP '2027-01-01 00:20:00') AS bin,
+        COUNT(*) AS n FROM r GROUP BY ALL"""),
+                Arguments.of("a zone's month as a key", """
+        SELECT date_trunc('month', ts, 'Asia/Tokyo') AS since, COUNT(*) AS n FROM r GROUP BY 1""", """
+        SELECT date_trunc('month', ts + INTERVAL 9 HOUR)::TIMESTAMP - INTERVAL 9 HOUR AS since, COUNT(*) AS n FROM r GROUP BY 1"""),
+                Arguments.of("a zone's week as a key", """
+        SELECT date_trunc('week', ts, 'Asia/Tokyo') AS since, COUNT(*) AS n FROM r GROUP BY 1""", """
+        SELECT date_trunc('week', ts + INTERVAL 9 HOUR)::TIMESTAMP - INTERVAL 9 HOUR AS since, COUNT(*) AS n FROM r GROUP BY 1"""),
                 Arguments.of("LAG", """
         SELECT ts, meter, kw - LAG(kw) OVER (PARTITION BY meter ORDER BY ts) AS step,
         LAG(kwh) IGNORE NULLS OVER (PARTITION BY meter ORDER BY ts) AS known FROM r WHERE note <> 'n7'""", """

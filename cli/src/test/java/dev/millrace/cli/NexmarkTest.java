@@ -117,24 +117,14 @@ class NexmarkTest {
         CASE WHEN EXTRACT(HOUR FROM dt) BETWEEN 8 AND 18 THEN 'dayTime'
         WHEN EXTRACT(HOUR FROM dt) <= 6 OR EXTRACT(HOUR FROM dt) >= 20 THEN 'nightTime' ELSE 'otherTime' END AS time_type,
         LENGTH(extra) - LENGTH(REPLACE(extra, 'c', '')) AS c_counts FROM bid WHERE 0.908 * price > 1000000 AND 0.908 * price < 50000000"""),
-                Arguments.of("q15 bidding statistics", """
-        SELECT %s
-        FROM TUMBLE(bid, dt, INTERVAL '1' DAY) GROUP BY window_end""".formatted(STATISTICS), """
-        SELECT dt::DATE::TIMESTAMP AS window_start, %s
-        FROM bid GROUP BY ALL""".formatted(STATISTICS)),
-                Arguments.of("q16 channel statistics", """
-        SELECT channel, MAX(dt) AS latest, %s
-        FROM TUMBLE(bid, dt, INTERVAL '1' DAY) GROUP BY window_end, channel""".formatted(STATISTICS), """
-        SELECT dt::DATE::TIMESTAMP AS window_start, channel, MAX(dt) AS latest, %s
-        FROM bid GROUP BY ALL""".formatted(STATISTICS)),
-                Arguments.of("q17 auction statistics", """
-        SELECT auction, COUNT(*) AS bids, COUNT(*) FILTER (WHERE price < 10000) AS low_bids,
+                alike("q15 bidding statistics", """
+        SELECT dt::DATE::TIMESTAMP AS bid_day, %s FROM bid GROUP BY bid_day""".formatted(STATISTICS)),
+                alike("q16 channel statistics", """
+        SELECT channel, dt::DATE::TIMESTAMP AS bid_day, MAX(dt) AS latest, %s FROM bid GROUP BY channel, bid_day""".formatted(STATISTICS)),
+                alike("q17 auction statistics", """
+        SELECT auction, dt::DATE::TIMESTAMP AS bid_day, COUNT(*) AS bids, COUNT(*) FILTER (WHERE price < 10000) AS low_bids,
         COUNT(*) FILTER (WHERE price >= 10000 AND price < 1000000) AS middle_bids, COUNT(*) FILTER (WHERE price >= 1000000) AS high_bids,
-        MIN(price) AS least, MAX(price) AS most, AVG(price) AS mean, SUM(price) AS total
-        FROM TUMBLE(bid, dt, INTERVAL '1' DAY) GROUP BY window_end, auction""", """
-        SELECT dt::DATE::TIMESTAMP AS window_start, auction, COUNT(*) AS bids, COUNT(*) FILTER (WHERE price < 10000) AS low_bids,
-        COUNT(*) FILTER (WHERE price >= 10000 AND price < 1000000) AS middle_bids, COUNT(*) FILTER (WHERE price >= 1000000) AS high_bids,
-        MIN(price) AS least, MAX(price) AS most, AVG(price) AS mean, SUM(price) AS total FROM bid GROUP BY ALL"""),
+        MIN(price) AS least, MAX(price) AS most, AVG(price) AS mean, SUM(price) AS total FROM bid GROUP BY auction, bid_day"""),
                 alike("q20 bids with their auctions", """
         SELECT auction, bidder, price, b.dt, a.seller, a.category FROM bid b JOIN auctions a ON b.auction = a.id WHERE a.category = 10"""),
                 Arguments.of("q21 channel ids", """

@@ -79,6 +79,8 @@ final class LayersSqlTest {
             SELECT INCREASE(kw) FROM TUMBLE(m, accepted_at, INTERVAL '1' HOUR) GROUP BY window_end | 8 | any window must be on that column
             SELECT MAX_BY(kw, tag) FROM TUMBLE(s, accepted_at, INTERVAL '1' HOUR) GROUP BY window_end | 19 | a number or a time
             SELECT DISTINCT k FROM m | 8 | must select ts
+            SELECT 1 FROM m GROUP BY date_trunc('year', ts) | 15 | need a window
+            SELECT INCREASE(k) FROM m GROUP BY date_trunc('day', ts) | 8 | needs FROM TUMBLE
             SELECT DISTINCT ON (k) k FROM m | 1 | needs ORDER BY its keys
             SELECT DISTINCT ON (k) k FROM m ORDER BY k, ts | 42 | needs ORDER BY its keys
             SELECT DISTINCT ON (k) ts FROM m ORDER BY k, ts DESC | 21 | be selected

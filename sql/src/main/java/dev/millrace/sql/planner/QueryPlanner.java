@@ -2,6 +2,7 @@ package dev.millrace.sql.planner;
 
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.Limits;
+import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
 import dev.millrace.records.Schema;
 import dev.millrace.sql.Statement;
@@ -19,6 +20,7 @@ import dev.millrace.sql.syntax.SqlParser.SelectContext;
 import dev.millrace.sql.syntax.SqlParser.WindowContext;
 import dev.millrace.sql.syntax.Tokens;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -51,7 +53,7 @@ final class QueryPlanner {
             return planDistinct(window);
         }
         if (window == null && from.columns.results() == null) {
-            return planAlert();
+            return select.keys.isEmpty() ? planAlert() : planByPeriod();
         }
         return planWindowed(from.window(window), window == null && select.keys.isEmpty() && select.having == null);
     }
@@ -71,15 +73,42 @@ final class QueryPlanner {
     }
 
     private QueryPlan planAlert() {
-        if (!select.keys.isEmpty() || select.having != null) {
-            throw SqlErrors.bad(
-                    select.source().start, "GROUP BY and HAVING need a window: select FROM TUMBLE(...) or HOP(...)");
+        if (select.having != null) {
+            throw needsAWindow();
         }
         if (Rankings.isRanked(select)) {
             throw SqlErrors.bad(
                     select.source().start, "ORDER BY and LIMIT need a window: select FROM TUMBLE(...) or HOP(...)");
         }
         return planRecords();
+    }
+
+    private QueryPlan planByPeriod() {
+        bindOutputs(Clause.WINDOWED_SELECT);
+        Expr filter = from.bindFilter(select.where, select.start);
+        List<Cadence> periods = new ArrayList<>();
+        for (ConditionContext written : select.keys) {
+            Expr key = bindKey(written, Clause.GROUP_BY);
+            Stream.ofNullable(Periods.of(key, from.columns)).forEach(periods::add);
+            if (!from.columns.isWindowBound(key)) {
+                from.grouping.addKey(key, written.start);
+            }
+        }
+        QueryPlan plan = finish(
+                periods.stream().min(Comparator.comparingLong(Cadence::sizeMs)).orElseThrow(this::needsAWindow),
+                filter);
+        Series series = series();
+        if (series != null) {
+            // The period is among the keys, so each would begin with no previous reading.
+            throw SqlErrors.bad(series.place, Tokens.keyword(series.place) + " needs FROM TUMBLE(...) or HOP(...)");
+        }
+        return plan;
+    }
+
+    private MillraceException needsAWindow() {
+        return SqlErrors.bad(
+                select.source().start,
+                "GROUP BY and HAVING need a window: select FROM TUMBLE(...) or HOP(...), or group by a period of the stream's time, such as DATE_TRUNC('hour', accepted_at)");
     }
 
     private QueryPlan planLatest(@Nullable WindowContext window) {
