@@ -59,7 +59,7 @@ final class Script {
         long id = queries.size();
         QueryInfo query = new QueryInfo(
                 Name.unquoted(name),
-                new RegisteredQuery(id, 0, shard.lane(), shard.partition(), nextTime, new byte[0]),
+                new RegisteredQuery(id, 0, shard.lane(), shard.partition(), nextTime, new byte[1]),
                 List.of("value"),
                 1,
                 retentionMs,
