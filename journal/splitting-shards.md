@@ -91,8 +91,12 @@ up at once with that change. We did not find out which of the two they had met.
 
 The better cure, a rerun that folds only the partitions that asked, has [replaced](bounded-folds.md#one-allowance-for-a-second) that.
 
-## Late queries on a shared subscription
+## Late results that are not the shard's
 
-A stricter check of promptness fails about one seed in 1,500, and the two that we traced had under 3 MB of memory. In both we logged the founding shard of the late query, and it
-never lagged. So its window most likely waited on the subscription, behind the backlog of forks that the same subscriber was catching up on. Lines leave in order on one connection,
-so that is listed as a limit.
+A stricter check of promptness fails about one seed in 1,500. We traced two, and in neither did the query's founding shard lag. Our first guess, a backlog of forks on the
+same subscription, was wrong for both.
+
+- In one, the subscription was still replaying 25 s of history when the cluster said that it was ready.
+- In the other, the window went out right after the last windows of a like query in a late fork. By all signs that was the name's previous life, and a name's lives are delivered in order.
+
+So the check would need both excuses. A third seed, with a greedy alert in a founding shard beside 160 new forks, was not traced.
