@@ -44,6 +44,9 @@ final class Budget {
     private static final int PIECES_FOR_FOUNDING_SHARDS = 4;
     private static final int PIECES_FOR_A_FORK = 2;
 
+    /** The scratch space that a founding worker keeps, whatever the heap. */
+    private static final long IDLE_WORKER_BYTES = 640 << 10;
+
     private final Ticks ticks;
     private final Clock clock;
     private final ShardMap map;
@@ -74,9 +77,9 @@ final class Budget {
         return new Budget(ticks, clock, memory, false, Integer.MAX_VALUE, () -> false);
     }
 
-    /** How many can all be at their limit at once. */
+    /** How many can all be at their limit at once, and leave half of the share to the forks while they are idle. */
     static int foundingWorkersIn(MemoryAccount memory) {
-        long forEach = Math.max(1, PIECES_FOR_FOUNDING_SHARDS * memory.pieceBytes());
+        long forEach = Math.max(2 * IDLE_WORKER_BYTES, PIECES_FOR_FOUNDING_SHARDS * memory.pieceBytes());
         return (int) Math.min(Integer.MAX_VALUE, memory.share(MemoryUse.FOLDS).limitBytes() / forEach);
     }
 
