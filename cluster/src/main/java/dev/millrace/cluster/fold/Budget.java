@@ -6,7 +6,6 @@ import dev.millrace.cluster.runtime.MemoryUse;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.ShardMap;
-import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.engine.FoldLimits;
 import dev.millrace.engine.Lane;
@@ -108,9 +107,7 @@ final class Budget {
         long usualBytes = Math.min(pieces * memory.pieceBytes(), mostBytes());
         long bytes =
                 leeway == Leeway.USUAL ? usualBytes : leeway == Leeway.UNAVOIDABLE && forked ? MOST_BYTES : mostBytes();
-        // Time blames queries for cold code too, which is fair only where other streams would wait for it.
-        boolean isTimed = !forked && leeway == Leeway.USUAL && hasSeveralStreams();
-        LongSupplier cpuNanos = isTimed ? clock::threadCpuNanos : FoldLimits.UNTIMED;
+        LongSupplier cpuNanos = !forked && leeway == Leeway.USUAL ? clock::threadCpuNanos : FoldLimits.UNTIMED;
         return new FoldTask.Orders(
                 scope,
                 job != null && job.spare(),
@@ -148,16 +145,6 @@ final class Budget {
         } else if (orders.scope().slices().size() == 1) {
             requests.forEach(request -> submit(request.asAtLimit(), outgrew, orders));
         }
-    }
-
-    private boolean hasSeveralStreams() {
-        int count = 0;
-        for (StreamInfo stream : ticks.view().catalog().liveStreams()) {
-            if (!stream.schema().isTable() && ++count > 1) {
-                return true;
-            }
-        }
-        return false;
     }
 
     private boolean canShed(Submission.Outgrown request) {
