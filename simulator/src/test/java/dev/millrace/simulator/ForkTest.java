@@ -134,6 +134,28 @@ class ForkTest {
     }
 
     @Test
+    void aForkThatItsQueryHasLeftNeedsNoTurnsAndStillGivesItsResultsFromNewDisks() {
+        Scene scene = new Scene(Shape.ofNodes(3).withShardBudget(9), COUNT);
+        load(scene, 8000);
+        ShardMap map = ((Node) scene.node(0)).view().shardMap();
+        ShardId fork = map.forks().get(0).shard();
+        scene.world.runUntil(() -> map.isFinished(fork), 30_000);
+        assertThat(map.isFinished(fork)).isTrue();
+
+        setBackgroundWait(scene, 100_000_000);
+        scene.world.runFor(25_000);
+        assertThat(((Node) scene.node(0)).view().cut().time()).isGreaterThan(scene.world.wallMs() - 15_000);
+        for (int node = 0; node < 3; node++) {
+            scene.machine(node).kill();
+            scene.machine(node).disk().wipe();
+            scene.world.runFor(500);
+            scene.awaitReady();
+        }
+        scene.subscribe(0);
+        assertEveryRecordCounted(scene);
+    }
+
+    @Test
     void aStarvedForkIsNamedRefusesNothingAndCatchesUp() {
         Scene scene = subscribedScene(9, COUNT);
         load(scene, 5000);

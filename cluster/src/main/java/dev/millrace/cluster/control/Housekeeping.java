@@ -44,7 +44,8 @@ final class Housekeeping {
         }
         // A newborn fork can start again from its parent, which saves nothing past the fork's edge meanwhile.
         long savedThrough = view.shards().stream()
-                .filter(shard -> !view.shardMap().isNewborn(shard))
+                .filter(shard ->
+                        !view.shardMap().isNewborn(shard) && !view.shardMap().isFinished(shard))
                 .mapToLong(this::savedThrough)
                 .reduce(Math.min(tablesSavedThrough(), view.shardMap().newbornsNeedLogFrom()), Math::min);
         if (savedThrough > view.cut().time()) {

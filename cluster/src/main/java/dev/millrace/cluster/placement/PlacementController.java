@@ -66,7 +66,7 @@ public final class PlacementController {
         long spareForks = spareForks();
         for (ShardId shard : view.shards()) {
             List<NodeReport.ShardProgress> standings = evidence.standings(shard, view);
-            if (!standings.isEmpty()) {
+            if (!standings.isEmpty() && !map.isFinished(shard)) {
                 NodeReport.ShardProgress furthest = standings.get(0);
                 furthest.stops().stream()
                         .filter(stop -> view.catalog().stop(stop.queryId()) == null)
@@ -194,17 +194,24 @@ public final class PlacementController {
 
     private void reviewStage(Fork fork, Orders orders) {
         ShardId shard = fork.shard();
-        if (map.stageOf(fork) == Fork.Stage.NEWBORN) {
-            long disks = evidence.standings(shard, view).stream()
-                    .filter(progress -> progress.isCaughtUp(Math.max(view.cut().time(), fork.needsLogFrom())))
-                    .count();
-            if (disks >= Math.min(2, ReplicaMoves.copies(view))) {
+        if (map.isNewborn(shard)) {
+            if (isSafeThrough(shard, fork.needsLogFrom())) {
                 orders.make(new Change.ForkStaged(shard, Fork.Stage.ESTABLISHED));
             }
-        } else if (map.childrenOf(shard).stream().noneMatch(child -> map.stageOf(child) == Fork.Stage.NEWBORN)
-                && map.queriesOf(shard).stream().allMatch(query -> hasExpiredIn(shard, query))) {
-            orders.make(new Change.ForkStaged(shard, Fork.Stage.RETIRED));
+        } else if (map.childrenOf(shard).stream().noneMatch(child -> map.isNewborn(child.shard()))) {
+            if (map.queriesOf(shard).stream().allMatch(query -> hasExpiredIn(shard, query))) {
+                orders.make(new Change.ForkStaged(shard, Fork.Stage.RETIRED));
+            } else if (!map.isFinished(shard) && isSafeThrough(shard, map.lastPlaceIn(fork))) {
+                orders.make(new Change.ForkStaged(shard, Fork.Stage.FINISHED));
+            }
         }
+    }
+
+    private boolean isSafeThrough(ShardId shard, long time) {
+        long disks = evidence.standings(shard, view).stream()
+                .filter(progress -> progress.isCaughtUp(Math.max(view.cut().time(), time)))
+                .count();
+        return disks >= Math.min(2, ReplicaMoves.copies(view));
     }
 
     private boolean hasExpiredIn(ShardId shard, QueryInfo query) {

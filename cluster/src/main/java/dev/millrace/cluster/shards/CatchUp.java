@@ -2,7 +2,6 @@ package dev.millrace.cluster.shards;
 
 import dev.millrace.cluster.ticks.NodeReport;
 import dev.millrace.cluster.view.ClusterView;
-import dev.millrace.cluster.view.Fork;
 import java.util.List;
 
 /** Whether a node's replicas have caught up. Getting there takes more than staying there, so that readiness does not flap. */
@@ -39,8 +38,7 @@ final class CatchUp {
 
     /** Its parent can no longer make its results again, so a node that lacks them is a copy short. */
     private static boolean isEstablished(NodeReport.ShardProgress shard, ClusterView view) {
-        Fork fork = view.shardMap().fork(shard.shard());
-        return fork != null && view.shardMap().stageOf(fork) == Fork.Stage.ESTABLISHED;
+        return !view.shardMap().isNewborn(shard.shard());
     }
 
     private static boolean isLevel(NodeReport.ShardProgress shard) {

@@ -39,6 +39,9 @@ final class Replica {
     /** Nobody waits for a shard that every query has left, so it only has to keep the cut moving. */
     private static final long EMPTIED_STEP_MS = 1000;
 
+    /** Saving is also what deletes expired results and checks the others. */
+    private static final long FINISHED_SAVE_GAP_MS = 60_000;
+
     private static final long FAR_BEHIND_MS = 3000;
     private static final long SEARCH_GAP_MS = 400;
 
@@ -70,6 +73,11 @@ final class Replica {
     private long searchAtMs = Long.MIN_VALUE;
     private long resultsThrough;
 
+    /** Set once the fork has finished. */
+    private long lastPlace = Long.MAX_VALUE;
+
+    private long saveAt;
+
     Replica(ShardId shard, ShardContext context, ShardResults results, CheckpointFile file) {
         this.shard = shard;
         this.context = context;
@@ -91,6 +99,10 @@ final class Replica {
     }
 
     void onTick() {
+        if (isFinished() || (fork != null && view.shardMap().isFinished(shard))) {
+            keepResults();
+            return;
+        }
         inbox.onTick();
         saver.onTick();
         if (run != null
@@ -144,7 +156,7 @@ final class Replica {
     }
 
     long lagMs() {
-        return Math.max(0, shard.lane().epochStart(view.time()) - Math.max(resultsThrough, edge()));
+        return isFinished() ? 0 : Math.max(0, shard.lane().epochStart(view.time()) - Math.max(resultsThrough, edge()));
     }
 
     NodeReport.ShardProgress progress() {
@@ -156,7 +168,7 @@ final class Replica {
         return new NodeReport.ShardProgress(
                 shard,
                 lagMs(),
-                saver.savedThrough(),
+                results.savedThrough() >= lastPlace ? view.time() : isFinished() ? 0 : saver.savedThrough(),
                 faults,
                 run == null
                         ? NodeReport.Usage.none(context.budget().roomBytes())
@@ -193,13 +205,36 @@ final class Replica {
     }
 
     void discard() {
+        close();
+        results.discard();
+    }
+
+    private void close() {
         closed = true;
         saver.close();
         stopRun();
         inbox.discard();
         copying.release();
-        results.discard();
         file.delete();
+    }
+
+    private boolean isFinished() {
+        return lastPlace != Long.MAX_VALUE;
+    }
+
+    /** There may be thousands of finished forks, so one costs next to nothing. */
+    private void keepResults() {
+        if (!closed) {
+            close();
+            problem = null;
+            lastPlace = view.shardMap().lastPlaceIn(Objects.requireNonNull(fork));
+            // Whatever this disk lacks is then a gap, and is copied from the others.
+            results.append(lastPlace, Math.max(view.time(), lastPlace + 1), ResultBlock.EMPTY, List.of());
+        }
+        if (isFinished() && view.time() >= saveAt) {
+            saveAt = view.time() + FINISHED_SAVE_GAP_MS;
+            results.save(() -> {});
+        }
     }
 
     private long edge() {

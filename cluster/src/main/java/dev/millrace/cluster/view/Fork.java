@@ -23,7 +23,9 @@ public record Fork(
         /** It has checkpoints of its own. */
         ESTABLISHED,
         /** All its results have expired, and it has no replicas. */
-        RETIRED
+        RETIRED,
+        /** Comes before retiring. Its queries have all left, and their results are on two disks, so its replicas only keep those. */
+        FINISHED
     }
 
     public boolean has(long queryId) {

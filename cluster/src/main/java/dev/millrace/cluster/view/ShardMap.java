@@ -125,6 +125,23 @@ public final class ShardMap {
         return fork != null && stageOf(fork) == Fork.Stage.NEWBORN;
     }
 
+    public boolean isFinished(ShardId shard) {
+        return stages.get(shard.partition()) == Fork.Stage.FINISHED;
+    }
+
+    /** No window that anyone will ask the fork for is placed after this. It only ever falls. */
+    public long lastPlaceIn(Fork fork) {
+        long last = fork.edge();
+        for (QueryInfo query : queriesOf(fork.shard())) {
+            Change.QueryStopped stopped = view.catalog().stop(query.id());
+            long endsAt = Math.min(query.endsAt(), leavesAt(fork.shard(), query.id()));
+            last = Math.max(
+                    last,
+                    stopped == null ? endsAt : Math.min(endsAt, stopped.stop().at() - 1));
+        }
+        return last;
+    }
+
     /** How far the newborn forks let the log be cut. */
     public long newbornsNeedLogFrom() {
         return forks().stream()
