@@ -13,10 +13,11 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A request that creates too many queries for one tick, since every stage would stand still while it learnt them. It is checked whole,
+ * A request that creates too many queries for one tick, or drops as many by a {@link Cascade}, since every stage would stand still while it learnt them. It is checked whole,
  * and then applied an instalment at a time. Whatever could make the rest fail waits meanwhile, so it is still applied all or none.
  */
 public final class Instalments {
@@ -39,7 +40,7 @@ public final class Instalments {
     private int applied;
     private long appliedAt;
 
-    /** The statements as they are to be submitted. A request that drops, replaces or writes anything stays whole, and so takes effect at once. */
+    /** The statements as they are to be submitted. A request that drops, replaces or writes anything stays whole. */
     public static List<Definition> of(List<Definition> statements) {
         if (!statements.stream().allMatch(statement -> streamKeyOf(statement) != null)) {
             return statements;
@@ -94,7 +95,7 @@ public final class Instalments {
                                                 drop.statement().name().key())));
     }
 
-    /** The statements are {@link #allOf} it, and have been checked. */
+    /** The statements are {@link #allOf} it and have been checked, or none for a cascade. */
     void begin(Envelope request, List<Definition> statements) {
         envelope = request;
         statements.forEach(statement -> streamKeys.add(streamKeyOf(statement)));
@@ -103,23 +104,43 @@ public final class Instalments {
     /** Applies the next one if it is due, and after the last gives the request's outcome. */
     void goOn(
             long time,
+            Catalog catalog,
             BiFunction<Submission.Definitions, List<Definition>, Outcome> apply,
             BiConsumer<Envelope, Outcome> done) {
         if (envelope == null || time < appliedAt + GAP_MS) {
             return;
         }
-        Submission.Definitions request = (Submission.Definitions) envelope.submission();
-        Outcome outcome = apply.apply(request, open(request.statements().get(applied++)));
         appliedAt = time;
-        if (outcome instanceof Outcome.Defined defined) {
-            results.addAll(defined.results());
-            if (applied < request.statements().size()) {
-                return;
-            }
-            outcome = new Outcome.Defined(List.copyOf(results));
+        Submission.Definitions request = (Submission.Definitions) envelope.submission();
+        Function<List<Definition>, Outcome> define = statements -> apply.apply(request, statements);
+        Outcome outcome = areIn(request) ? createSome(request, define) : dropSome(request, catalog, define);
+        if (outcome != null) {
+            done.accept(envelope, outcome);
+            restore(List.of());
         }
-        done.accept(envelope, outcome);
-        restore(List.of());
+    }
+
+    private @Nullable Outcome createSome(Submission.Definitions request, Function<List<Definition>, Outcome> define) {
+        Outcome outcome = define.apply(open(request.statements().get(applied++)));
+        if (!(outcome instanceof Outcome.Defined defined)) {
+            return outcome;
+        }
+        results.addAll(defined.results());
+        return applied < request.statements().size() ? null : new Outcome.Defined(List.copyOf(results));
+    }
+
+    private @Nullable Outcome dropSome(
+            Submission.Definitions request, Catalog catalog, Function<List<Definition>, Outcome> define) {
+        Cascade ahead = Cascade.next(request, catalog);
+        Outcome outcome = define.apply(ahead == null ? request.statements() : ahead.drops());
+        if (!(outcome instanceof Outcome.Defined defined)) {
+            return outcome;
+        }
+        if (ahead == null) {
+            return new Outcome.Defined(Cascade.completed(defined.results(), results));
+        }
+        results.add(ahead.summaryOf(defined.results()));
+        return null;
     }
 
     /** One or none. */

@@ -28,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -106,15 +107,20 @@ public final class SequencerState {
         List<Tick.Receipt> receipts = new ArrayList<>();
         List<Envelope> others = new ArrayList<>();
         Map<Integer, Long> nextOffsets = new HashMap<>();
-        boolean beginsInstalments = false;
+        Envelope inInstalments = null;
         for (Envelope envelope : proposal.envelopes()) {
             // Their senders go on sending those that must wait.
+            boolean isLong = isLong(envelope.submission());
             boolean waits = instalments.holdUp(envelope.submission())
-                    || (beginsInstalments && envelope.submission() instanceof Submission.Definitions);
+                    || (isLong && instalments.areUnderWay())
+                    || (inInstalments != null && envelope.submission() instanceof Submission.Definitions);
             if (waits || !origins.claim(envelope)) {
                 continue;
             }
-            beginsInstalments |= Instalments.areIn(envelope.submission());
+            if (isLong) {
+                inInstalments = envelope;
+                continue;
+            }
             if (ifStillSynced(envelope.submission()) instanceof Submission.DurableBatch batch
                     && time <= batch.deadline()
                     && judge.outdated(batch) == null) {
@@ -140,7 +146,7 @@ public final class SequencerState {
         }
         registry.watermarks().move(time, this::make);
         derived.move(changes, lastTime);
-        carryOut(others, receipts);
+        carryOut(others, inInstalments, receipts);
         Lookalikes.splitOff(changes, view, this::split);
         proposal.decisions().forEach(this::carryOut);
         registry.finishMoves(this::make);
@@ -198,17 +204,21 @@ public final class SequencerState {
                 : submission;
     }
 
-    private void carryOut(List<Envelope> envelopes, List<Tick.Receipt> receipts) {
-        for (Envelope envelope : envelopes) {
-            Outcome outcome = Instalments.areIn(envelope.submission())
-                    ? beginInstalments(envelope)
-                    : carryOut(ifStillSynced(envelope.submission()));
-            if (outcome != null) {
-                receipts.add(receipt(envelope, outcome));
-            }
+    /** A DROP in the log of release 0.1.0 must be replayed whole. */
+    private boolean isLong(Submission submission) {
+        return Instalments.areIn(submission)
+                || (view.rulesChangedAt() != RuleChange.NOT_YET && Cascade.isLong(submission, view.catalog()));
+    }
+
+    private void carryOut(List<Envelope> envelopes, @Nullable Envelope inInstalments, List<Tick.Receipt> receipts) {
+        envelopes.forEach(envelope -> receipts.add(receipt(envelope, carryOut(ifStillSynced(envelope.submission())))));
+        if (inInstalments != null) {
+            Optional.ofNullable(beginInstalments(inInstalments))
+                    .ifPresent(outcome -> receipts.add(receipt(inInstalments, outcome)));
         }
         instalments.goOn(
                 view.time(),
+                view.catalog(),
                 this::define,
                 (envelope, outcome) -> receipts.add(
                         receipt(envelope, remembered((Submission.Definitions) envelope.submission(), outcome))));
@@ -277,7 +287,7 @@ public final class SequencerState {
         if (earlier != null) {
             return earlier;
         }
-        List<Definition> statements = Instalments.allOf(request);
+        List<Definition> statements = Instalments.areIn(request) ? Instalments.allOf(request) : List.of();
         Outcome.Refused refused = registry.check(statements, view.time());
         if (refused != null) {
             return remembered(request, refused);

@@ -9,6 +9,7 @@ import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.Definition;
 import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.TickBatch;
@@ -106,6 +107,34 @@ class SequencerStateTest {
         assertThat(state.view().catalog().liveQueryCount()).isEqualTo(2000);
         assertRefused(state.apply(proposal(rival)).receipts().get(0).outcome(), ErrorCode.NAME_IN_USE);
         assertThat(submit(request)).isEqualTo(outcome);
+    }
+
+    @Test
+    void aStreamWithManyQueriesIsDroppedOverSeveralTicksThroughARestore() {
+        decide(new Decision.Make(new Change.RulesChanged(state.view().time())));
+        List<String> names = IntStream.range(0, 3500).mapToObj(n -> "m" + n).toList();
+        define(names.stream().map(name -> query(name, "text")).toArray(Definition[]::new));
+        Name stream = Name.unquoted("s");
+        assertRefused(
+                define(
+                        new Definition.OfStreamDrop(new Statement.DropStream(stream, 1, true)),
+                        new Definition.OfStreamDrop(new Statement.DropStream(Name.unquoted("absent"), 2, true))),
+                ErrorCode.UNKNOWN_STREAM);
+
+        Envelope request =
+                envelope(definitions(new Definition.OfStreamDrop(new Statement.DropStream(stream, 1, true))));
+        Envelope rival = envelope(definitions(query("late", "text")));
+        assertThat(state.apply(proposal(request, rival)).receipts()).isEmpty();
+        assertThat(state.view().catalog().liveQueryCount()).isEqualTo(2500);
+        state.restore(SequencerState.Saved.decode(SequencerState.Saved.CODEC.encode(state.snapshot())));
+        List<Tick.Receipt> receipts = List.of();
+        while (receipts.isEmpty()) {
+            receipts = state.apply(proposal(rival)).receipts();
+        }
+        assertThat(((Outcome.Defined) receipts.get(0).outcome()).results())
+                .containsExactly(StatementResult.ofDroppedStream("s", names));
+        assertThat(state.view().catalog().liveQueryCount()).isZero();
+        assertRefused(state.apply(proposal(rival)).receipts().get(0).outcome(), ErrorCode.UNKNOWN_STREAM);
     }
 
     @Test
