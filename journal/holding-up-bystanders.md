@@ -30,8 +30,11 @@ All on three nodes with 1 GiB heaps that share one 8-core VM with the clients.
 [Counted work](bounded-folds.md#counted-work-not-time) was chosen because cold code would blame the innocent. But counts drift with every change to the engine, and the promise is about time. So time is a backstop, with three guards:
 
 - It is the thread's CPU time, which a pause does not add to.
-- It holds only where the cluster has a second stream, and only for a first try.
+- It holds only for a first try.
 - Blame is still by count, and never falls on a fold that few of the sampled rows match. With nobody to blame, the batch is rerun untimed.
+
+At first it held only where the cluster had a second stream, for fear of cold code. That gave users a path that no benchmark took. With the condition gone, the storm with no warm-up gave up no batch, even on a machine
+with five times more threads than cores: its slowest fold took 61 ms.
 
 If most of a stream's folds must go from such a batch, the rest go with them. The leftovers had cost two or three more rounds, mostly in walking an index built for those that had left.
 

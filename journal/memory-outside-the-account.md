@@ -76,6 +76,22 @@ A crowd's rests are also bounded, to 30 s of a thread for one turn of each party
 
 The first of those deaths was in compiling 32 MiB of SQL: 264 MB of plans, for a request that was about to be refused. It is now refused as soon as its plans pass the room that is left.
 
+## Forks that finish
+
+That kept the cut young for five minutes. After ten it was 457 s old again, with 1,560 forks, nearly all of them empty. A trace of the fork that held the cut showed folds getting no step for 5 s on end.
+
+A fork whose queries had left still stepped each second and saved every ten, until its results expired. Each of those tiny tasks was followed by a crowd's rest, and the scheduler favours whoever has had least CPU, so they
+always went before a real fold. The forks with work starved, they held the cut, and only the cut lets dropped queries expire.
+
+| Option | Why not, or why |
+|---|---|
+| Step empty forks ten times less often | The same collapse at ten times the number, and each still takes a Raft entry and two syncs for a checkpoint |
+| Charge rests to the party | A fold would still get one step in each round of 30 s |
+| Let a replica stop by itself once its checkpoint is past its last window | Every search for a checkpoint would need an exception for one behind the cut |
+| **A stage, `FINISHED`, that the leader records once two disks have the last window** | Chosen. A replica then drops its run and its checkpoint, and a new or slow one only copies results, which gap filling did already |
+
+It matters outside the soak too: a query that rejoins its founding shard leaves such a fork behind for the whole of its retention.
+
 ## What is still outside
 
 - Raft keeps its entries in memory until the next snapshot, 108 MB in one dump, and a snapshot is built and scrubbed whole.
