@@ -220,4 +220,20 @@ This replaced the rule that went by the period of ticks, which could not help: t
 Pauses alone did not spread producers in the simulator, since little is under way when a node wakes.
 
 When the leader's rack was destroyed, a new leader took about a second, and the shards that we looked at published within 0.6 s. But a few producers' acks grew to 6 s late
-over the next 8 s, and the storm counts that against every result. The cause was not found. No answer was wrong or missing.
+over the next 8 s, and the storm counts that against every result. No answer was wrong or missing.
+
+### A stall that is not explained
+
+We blamed that on connections to the dead machines, and a second run says otherwise. It had 47 two-core machines, the new rule, and `--rate 1e7 --warmup 25 --seconds 60`.
+
+| Second of the storm | Each second's p99, ms |
+|---|---|
+| 0 to 19 | Mostly 300 to 660 |
+| 20 to 34. The storm moved at 20, and a rack of ten with a voter and three owners was destroyed at 32 | 2,500 to 5,300 |
+| From 35, on 37 machines | About 500, and a few near 1,250 |
+
+So in both runs the stall filled one stay of the storm in one region, and here it began 12 s before any fault. The slowest ack took 4.9 s. Each node had refused 200 to 700 requests,
+reruns were 161M of 579M rows folded, the machines were 70 to 85% busy, and all 47 still took some records. Nothing was lost or wrong.
+
+One guess is that the new region's homes were busy, refused, and so cut the hot producers' turns. Both stalls also came just after we had asked for the status,
+and the second as a profiler was attached, so we may have caused them. The next run should leave the nodes alone, and log each node's refusals by the second.
