@@ -18,12 +18,13 @@ import java.util.Objects;
  * hashed, and numbered after all the ranges.
  */
 final class RangedKey implements Grouping {
-    /** A range is kept while at least one in so many of its values occurs. */
+    /** A range is kept while at least one in so many of its values has lately occurred. */
     private static final int SPARSEST = 8;
 
-    private record Span(long low, int length) {}
+    /** @param groups about how many it has lately had. An epoch's last partial may be small, and the next large again */
+    private record Span(long low, int length, int groups) {}
 
-    private static final Span NO_SPAN = new Span(0, 0);
+    private static final Span NO_SPAN = new Span(0, 0, 0);
 
     private final HashedKeys strays = new HashedKeys(1);
     private final IntArrayList listedStrays = new IntArrayList();
@@ -38,6 +39,7 @@ final class RangedKey implements Grouping {
 
     private long[] lows = LongArrays.EMPTY_ARRAY;
     private int[] firstGroups = new int[1];
+    private int[] earlierCounts = IntArrays.EMPTY_ARRAY;
 
     private int firstStray;
 
@@ -50,9 +52,11 @@ final class RangedKey implements Grouping {
         slots = IntArrays.grow(slots, entry + 1);
         lows = LongArrays.grow(lows, entry + 1);
         firstGroups = IntArrays.grow(firstGroups, entry + 2);
+        earlierCounts = IntArrays.grow(earlierCounts, entry + 1);
         Span span = Objects.requireNonNullElse(spans.remove(slot), NO_SPAN);
         slots[entry] = slot;
         lows[entry] = span.low;
+        earlierCounts[entry] = span.groups;
         firstGroups[entry + 1] = firstGroups[entry] + span.length;
     }
 
@@ -101,7 +105,7 @@ final class RangedKey implements Grouping {
         for (int i = 0; i < listedStrays.size(); i++) {
             groups.add(firstStray + listedStrays.getInt(i));
         }
-        planNextSpan(entry, groups.size());
+        planNextSpan(entry, Math.max(groups.size(), earlierCounts[entry] / 2));
     }
 
     @Override
@@ -177,7 +181,7 @@ final class RangedKey implements Grouping {
             }
         }
         if (low <= high && Long.compareUnsigned(high - low, (long) SPARSEST * groupCount) < 0) {
-            nextSpans.put(slots[entry], new Span(low, (int) (high - low + 1)));
+            nextSpans.put(slots[entry], new Span(low, (int) (high - low + 1), groupCount));
         }
     }
 }
