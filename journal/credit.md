@@ -61,6 +61,38 @@ after their windows' ends, where this build mostly had 140 to 280. So a starved,
 The second row was a wrong guess: a trace of the target showed the floor at once, where tuning constants had shown nothing. The four runs accepted 508,000, 486,000,
 475,000 and 372,000 records a second. The last change should not bind at that load, and the host was shared, but the drop was not explained.
 
+## The target was too short
+
+It was two tick periods and 40 ms. On busy cores a request waits for its turn at each step, and took 100 ms whatever the load. So credit settled below the
+offered rate with cores to spare, and the backlog grew for ever. These are the storm's worst 5 s at 10M records a second, with three nodes on six Zen 5 cores.
+
+| Target | ms | Cost |
+|---|---|---|
+| 50 ms | 3,455 | |
+| **115 ms** | 515, and 224 with 10 ms ticks | The line's patience fell from 200 to 120 ms to make room |
+| 160 ms | 195; 196 | An overload would sit at 300 ms before anything else is added |
+
+## Real links, disks and cores
+
+`experiments/overload.py` offers five times capacity, open loop, to three two-core VMs. It found what the simulator had not. Each figure is one run.
+
+| Seen | Cause | Change |
+|---|---|---|
+| With links full, results were 1 to 4 s late. With the longer target there were elections, and 10 s | The simulator's small frames pass bulk ones. A real link has one queue, and a tick meets it at each hop | Where a copy takes longer than a fold, its queue counts four times. The median is about 290 ms |
+| Costly queries met a credit that had been learnt from cheap ones | It shrinks only as requests finish | No more is lent than all cores could work off within the target |
+| Refusals took too long, and so did the requests that got in | Patience ran on a clock that stops between clumps of finishes | In an overload it runs on the wall clock |
+
+| Also tried | Outcome |
+|---|---|
+| Counting every copy's queue four times, and blaming requests for CPU waits sooner | A cold start was 11 to 16 s late. Reverted |
+| Slower growth while refusing | The median with slow disks fell from 269 to 221 ms, but a cold start was slower. Dropped |
+| Send buffers of 100 KB between nodes, to keep the queue out of the link | 48 to 79% of capacity accepted, and medians of 281 to 332 ms. No clear gain |
+
+**Why 300 ms is missed.** In an overload's first second a request may wait 130 ms in the line, and credit overshoots, since it grows as quickly as a storm's
+fivefold step needs. The two cannot be told apart until a queue has formed. On one-core nodes that are kept full, a request takes 50 ms between the
+seconds and 300 while windows close, and the close shares the core with it. A lower target while refusing would cure that, and bring back the first row
+of the table above whenever producers retry, so it was not built.
+
 ## What it does not do
 
 - The shards' lateness reaches the nodes through reports, 0.6 s late and blunted, so an overload of the window step alone is held only to

@@ -66,3 +66,17 @@ scan that may have reached the body's end.
 results were 8 s late while the nodes used 4.5 cores. Offered 7M and 4M, intake levelled off near 3.3M and 1.5M, which is 100 to 150 MB/s
 in both formats. Binary at 10M fell behind there too. The link between the VMs is the suspect, but it was not measured, so these runs
 say little about parsing. The next run should have the driver on the same machine.
+
+## Why a cluster took so little text
+
+Later runs, with the driver on the same machine, still held only 1M CSV and 0.5M NDJSON records a second. The parser was not the cause: `topics` as NDJSON
+at 1M/s spent 0.22 of a core in it. Text adds a step that waits for a busy core, which put a request over [credit's target](credit.md#the-target-was-too-short), so nodes
+refused with cores to spare. The driver also took as long to write a record as a node to read it.
+
+| Change | ns a storm record, before and after, on a machine with other load |
+|---|---|
+| A number that ends within one word is read in one step. Values are packed four at a time | CSV 122, 95. NDJSON 132, 100 |
+| The driver writes bytes, not strings | CSV 125, 70. NDJSON 157, 109 |
+
+In the same runs `topics` took about 135 as CSV and 180 as NDJSON, `web` 300, and `payments` 620 and 840. Seven tenths of what is left for the storm is the
+scan itself, in which each field waits for the end of the one before. Keeping decimals as digits, to spare two divisions, would save a twentieth, and was not built.
