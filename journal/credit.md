@@ -87,6 +87,11 @@ offered rate with cores to spare, and the backlog grew for ever. These are the s
 | Counting every copy's queue four times, and blaming requests for CPU waits sooner | A cold start was 11 to 16 s late. Reverted |
 | Slower growth while refusing | The median with slow disks fell from 269 to 221 ms, but a cold start was slower. Dropped |
 | Send buffers of 100 KB between nodes, to keep the queue out of the link | 48 to 79% of capacity accepted, and medians of 281 to 332 ms. No clear gain |
+| Keeping 10 ms ticks, where slow messages make them 25 | A median of 256 ms against 294, in one run each. Not kept, since the longer period spares busy cores |
+
+**Why full links take only 45 to 65% of their capacity.** We guessed at lost packets, but TCP counted no timeout. A trace showed copies taking 25 to 45 ms, and the tick
+another 100. The leader's requests have two hops fewer, so it gets the most credit and fills its link, which delays every tick. The others are then at
+the target with their links a third to a half full. These VMs' tunnels add to each hop too, since the refused bytes cross them on the same two cores.
 
 **Why 300 ms is missed.** In an overload's first second a request may wait 130 ms in the line, and credit overshoots, since it grows as quickly as a storm's
 fivefold step needs. The two cannot be told apart until a queue has formed. On one-core nodes that are kept full, a request takes 50 ms between the

@@ -27,7 +27,7 @@ subscribers. The same build varied twofold in p99 from run to run.
 | `pwrite` took up to 1.6 of 5 cores. Each page of the kernel's cache is new memory, and a VM must first get that from its host | A sync's batches are one write, and from 256 KiB its whole blocks pass the cache by | 15M/s: a copy takes 3 ms, not 14, on 0.9 of a core less. 12M/s on another VM: 5 ms, not 20 |
 | The first large request threw away compiled code all along the way in | The warm-up sends bursts of them | Not measured alone. About 20 methods are still thrown away at the onset, against 70 |
 | Two of a record's six lookups were of a key that its whole block shared | One lookup for such a block | Folding alone: 60 ns became 55 |
-| An epoch's last partial is small, so its range of keys was dropped as too sparse. A storm's first second then hashed every row | A range outlives one small partial | Hashing was a quarter of that second's folding, and is gone from its profile |
+| An epoch's last partial is small, so its range of keys was dropped as too sparse. A storm's first second then hashed every row | A range outlives one small partial | Hashing was a quarter of that second's folding, and is now a tenth or less |
 
 **What passing the cache by costs.** A rerun, a repair or a fork that is more than 150 ms behind reads such batches from the disk. That is why shorter
 runs still go through the cache: a node under about 25 MB/s, as in a large cluster, keeps its recent batches at hand. The ends of a run go through it
@@ -42,6 +42,7 @@ too, so the files' format is unchanged. With `dd`, three synced writers got 278 
 | Never spilling to another node | 240 ms, against 196 and 519 with spills on that VM |
 | Counting and adding in one loop | Folding alone: 69 ns against 63. The short counting loop fetches the cells many at a time |
 | A conditional move in the ladder's search | The same alone, and worse in a node's profile |
+| Forbidding the compiler to leave out unseen branches, so that the onset throws no code away | 16M/s on Zen 3: 2,543 ms on 7.7 cores, against 323 on 6.7. Code that is not optimised is only 2% of the onset's CPU anyway |
 | A lower priority for the compilers | One run, past capacity, that showed nothing |
 | A target of 160 ms for credit | The two best runs of all, 195 and 196 ms. But an overload would then sit at 300 ms |
 

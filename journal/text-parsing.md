@@ -76,6 +76,7 @@ refused with cores to spare. The driver also took as long to write a record as a
 | Change | ns a storm record, before and after, on a machine with other load |
 |---|---|
 | A number that ends within one word is read in one step. Values are packed four at a time | CSV 122, 95. NDJSON 132, 100 |
+| Whole numbers and decimals have a path each | CSV 91, 76. NDJSON 111, 100 |
 | The driver writes bytes, not strings | CSV 125, 70. NDJSON 157, 109 |
 
 In the same runs `topics` took about 135 as CSV and 180 as NDJSON, `web` 300, and `payments` 620 and 840. Seven tenths of what is left for the storm is the

@@ -36,7 +36,7 @@ final class CsvScanner extends RegularScanner {
         for (int field = 0; field < columns.length; field++) {
             require(field == 0 || byteAt(at++) == separator);
             int column = columns[field];
-            if (column != ColumnFinder.NONE && isNumeric(types[column]) && tryNumber(column)) {
+            if (column != ColumnFinder.NONE && tryNumber(column)) {
                 blank = false;
             } else if (byteAt(at) == '"') {
                 readQuoted(column);
@@ -69,7 +69,7 @@ final class CsvScanner extends RegularScanner {
     private void readQuoted(int column) {
         blank = false;
         int from = ++at;
-        if (column != ColumnFinder.NONE && isNumeric(types[column]) && tryNumber(column)) {
+        if (column != ColumnFinder.NONE && tryNumber(column)) {
             require(byteAt(at++) == '"');
             return;
         }

@@ -133,7 +133,7 @@ final class NdjsonScanner extends RegularScanner {
     }
 
     private void readValue(int column) {
-        if (column != ColumnFinder.NONE && isNumeric(types[column]) && tryNumber(column)) {
+        if (column != ColumnFinder.NONE && tryNumber(column)) {
             return;
         }
         skipSpace();

@@ -80,32 +80,59 @@ abstract class RegularScanner {
         return position < end ? text[position] : 0;
     }
 
-    /** Takes a number with no exponent and no leading zero, if one is next, and is all of the value. */
+    /**
+     * Takes a number with no exponent and no leading zero, if the column holds numbers, and one is next and is all of the value. Most
+     * have no sign and end within a word.
+     */
     final boolean tryNumber(int column) {
         ColumnType type = types[column];
         long word = Words.at(text, at, end) ^ ZEROS;
-        long marks = nonDigits(word);
-        int point = Words.before(marks);
-        int length = point;
-        int decimals = 0;
-        long packed = word;
-        if (type == ColumnType.DOUBLE && (byte) (word >>> (Byte.SIZE * point)) == ('.' ^ '0')) {
-            length = Words.before(marks & (marks - 1));
-            decimals = length - point - 1;
-            long wholePart = (1L << (Byte.SIZE * point)) - 1;
-            packed = (word & wholePart) | ((word >>> Byte.SIZE) & ~wholePart);
+        if (type == ColumnType.DOUBLE) {
+            return tryShortDecimal(column, word) || tryLongNumber(column);
         }
-        // Most numbers end within this word, and have no sign.
-        if (point == 0 || length == Long.BYTES) {
-            return tryLongNumber(column);
-        } else if (length == point + 1
-                || ((byte) word == 0 && point > 1)
-                || !endsValue((byte) (word >>> (Byte.SIZE * length)) ^ '0')) {
+        return isNumeric(type) && (tryShortWhole(column, word) || tryLongNumber(column));
+    }
+
+    /** So short a number cannot be a time in the wrong unit. */
+    private boolean tryShortWhole(int column, long word) {
+        int length = Words.before(nonDigits(word));
+        if (!isShortNumber(word, length, length)) {
             return false;
         }
-        putNumber(column, valueOf(packed, point + decimals), decimals);
         at += length;
+        rows.putLong(column, valueOf(word, length));
         return true;
+    }
+
+    private boolean tryShortDecimal(int column, long word) {
+        long marks = nonDigits(word);
+        int point = Words.before(marks);
+        boolean hasPoint = (byte) (word >>> (Byte.SIZE * point)) == ('.' ^ '0');
+        int length = hasPoint ? Words.before(marks & (marks - 1)) : point;
+        if (length == point + 1 || !isShortNumber(word, point, length)) {
+            return false;
+        }
+        at += length;
+        int count = hasPoint ? length - 1 : length;
+        rows.putDouble(column, decimal(valueOf(without(word, point), count), count - point));
+        return true;
+    }
+
+    private boolean isShortNumber(long word, int wholeDigits, int length) {
+        return wholeDigits > 0
+                && length < Long.BYTES
+                && ((byte) word != 0 || wholeDigits == 1)
+                && endsValue((byte) (word >>> (Byte.SIZE * length)) ^ '0');
+    }
+
+    private static long without(long word, int position) {
+        long before = (1L << (Byte.SIZE * position)) - 1;
+        return (word & before) | ((word >>> Byte.SIZE) & ~before);
+    }
+
+    /** Both sides are exact, so the division rounds as reading the decimal does. */
+    private static double decimal(long digits, int decimals) {
+        return (double) digits / POWERS_OF_TEN[decimals];
     }
 
     private boolean tryLongNumber(int column) {
@@ -127,18 +154,14 @@ abstract class RegularScanner {
         if (!regular) {
             return false;
         }
-        putNumber(column, negative ? -digits : digits, Math.max(0, last - point - 1));
+        long value = negative ? -digits : digits;
+        if (type == ColumnType.DOUBLE) {
+            rows.putDouble(column, decimal(value, Math.max(0, last - point - 1)));
+        } else {
+            rows.putLong(column, type == ColumnType.TIMESTAMP ? EpochMillis.checked(value) : value);
+        }
         at = last;
         return true;
-    }
-
-    private void putNumber(int column, long value, int decimals) {
-        if (types[column] == ColumnType.DOUBLE) {
-            // Both sides are exact, so the division rounds as reading the decimal does.
-            rows.putDouble(column, (double) value / POWERS_OF_TEN[decimals]);
-        } else {
-            rows.putLong(column, types[column] == ColumnType.TIMESTAMP ? EpochMillis.checked(value) : value);
-        }
     }
 
     /** Appends a run of digits to {@link #digits}, up to eight in a step, and returns where it ends. */
