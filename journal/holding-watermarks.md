@@ -98,3 +98,9 @@ A change of leader is now itself a sign, for all but the most patient streams.
 
 A leader that was cut off went on proposing 20 ticks, which all committed when its followers came back. So a 6 s outage seemed to begin 0.7 s late, and a silence alarm
 raised 40 keys unmarked. The promise checker saw it, and we first blamed the checker's clock. Twenty ticks had been a short time only at the quickest pace. The bound is now 100 ms.
+
+## Steps before the door
+
+Only the request's way from the entrance to its ack was watched. On a secure cluster, the independent check saw a node that was catching up refuse a row twice, since it could not check the token. The row
+landed late, and its window had no mark. Line protocol's look-ups were unwatched too. Now any step that a protocol takes with records in hand is followed to its outcome. An unknown token counts only while the node is out of touch,
+since strangers could otherwise hold every watermark.

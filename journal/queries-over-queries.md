@@ -61,6 +61,19 @@ A derived stream has no delay, which the rule for holds took for the shortest pa
 
 In a simulated flood on links of 1 MB/s, a reader's windows went on coming. On links of 200 KB/s none came in a flood of 3 s: pieces go first at the door, but share the links with what was already let in.
 
+## A reader's "now"
+
+The independent check found two broken promises, with no fault injected. A request closed three windows, and a `DROP` sent right after its ack gave a plain query all three, and a reader none, with an ordinary `ends_at`.
+A `SELECT` left them out likewise. A reader's clock is its own, so by the letter both were right. But `INCREASE` over a plain stream is a reader too, and its author cannot know that.
+
+| Option | Verdict |
+|---|---|
+| The sequencer keeps a dropped reader alive until its stream has caught up | Exact, but a new state of life in the catalog, and its inputs must outlive a `CASCADE` |
+| **The node that takes the statement waits until the layers have what had closed** | Built. One wait serves `DROP`, `SELECT` and named alarms |
+
+After 3 s a read fails, and a `DROP` goes ahead. The sequencer ends any reader that is dropped over 2 s behind with an error, so the two need tell each other nothing. Asking for every alarm does not wait, or one
+stuck reader would hide all the rest.
+
 ## First figures
 
 One run of `LayersBenchmark`, on three nodes of 4 cores (AMD EPYC) with the driver on a fourth machine, at 100,000 readings a second. Delays are median and p99, in ms, from when the watermark could first close the

@@ -16,6 +16,7 @@ import dev.millrace.cluster.log.TickHistory;
 import dev.millrace.cluster.overview.Overview;
 import dev.millrace.cluster.routing.Ingest;
 import dev.millrace.cluster.runtime.Environment;
+import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.cluster.status.Vitals;
 import dev.millrace.cluster.tables.TableVersion;
@@ -29,7 +30,6 @@ import dev.millrace.cluster.view.Token;
 import dev.millrace.engine.Lookup;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.records.Ack;
-import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
 import dev.millrace.records.OnTime;
 import dev.millrace.records.ProducerNumber;
@@ -98,8 +98,10 @@ public final class Node implements Backend {
     }
 
     @Override
-    public void noteRefusal(@Nullable String stream, MillraceException refusal) {
-        environment.loop().executeSoon(() -> parts.log.holdUps().onRefusal(stream, refusal));
+    public void watch(@Nullable String stream, CompletableFuture<?> step) {
+        Loop loop = environment.loop();
+        loop.executeSoon(() ->
+                parts.log.holdUps().watch(stream, step.whenCompleteAsync((done, failure) -> {}, loop::executeSoon)));
     }
 
     @Override

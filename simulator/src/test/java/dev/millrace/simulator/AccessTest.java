@@ -230,6 +230,24 @@ class AccessTest {
     }
 
     @Test
+    void rowsThatAreRefusedForWantOfATokenCheckHoldTheWatermark() {
+        scene.sql(0, "CREATE STREAM m (ts TIMESTAMP, WATERMARK FOR ts AS accepted_at - INTERVAL '2' SECOND)");
+        Session writer = user("writer", Role.INGEST);
+        String late = scene.machine(2).address();
+        for (int delayMs = 500; delayMs <= 6000; delayMs += 500) {
+            scene.world.network().setSlowLinks((from, to) -> to.equals(late), delayMs);
+            scene.world.runFor(1000);
+        }
+        scene.world.runFor(40_000);
+        long sentAt = scene.world.wallMs();
+        assertRefused(writer.ingest("m", RecordFormat.CSV, Bytes.EMPTY, null), ErrorCode.UNAVAILABLE);
+        scene.world.runFor(500);
+
+        assertThat(scene.await(scene.node(0).holds(scene.await(scene.node(0).stream("m")))))
+                .anyMatch(hold -> hold.from() >= sentAt - 100);
+    }
+
+    @Test
     void ticksThatComeLateDoNotKeepARevokedTokenAlive() {
         Session ana = user("ana", Role.READ);
         String late = scene.machine(2).address();

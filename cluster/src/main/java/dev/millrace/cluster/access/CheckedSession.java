@@ -72,13 +72,17 @@ final class CheckedSession implements Session {
     @Override
     public CompletableFuture<Ack> ingest(
             String stream, RecordFormat format, Bytes body, @Nullable ProducerNumber number) {
-        return checked(() -> node.ingest(stream, format, body, own(number)), Role.INGEST);
+        CompletableFuture<Ack> reply = checked(() -> node.ingest(stream, format, body, own(number)), Role.INGEST);
+        if (reply.isCompletedExceptionally()) {
+            node.watch(stream, reply);
+        }
+        return reply;
     }
 
     /** A protocol calls it only for a request whose roles it has checked. */
     @Override
-    public void noteRefusal(@Nullable String stream, MillraceException refusal) {
-        node.noteRefusal(stream, refusal);
+    public void watch(@Nullable String stream, CompletableFuture<?> step) {
+        node.watch(stream, step);
     }
 
     @Override

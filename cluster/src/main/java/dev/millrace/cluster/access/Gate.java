@@ -14,6 +14,11 @@ public interface Gate {
      */
     CompletableFuture<Session> admit(@Nullable String secret);
 
+    /** As {@link #admit}, for a request that brings records. */
+    default CompletableFuture<Session> admitProducer(@Nullable String secret) {
+        return admit(secret);
+    }
+
     /** As {@link NodeApi#isReady}. Load balancers have no token, so this needs none. */
     CompletableFuture<Boolean> isReady();
 }

@@ -41,11 +41,11 @@ public interface NodeApi {
     CompletableFuture<Ack> ingest(String stream, RecordFormat format, Bytes body, @Nullable ProducerNumber number);
 
     /**
-     * Tells of records that a protocol refused before it could {@link #ingest} them, so that their retry is not late.
+     * Follows a step that comes before {@link #ingest}. If it is slow or refuses the records, they do not become late by that.
      *
-     * @param stream null if the refused body would have named it
+     * @param stream null if only the body would name it
      */
-    void noteRefusal(@Nullable String stream, MillraceException refusal);
+    void watch(@Nullable String stream, CompletableFuture<?> step);
 
     /** The stream's latest holds, oldest first, as of a fresh tick. */
     CompletableFuture<List<Holds.Hold>> holds(StreamInfo stream);

@@ -55,6 +55,16 @@ public final class TokenGate implements Gate {
         return visitor.reply();
     }
 
+    /** Only while this node is out of touch, or strangers could hold every watermark. */
+    @Override
+    public CompletableFuture<Session> admitProducer(@Nullable String secret) {
+        CompletableFuture<Session> admission = admit(secret);
+        if (admission.isCompletedExceptionally() && !known.isCurrent()) {
+            node.watch(null, admission);
+        }
+        return admission;
+    }
+
     @Override
     public CompletableFuture<Boolean> isReady() {
         return node.isReady();

@@ -7,6 +7,7 @@ import dev.millrace.cluster.delivery.Subscriber;
 import dev.millrace.cluster.delivery.Subscription;
 import dev.millrace.cluster.runtime.Loop;
 import dev.millrace.cluster.runtime.Messenger;
+import dev.millrace.cluster.ticks.LayerWait;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.QueryInfo;
@@ -116,7 +117,10 @@ public final class RaisedAlarms {
                         fail.accept(refusal);
                         return;
                     }
-                    new RaisedRead(loop, messenger, ticks.view(), alarms, lookup, succeed, fail).start();
+                    Runnable read =
+                            () -> new RaisedRead(loop, messenger, ticks.view(), alarms, lookup, succeed, fail).start();
+                    // One alarm that is held up must not hide what all the others have raised.
+                    new LayerWait(ticks, names.isEmpty() ? List.of() : alarms).orFail(read, fail);
                 },
                 fail);
     }

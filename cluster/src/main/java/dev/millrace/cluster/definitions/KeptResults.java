@@ -1,5 +1,6 @@
 package dev.millrace.cluster.definitions;
 
+import dev.millrace.cluster.ticks.LayerWait;
 import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Catalog;
 import dev.millrace.cluster.view.ClusterView;
@@ -35,15 +36,18 @@ public record KeptResults(
     /** Answers as of a fresh tick. Call it on the loop. */
     public static void find(Name name, Ticks ticks, CompletableFuture<KeptResults> reply) {
         ticks.afterFreshTick(
-                () -> {
-                    List<QueryInfo> lives = ticks.view().catalog().lives(name);
-                    if (lives.isEmpty()) {
-                        reply.completeExceptionally(unknown(name, ticks.view().catalog()));
-                    } else {
-                        reply.complete(of(lives, ticks.view()));
-                    }
-                },
+                () -> new LayerWait(ticks, ticks.view().catalog().lives(name))
+                        .orFail(() -> answer(name, ticks.view(), reply), reply::completeExceptionally),
                 reply::completeExceptionally);
+    }
+
+    private static void answer(Name name, ClusterView view, CompletableFuture<KeptResults> reply) {
+        List<QueryInfo> lives = view.catalog().lives(name);
+        if (lives.isEmpty()) {
+            reply.completeExceptionally(unknown(name, view.catalog()));
+        } else {
+            reply.complete(of(lives, view));
+        }
     }
 
     private static KeptResults of(List<QueryInfo> lives, ClusterView view) {

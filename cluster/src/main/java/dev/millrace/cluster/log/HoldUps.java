@@ -7,7 +7,6 @@ import dev.millrace.cluster.ticks.Ticks;
 import dev.millrace.cluster.view.Patience;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Submission;
-import dev.millrace.records.Ack;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.MillraceException;
 import java.util.HashMap;
@@ -15,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,30 +58,23 @@ public final class HoldUps {
         this.ticks = ticks;
     }
 
-    /** Follows a client's request to its reply, which must be completed on the loop. */
+    /** Follows a client's request to its reply, which must be completed on the loop. Without a name, it may be for any stream. */
     @SuppressWarnings("FutureReturnValueIgnored") // A failure goes to whoever holds the reply.
-    public void watch(String streamName, CompletableFuture<Ack> reply) {
-        StreamInfo stream = ticks.view().catalog().findStream(streamName);
-        if (!mayExist(stream)) {
+    public void watch(@Nullable String streamName, CompletableFuture<?> reply) {
+        StreamInfo stream = streamName == null ? null : ticks.view().catalog().findStream(streamName);
+        if (streamName != null && !mayExist(stream)) {
             return;
         }
         Unanswered request = new Unanswered(stream, clock.steadyMs());
         unanswered.add(request);
         checkLater();
-        reply.whenComplete((ack, failure) -> {
+        reply.whenComplete((done, failure) -> {
             unanswered.remove(request);
-            if (failure instanceof MillraceException refusal && isOurDoing(refusal.code())) {
+            Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+            if (cause instanceof MillraceException refusal && isOurDoing(refusal.code())) {
                 tell(request.streamId, refusal.retryAfterMs());
             }
         });
-    }
-
-    /** For a request that was refused before it could be watched. Without a name, it may have been for any stream. */
-    public void onRefusal(@Nullable String streamName, MillraceException refusal) {
-        StreamInfo stream = streamName == null ? null : ticks.view().catalog().findStream(streamName);
-        if (isOurDoing(refusal.code()) && (streamName == null || mayExist(stream))) {
-            tell(stream == null ? null : stream.id(), refusal.retryAfterMs());
-        }
     }
 
     /** A request has landed that only a hold kept from being late, so its producer has more to catch up with. */

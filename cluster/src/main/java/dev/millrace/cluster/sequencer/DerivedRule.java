@@ -1,5 +1,6 @@
 package dev.millrace.cluster.sequencer;
 
+import dev.millrace.cluster.view.Arrears;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.DerivedStream;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -37,6 +39,9 @@ final class DerivedRule {
 
     /** The inputs of the streams that this tick has dropped. */
     private final List<Name> orphans = new ArrayList<>();
+
+    /** The readers that this tick has dropped while they were far behind. */
+    private final List<Change.QueryDropped> abandoned = new ArrayList<>();
 
     DerivedRule(ClusterView view, Registry registry, Consumer<Change> make) {
         this.view = view;
@@ -85,6 +90,13 @@ final class DerivedRule {
             return;
         }
 
+        abandoned.forEach(dropped -> registry.stop(
+                new QueryStop(
+                        dropped.queryId(),
+                        dropped.endsAt(),
+                        "it was dropped while the results that it reads were not getting through, and its last windows were given up"),
+                make));
+        abandoned.clear();
         List<DerivedStream> streams = new ArrayList<>(view.derived().all());
         Collections.reverse(streams);
         dropOrphans();
@@ -101,6 +113,16 @@ final class DerivedRule {
         DerivedStream stream = view.derived().get(streamId);
         if (stream != null) {
             stream.plan().inputs().forEach(input -> orphans.add(input.query()));
+        }
+    }
+
+    /** Comes before the view knows of it. */
+    void onDropping(Change.QueryDropped dropped) {
+        QueryInfo query = Objects.requireNonNull(view.catalog().query(dropped.queryId()));
+        if (!query.name().isInternal()
+                && !query.isUnderstudy()
+                && new Arrears(view, view.time() - Arrears.FORGIVEN_MS).areOwedTo(query.id())) {
+            abandoned.add(dropped);
         }
     }
 

@@ -366,6 +366,8 @@ public final class SequencerState {
         if (change instanceof Change.StreamDropped dropped) {
             conditions.forget(dropped.streamId());
             derived.onDropping(dropped.streamId());
+        } else if (change instanceof Change.QueryDropped dropped) {
+            derived.onDropping(dropped);
         }
         view.apply(change);
         changes.add(change);

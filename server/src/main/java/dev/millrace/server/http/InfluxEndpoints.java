@@ -32,7 +32,7 @@ final class InfluxEndpoints {
                 body -> new LineWrite(request.node(), body, precision, request.thread())
                         .run()
                         .thenApply(InfluxEndpoints::reply),
-                refusal -> request.node().noteRefusal(null, refusal));
+                refusal -> request.node().watch(null, CompletableFuture.failedFuture(refusal)));
     }
 
     private static Reply reply(LineWrite.Written written) {

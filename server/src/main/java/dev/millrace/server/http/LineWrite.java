@@ -69,10 +69,16 @@ final class LineWrite {
     /** Completes once every row is saved. */
     CompletableFuture<Written> run() {
         return CompletableFuture.runAsync(() -> measurements = LineProtocol.measurementsIn(body), thread)
-                .thenCompose(found -> lookUpStreams())
+                .thenCompose(found -> write());
+    }
+
+    private CompletableFuture<Written> write() {
+        CompletableFuture<Written> written = lookUpStreams()
                 .thenApplyAsync(found -> sort(arrivedAt), thread)
                 .thenCompose(this::confirmed)
                 .thenComposeAsync(this::send, thread);
+        measurements.forEach(name -> node.watch(name, written));
+        return written;
     }
 
     private CompletableFuture<Void> lookUpStreams() {

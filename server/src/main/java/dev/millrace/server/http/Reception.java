@@ -52,7 +52,10 @@ final class Reception {
     }
 
     private Call admit(Route route, Request request, Consumer<MillraceException> refuse) {
-        CompletableFuture<Session> admission = site.gate().admit(secretIn(request.headers()));
+        String secret = secretIn(request.headers());
+        CompletableFuture<Session> admission = route.roles().equals(List.of(Role.INGEST))
+                ? site.gate().admitProducer(secret)
+                : site.gate().admit(secret);
         if (admission.isDone()) {
             return open(route, request.by(resultOf(admission)));
         }

@@ -52,7 +52,7 @@ final class StreamEndpoints {
                         .handleAsync(
                                 (ack, failure) -> withAdvice(acknowledgment(ack, failure), node, number, follows),
                                 request.thread()),
-                refusal -> node.noteRefusal(request.name(), refusal));
+                refusal -> node.watch(request.name(), CompletableFuture.failedFuture(refusal)));
     }
 
     static Call readBack(Request request) {

@@ -108,8 +108,12 @@ final class FakeNode implements Session, Gate {
     }
 
     @Override
-    public void noteRefusal(String stream, MillraceException refusal) {
-        refusedStreams.add(String.valueOf(stream));
+    public void watch(String stream, CompletableFuture<?> step) {
+        var unused = step.whenComplete((done, failure) -> {
+            if (failure != null) {
+                refusedStreams.add(String.valueOf(stream));
+            }
+        });
     }
 
     @Override
