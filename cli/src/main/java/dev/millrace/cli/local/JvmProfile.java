@@ -3,7 +3,9 @@ package dev.millrace.cli.local;
 import dev.millrace.server.NodeProcess;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -63,9 +65,28 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
         if (userFlags.stream().anyMatch(COLLECTOR.asMatchPredicate())) {
             flags.removeIf(COLLECTOR.asMatchPredicate());
         }
+        if (sizeOf("-Xms", flags) > sizeOf("-Xmx", userFlags)) {
+            // The JVM would refuse to start.
+            flags.removeIf(flag -> flag.startsWith("-Xms") || flag.startsWith("-Xmn"));
+        }
         flags.addAll(List.of("-XX:+ExitOnOutOfMemoryError", "-XX:-UsePerfData"));
         flags.addAll(userFlags);
         return new JvmProfile(flags, environment, leastMemoryBytes, threads);
+    }
+
+    /** The bytes that the last such flag gives, or infinity if there is none. */
+    private static double sizeOf(String option, List<String> flags) {
+        Pattern size = Pattern.compile(option + "(\\d+)([kmgtKMGT]?)");
+        double bytes = Double.POSITIVE_INFINITY;
+        for (String flag : flags) {
+            Matcher match = size.matcher(flag);
+            if (match.matches()) {
+                int power =
+                        List.of("", "k", "m", "g", "t").indexOf(match.group(2).toLowerCase(Locale.ROOT));
+                bytes = Math.scalb(Double.parseDouble(match.group(1)), 10 * power);
+            }
+        }
+        return bytes;
     }
 
     /** The heap may grow well past what the node plans on, but only the few nodes that get a huge request use that. */

@@ -31,6 +31,15 @@ class JvmProfileTest {
     }
 
     @Test
+    void theUsersHeapLimitIsNotBelowOurStartingSizes() {
+        assertThat(JvmProfile.choose(3, 32, 128 * GIB, List.of("-Xmx1g")).flags())
+                .endsWith("-Xmx1g")
+                .noneMatch(flag -> flag.startsWith("-Xms") || flag.startsWith("-Xmn"));
+        assertThat(JvmProfile.choose(3, 32, 128 * GIB, List.of("-Xmx2G")).flags())
+                .contains("-Xms1600m");
+    }
+
+    @Test
     void refusesMoreNodesThanTheMachineHolds() {
         JvmProfile profile = JvmProfile.choose(1000, 2, GIB, List.of());
         assertThatThrownBy(() -> Machine.checkRoomFor(10_000_000, profile)).hasMessageContaining("MiB of memory");
