@@ -32,6 +32,16 @@ class MillraceClientTest {
     }
 
     @Test
+    void aRefusalShowsTheCallThatMetIt() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(1)) {
+            CompletableFuture<?> results = CompletableFuture.supplyAsync(() -> cluster.client.sql("DROP QUERY q"));
+            cluster.next().refuse(ErrorCode.UNKNOWN_QUERY);
+
+            assertThatThrownBy(results::join).cause().hasStackTraceContaining("MillraceClient.sql");
+        }
+    }
+
+    @Test
     void statementsThatFindNoRoomForTheirNumberGoWithoutOneAndAtMostOnce() throws Exception {
         try (FakeCluster cluster = new FakeCluster(2)) {
             CompletableFuture<List<StatementResult>> results =

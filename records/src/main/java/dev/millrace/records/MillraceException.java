@@ -19,6 +19,17 @@ public class MillraceException extends RuntimeException {
         this.retryAfterMs = retryAfterMs;
     }
 
+    private MillraceException(MillraceException original) {
+        super(original.getMessage());
+        code = original.code;
+        retryAfterMs = original.retryAfterMs;
+    }
+
+    /** The same error with this thread's stack trace, which shows a client's programmer the call that failed. */
+    public MillraceException withStackTrace() {
+        return new MillraceException(this);
+    }
+
     public ErrorCode code() {
         return code;
     }

@@ -64,13 +64,16 @@ public final class Transport implements AutoCloseable {
         return reply;
     }
 
-    /** Waits for a future, and throws its failure as it was raised. */
+    /** Waits for a future, and throws its failure unwrapped. A listener's own exception is thrown as it was raised. */
     public static <T> T await(CompletableFuture<T> future) {
         try {
             return future.get();
         } catch (InterruptedException e) {
             throw interrupted();
         } catch (ExecutionException e) {
+            if (e.getCause() instanceof MillraceException cause && cause.getClass() == MillraceException.class) {
+                throw cause.withStackTrace();
+            }
             if (e.getCause() instanceof RuntimeException cause) {
                 throw cause;
             }
