@@ -104,11 +104,13 @@ function answer(result) {
   return html("div", {}, html("p", {}, outcome(result)), result.notice && html("p", { class: "warn" }, result.notice));
 }
 
-function outcome({ name, starts_at: startsAt, ends_at: endsAt, dropped_queries: dropped }) {
-  if (startsAt !== undefined) {
-    return [queryLink(name), ` sees records from ${instant(startsAt)}.`];
-  }
+function outcome({ name, kind, starts_at: startsAt, ends_at: endsAt, dropped_queries: dropped }) {
   const subject = html("bdi", {}, name);
+  if (startsAt !== undefined) {
+    return kind === "table"
+      ? [subject, ` changes at ${instant(startsAt)}.`]
+      : [queryLink(name), ` sees records from ${instant(startsAt)}.`];
+  }
   if (endsAt !== undefined) {
     return [subject, ` ended at ${instant(endsAt)}.`];
   }

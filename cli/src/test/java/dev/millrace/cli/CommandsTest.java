@@ -48,7 +48,7 @@ class CommandsTest {
                         "sql",
                         url,
                         "CREATE STREAM s (k INT, note VARCHAR); CREATE QUERY big AS SELECT k, note FROM s WHERE k > 1"))
-                .contains("s: stream is ready", "big: query starts at");
+                .contains("s: done", "big: query starts at");
         String good = Files.writeString(dir.resolve("good.csv"), "k,note\n1,a\n2,\"é\nx\"\n3,\n")
                 .toString();
         assertThat(succeed("ingest", url, "s", good, "--producer-id=p")).contains("Accepted 3 records");
@@ -91,7 +91,7 @@ class CommandsTest {
     /** By a file, by SQL and by the Java client. */
     private void fillATable(String url) throws IOException {
         assertThat(succeed("sql", url, "CREATE TABLE sites (k INT PRIMARY KEY, site VARCHAR)"))
-                .contains("sites: table is ready");
+                .contains("sites: done");
         succeed(
                 "ingest",
                 url,

@@ -63,6 +63,6 @@ final class StatementText {
         String kind = result.ofTable() ? "table" : "stream";
         return result.droppedQueries()
                 .map(names -> kind + " is dropped" + (names.isEmpty() ? "" : ", with " + String.join(", ", names)))
-                .orElse(kind + " is ready");
+                .orElse("done");
     }
 }
