@@ -10,7 +10,7 @@ public final class ColumnVector {
     public final ColumnType type;
     public final long[] longs;
     public final double[] doubles;
-    public final String[] texts;
+    public String[] texts;
 
     /** Meaningful only while {@link #mayHaveNulls} is set. */
     public final boolean[] nulls;
@@ -26,6 +26,11 @@ public final class ColumnVector {
         doubles = new double[type == ColumnType.DOUBLE ? capacity : 0];
         texts = new String[type == ColumnType.VARCHAR ? capacity : 0];
         nulls = new boolean[capacity];
+    }
+
+    /** Lets go of its texts by taking a new array. Filling an old one with new strings would make the collector scan it each time. */
+    public void forgetTexts() {
+        texts = texts.length == 0 ? texts : new String[texts.length];
     }
 
     public boolean isNull(int row) {

@@ -95,8 +95,9 @@ final class RowBlock {
             // Neither a large batch nor its text must stay until the stream's next one.
             reader = isLarge ? new RowsReader(storedTypes, pool) : reader;
             for (int column = 0; column < wanted.length; column++) {
-                String[] texts = batch.column(column).texts;
-                Arrays.fill(texts, 0, wanted[column] ? Math.min(texts.length, nextRow) : 0, null);
+                if (wanted[column]) {
+                    batch.column(column).forgetTexts();
+                }
             }
             return false;
         }

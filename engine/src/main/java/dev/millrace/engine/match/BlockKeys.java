@@ -250,12 +250,12 @@ final class BlockKeys {
             for (int i = 0; i < count; i++) {
                 into[rows[i]] = Math.max(Keys.LOWEST, longs[rows[i]]);
             }
+        } else if (dimension.texts != null) {
+            dimension.texts.findIds(values, rows, count, into);
         } else {
-            TextIds texts = dimension.texts;
             for (int i = 0; i < count; i++) {
                 if (!values.isNull(rows[i])) {
-                    String text = values.texts[rows[i]];
-                    into[rows[i]] = texts != null ? texts.idOf(text) : TextWords.of(text, dimension.source.offset());
+                    into[rows[i]] = TextWords.of(values.texts[rows[i]], dimension.source.offset());
                 }
             }
         }

@@ -56,7 +56,7 @@ final class Dispatcher {
             }
             passed += pairs.count - before;
         }
-        tree.charge(node, Leaves.wasteOf(cost, passed));
+        tree.addWaste(node, Leaves.wasteOf(cost, passed));
     }
 
     private void takeAll(int[] leaf, int row) {

@@ -136,6 +136,10 @@ final class Tree {
         return charge(node, nodes[STRIDE * node + 2]);
     }
 
+    void addWaste(int node, long waste) {
+        nodes[STRIDE * node] += waste;
+    }
+
     boolean charge(int node, long waste) {
         long debt = nodes[STRIDE * node] += waste;
         return debt > Leaves.PRICE && debt > Leaves.priceOf(leaves[node]);

@@ -6,8 +6,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /**
- * Recently decoded texts. One that comes again is the same string and has the same <em>tag</em>, by which what follows from it can be
- * remembered across blocks. No tag is ever given to two texts. For one thread.
+ * Recently decoded texts. One that comes again has the same <em>tag</em>, by which what follows from it can be remembered across blocks. No
+ * tag is ever given to two texts. It holds no strings, which the collector would have to track and copy. For one thread.
  */
 public final class TextPool {
     /** That of a text which is not in the pool. All others are positive. */
@@ -15,15 +15,14 @@ public final class TextPool {
 
     private static final int PLACE_BITS = 15;
     private static final int LONGEST_TEXT = 256;
+    private static final int LENGTH_BITS = 9;
     private static final int FEWEST_PLACES = 16;
+    private static final int RING_BYTES_FOR_A_PLACE = 128;
 
-    /** What a place takes beside its text, and what it is expected to take in all. */
-    private static final int PLACE_BYTES = 80;
-
-    private static final int USUAL_BYTES = 256;
+    /** With what others remember about its text. */
+    private static final int BYTES_FOR_A_PLACE = 256;
 
     private static final int RUN = 64;
-    private static final byte[] NO_TEXT = new byte[1];
 
     /** Only written, so that the compiler keeps the reads that warm the cache. */
     long warmed;
@@ -32,14 +31,15 @@ public final class TextPool {
     private final int[] ends = new int[RUN];
     private final int[] places = new int[RUN];
 
-    /** Each has a spare byte at its end, so that none is empty. */
-    private byte[][] encoded = {};
+    /** For each place: a tag; how many bytes had gone into the ring before its text, above that text's length. */
+    private long[] words = {};
 
-    private String[] texts = {};
-    private long[] tags = {};
+    /** The texts' bytes. New ones overwrite the oldest. */
+    private byte[] ring = {};
+
+    private long written;
     private long tagsGiven;
     private long tagsAtGrowth;
-    private long textBytes;
     private int mostPlaces = 1 << PLACE_BITS;
 
     /** Different tags of texts that are in the pool together have different places, all small while the pool is. */
@@ -49,16 +49,16 @@ public final class TextPool {
 
     /** It grows no further than about this. */
     public void limitTo(long bytes) {
-        mostPlaces = (int) Math.min(1 << PLACE_BITS, bytes / USUAL_BYTES);
+        mostPlaces = (int) Math.min(1 << PLACE_BITS, bytes / BYTES_FOR_A_PLACE);
     }
 
     public long retainedBytes() {
-        return (long) tags.length * PLACE_BYTES + 2 * textBytes;
+        return (long) Long.BYTES * words.length + ring.length;
     }
 
     /** Reads as many texts as the two arrays have room for. */
     void decode(ByteReader in, String[] intoTexts, long[] intoTags) {
-        if (tags.length == 0 || (tagsGiven - tagsAtGrowth > tags.length && 2 * tags.length <= mostPlaces)) {
+        if (placeCount() == 0 || (tagsGiven - tagsAtGrowth > placeCount() && 2 * placeCount() <= mostPlaces)) {
             grow();
         }
         for (int first = 0; first < intoTexts.length; first += RUN) {
@@ -66,64 +66,69 @@ public final class TextPool {
             byte[] array = locate(in, count);
             fetch(count);
             for (int i = 0; i < count; i++) {
-                if (ends[i] - starts[i] > LONGEST_TEXT) {
-                    intoTexts[first + i] = new String(array, starts[i], ends[i] - starts[i], StandardCharsets.UTF_8);
-                    intoTags[first + i] = NO_TAG;
-                } else {
-                    keep(places[i], array, starts[i], ends[i]);
-                    intoTexts[first + i] = texts[places[i]];
-                    intoTags[first + i] = tags[places[i]];
-                }
+                int length = ends[i] - starts[i];
+                intoTexts[first + i] = new String(array, starts[i], length, StandardCharsets.UTF_8);
+                intoTags[first + i] = length > LONGEST_TEXT ? NO_TAG : tagOf(places[i], array, starts[i], length);
             }
         }
     }
 
     /** Finds where a run of texts lie in the array that it returns, and their places in the pool. */
     private byte[] locate(ByteReader in, int count) {
-        byte[] array = NO_TEXT;
+        byte[] array = ring;
         for (int i = 0; i < count; i++) {
             Bytes text = in.getBytes();
             array = text.array();
             starts[i] = text.offset();
             ends[i] = text.offset() + text.length();
             places[i] = TextDictionary.hashOf(array, starts[i], Math.min(ends[i], starts[i] + LONGEST_TEXT))
-                    & (tags.length - 1);
+                    & (placeCount() - 1);
         }
         return array;
     }
 
-    /** In loops of their own, the cache misses overlap. */
+    /** In a loop of their own, the cache misses overlap. */
     private void fetch(int count) {
         long read = 0;
         for (int i = 0; i < count; i++) {
-            read += tags[places[i]] + (texts[places[i]] == null ? 0 : 1) + encoded[places[i]].length;
-        }
-        for (int i = 0; i < count; i++) {
-            byte[] known = encoded[places[i]];
-            read += known[known.length - 1] + known[known.length / 2];
+            long position = words[2 * places[i] + 1] >>> LENGTH_BITS;
+            read += ring[offsetOf(position)] + ring[offsetOf(position + ends[i] - starts[i])];
         }
         warmed = read;
     }
 
-    private void keep(int place, byte[] array, int from, int to) {
-        byte[] known = encoded[place];
-        if (!Arrays.equals(known, 0, known.length - 1, array, from, to) || tags[place] == NO_TAG) {
-            if (known.length != to - from + 1 || tags[place] == NO_TAG) {
-                textBytes += to - from + 1 - known.length;
-                encoded[place] = new byte[to - from + 1];
-            }
-            System.arraycopy(array, from, encoded[place], 0, to - from);
-            texts[place] = new String(array, from, to - from, StandardCharsets.UTF_8);
-            tags[place] = ++tagsGiven << PLACE_BITS | place;
+    private long tagOf(int place, byte[] array, int from, int length) {
+        long position = words[2 * place + 1] >>> LENGTH_BITS;
+        int at = offsetOf(position);
+        boolean isKnown = words[2 * place] != NO_TAG
+                && words[2 * place + 1] == (position << LENGTH_BITS | length)
+                && written - position <= ring.length
+                && Arrays.equals(ring, at, at + length, array, from, from + length);
+        if (!isKnown) {
+            words[2 * place] = ++tagsGiven << PLACE_BITS | place;
         }
+        // One that is in use moves up before it is overwritten.
+        if (!isKnown || written - position > ring.length / 2) {
+            written += offsetOf(written) + length > ring.length ? ring.length - offsetOf(written) : 0;
+            System.arraycopy(array, from, ring, offsetOf(written), length);
+            words[2 * place + 1] = written << LENGTH_BITS | length;
+            written += length;
+        }
+        return words[2 * place];
+    }
+
+    private int offsetOf(long position) {
+        return (int) position & (ring.length - 1);
+    }
+
+    private int placeCount() {
+        return words.length / 2;
     }
 
     private void grow() {
-        tags = new long[Math.max(FEWEST_PLACES, 2 * tags.length)];
-        texts = new String[tags.length];
-        encoded = new byte[tags.length][];
-        Arrays.fill(encoded, NO_TEXT);
-        textBytes = 0;
+        words = new long[2 * Math.max(FEWEST_PLACES, 2 * placeCount())];
+        ring = new byte[RING_BYTES_FOR_A_PLACE * placeCount()];
+        written = 0;
         tagsAtGrowth = tagsGiven;
     }
 }
