@@ -1,33 +1,81 @@
 package dev.millrace.engine.match;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 
 /**
- * A leaf's entries, each with the tests that its cell leaves open, in one array that a row runs through in order and without a branch.
- * A test asks whether a key is in a run of keys, or is outside it.
+ * A leaf's entries in pages of up to 64, with the bounds that its cell leaves open. On each dimension a page's bounds cut the keys into
+ * stretches, and a stretch has a bit for each entry that allows it. So a row costs one search for each dimension, and passes the entries
+ * whose bits are in all its stretches.
  *
  * <pre>
- * header   a bit for each dimension that is tested; the leaf's own cost for a row, above whether it has faults to count
- * test     whether the key must be outside, whether it is its entry's last, its dimension and the entry; the run's first key; its length
+ * header   a bit for each dimension; the leaf's own cost for a row, above whether it has faults to count; the steps of all searches
+ * page     its number of dimensions, above that of its entries; each dimension, above its number of cuts; for each dimension, its cuts
+ *          and then its stretches' bits; the entries
  * </pre>
  */
 final class Checklist {
-    /** For a leaf that has no test. */
+    /** For a leaf that has no bound to test. */
     static final long[] NONE = LongArrays.EMPTY_ARRAY;
 
-    /** An entry that needs more has its whole box tested later, if it passes these. */
-    static final int MOST_TESTS = 8;
-
-    static final int START = 2;
+    static final int PAGE = Long.SIZE;
+    static final int START = 3;
 
     private static final int DIMENSIONS = 0;
     private static final int COST = 1;
-    private static final int TEST_WORDS = 3;
-    private static final long OUTSIDE = Long.MIN_VALUE;
-    private static final long LAST = OUTSIDE >>> 1;
-    private static final int DIMENSION_MASK = (1 << 30) - 1;
+    private static final int STEPS = 2;
+
+    /** An entry with more on one dimension has its whole box tested later, if a row is in their span. */
+    private static final int MOST_RANGES = 16;
+
+    /** A page's bounds on one dimension. */
+    private static final class Bounds {
+        /** The entries that allow the cell's lowest key. */
+        long lowestBits = -1;
+
+        /** At each key, the entry with that bit begins or ceases to allow them. */
+        final LongArrayList keys = new LongArrayList();
+
+        final LongArrayList bits = new LongArrayList();
+
+        void addRange(long first, long last, long bit, long cellLow, long cellHigh) {
+            if (first <= cellLow) {
+                lowestBits |= bit;
+            } else {
+                keys.add(first);
+                bits.add(bit);
+            }
+            if (last < cellHigh) {
+                keys.add(last + 1);
+                bits.add(bit);
+            }
+        }
+
+        /** Returns its number of cuts. */
+        int appendTo(LongArrayList words) {
+            long[] cuts = Cuts.distinct(keys);
+            long[] stretches = new long[cuts.length + 1];
+            stretches[0] = lowestBits;
+            for (int i = 0; i < keys.size(); i++) {
+                stretches[Cuts.countUpTo(cuts, keys.getLong(i))] ^= bits.getLong(i);
+            }
+            for (int i = 1; i < stretches.length; i++) {
+                stretches[i] ^= stretches[i - 1];
+            }
+            words.addElements(words.size(), cuts);
+            words.addElements(words.size(), stretches);
+            return cuts.length;
+        }
+    }
+
+    private final LongArrayList words = LongArrayList.of(0, 0, 0);
+
+    /** Of the page in hand. */
+    private final IntArrayList entries = new IntArrayList();
+
+    private final Int2ObjectArrayMap<Bounds> bounds = new Int2ObjectArrayMap<>();
 
     private Checklist() {}
 
@@ -36,48 +84,22 @@ final class Checklist {
         if (leaf[Leaves.BOUNDED] == 0) {
             return NONE;
         }
-        LongArrayList words = new LongArrayList(START + 2 * TEST_WORDS * Leaves.size(leaf));
-        words.add(0);
-        words.add(2L * Leaves.cost(leaf) + (leaf[Leaves.FAULTS_END] > Leaves.HEADER ? 1 : 0));
-        int dimension = -1;
-        IntArrayList untested = new IntArrayList();
+        Checklist list = new Checklist();
         for (int position = leaf[Leaves.FAULTS_END]; position < leaf[Leaves.END]; position++) {
-            int entry = leaf[position];
-            int first = words.size();
-            long[] box = terms.boxes[Entries.term(entry)];
-            for (int at = 0; (leaf[position] & Entries.BOUNDS) != 0 && at < box.length; at = Box.next(box, at)) {
-                if (!dimensions.get(Box.dimension(box, at)).hasParts) {
-                    dimension = Box.dimension(box, at);
-                    // An entry that was copied here without being judged may be outside the cell.
-                    Verdict verdict = judge.judge(box, at);
-                    entry = verdict == Verdict.NEVER ? Entries.NONE : entry;
-                    boolean fits = verdict != Verdict.MAYBE
-                            || addTests(box, at, judge.cell, words, first + MOST_TESTS * TEST_WORDS);
-                    entry |= fits ? 0 : Entries.LISTS;
-                }
-            }
-            if (entry == Entries.NONE) {
-                words.size(first);
-            } else if (words.size() == first) {
-                untested.add(entry & ~Entries.BOUNDS);
-            } else {
-                endEntry(entry & ~Entries.BOUNDS, words);
+            list.add(leaf[position], terms.boxes[Entries.term(leaf[position])], dimensions, judge);
+            if (list.entries.size() == PAGE) {
+                list.endPage();
             }
         }
-        if (dimension < 0) {
-            // Only dead terms had any.
-            return NONE;
+        if (!list.entries.isEmpty()) {
+            list.endPage();
         }
-        for (int i = 0; i < untested.size(); i++) {
-            // Every key is outside a run of none.
-            addTest(dimension, OUTSIDE, 0, -1, words);
-            endEntry(untested.getInt(i), words);
-        }
-        return words.toLongArray();
+        list.words.set(COST, 2L * Leaves.cost(leaf) + (leaf[Leaves.FAULTS_END] > Leaves.HEADER ? 1 : 0));
+        return list.words.toLongArray();
     }
 
-    static int testCount(long[] list) {
-        return list.length / TEST_WORDS;
+    static int stepCount(long[] list) {
+        return list.length == 0 ? 0 : (int) list[STEPS];
     }
 
     static boolean hasFaults(long[] list) {
@@ -89,79 +111,86 @@ final class Checklist {
         return (int) (list[COST] >> 1);
     }
 
-    /** Has the block work out each dimension that the tests read. */
+    /** Has the block work out each dimension that the pages read. */
     static void prepare(long[] list, BlockKeys block) {
-        if (!block.knowsAll(list[DIMENSIONS])) {
-            for (int at = START; at < list.length; at += TEST_WORDS) {
-                block.keys(dimensionOf(list[at]));
+        for (int page = START; page < list.length && !block.knowsAll(list[DIMENSIONS]); ) {
+            int at = page + 1 + highHalf(list[page]);
+            for (int i = 1; i <= highHalf(list[page]); i++) {
+                block.keys(highHalf(list[page + i]));
+                at += 2 * (int) list[page + i] + 1;
+            }
+            page = at + (int) list[page];
+        }
+    }
+
+    /** Adds the entries of a page that a row passes to the pairs' ids, which have room for all. Returns where the next page starts. */
+    static int run(long[] list, int page, int row, long[][] keys, Pairs into) {
+        int dimensionCount = highHalf(list[page]);
+        int entryCount = (int) list[page];
+        long passed = -1L >>> (PAGE - entryCount);
+        int at = page + 1 + dimensionCount;
+        for (int i = 1; i <= dimensionCount; i++) {
+            int cutCount = (int) list[page + i];
+            passed &= list[at + cutCount + Cuts.countUpTo(list, at, cutCount, keys[highHalf(list[page + i])][row])];
+            at += 2 * cutCount + 1;
+        }
+        for (; passed != 0; passed &= passed - 1) {
+            into.ids[into.count++] = (int) list[at + Long.numberOfTrailingZeros(passed)];
+        }
+        return at + entryCount;
+    }
+
+    private void add(int entry, long[] box, Dimensions dimensions, CellJudge judge) {
+        int left = entry & ~Entries.BOUNDS;
+        for (int at = 0; (entry & Entries.BOUNDS) != 0 && at < box.length; at = Box.next(box, at)) {
+            if (!dimensions.get(Box.dimension(box, at)).hasParts && judge.judge(box, at) != Verdict.ALWAYS) {
+                left |= addRanges(box, at, judge.cell) ? 0 : Entries.LISTS;
             }
         }
+        entries.add(left);
     }
 
     /**
-     * Adds the entries that a row passes to the pairs' ids, from one place on and as far as there is room, which is at least
-     * {@link #MOST_TESTS}. Returns where it stopped.
+     * Adds those of a constraint that reach into the cell, or else their span, and returns whether it was the former. An entry that was
+     * copied here without being judged may have none.
      */
-    static int run(long[] list, int from, int row, long[][] keys, Pairs into) {
-        int[] entries = into.ids;
-        int count = into.count;
-        int end = Math.min(list.length, from + TEST_WORDS * (Pairs.CAPACITY - count));
-        while (end < list.length && (list[end - TEST_WORDS] & LAST) == 0) {
-            end -= TEST_WORDS;
-        }
-        long failed = 0;
-        for (int at = from; at < end; at += TEST_WORDS) {
-            long test = list[at];
-            long distance = keys[dimensionOf(test)][row] - list[at + 1];
-            long last = test << 1;
-            failed |= (distance | (list[at + 2] - distance)) ^ test;
-            entries[count] = (int) test;
-            count += (int) ((last & ~failed) >>> 63);
-            failed &= ~last;
-        }
-        into.count = count;
-        return end;
-    }
-
-    /** Tests the span of a constraint's ranges in the cell, and each gap between them. Returns whether there was room for them all. */
-    private static boolean addTests(long[] box, int at, Cell cell, LongArrayList words, int mostWords) {
+    private boolean addRanges(long[] box, int at, Cell cell) {
         int dimension = Box.dimension(box, at);
-        int first = Box.firstReaching(box, at, cell.low(dimension));
-        int last = Box.firstReaching(box, at, cell.high(dimension));
-        last -= box[last] > cell.high(dimension) ? 2 : 0;
-        boolean fits = words.size() + TEST_WORDS * (1 + (last - first) / 2) <= mostWords;
-        if (words.size() < mostWords && (box[first] > cell.low(dimension) || box[last + 1] < cell.high(dimension))) {
-            addRun(dimension, 0, box[first], box[last + 1], words);
+        long low = cell.low(dimension);
+        long high = cell.high(dimension);
+        long bit = 1L << entries.size();
+        Bounds into = bounds.computeIfAbsent(dimension, absent -> new Bounds());
+        into.lowestBits &= ~bit;
+        int first = Box.firstReaching(box, at, low);
+        first += box[first + 1] < low ? 2 : 0;
+        int last = Box.firstReaching(box, at, high);
+        last -= box[last] > high ? 2 : 0;
+        if (last - first >= 2 * MOST_RANGES) {
+            into.addRange(box[first], box[last + 1], bit, low, high);
+            return false;
         }
-        for (int pair = first; fits && pair < last; pair += 2) {
-            if (box[pair + 1] + 1 < box[pair + 2]) {
-                addRun(dimension, OUTSIDE, box[pair + 1] + 1, box[pair + 2] - 1, words);
-            }
+        for (int pair = first; pair <= last; pair += 2) {
+            into.addRange(box[pair], box[pair + 1], bit, low, high);
         }
-        return fits;
+        return true;
     }
 
-    /** The test reads signs, so a run of over half the keys is written as the run of all the others. */
-    private static void addRun(int dimension, long side, long low, long high, LongArrayList words) {
-        if (high - low >= 0) {
-            addTest(dimension, side, low, high - low, words);
-        } else {
-            addTest(dimension, side ^ OUTSIDE, high + 1, low - high - 2, words);
+    private void endPage() {
+        words.add((long) bounds.size() << Integer.SIZE | entries.size());
+        int at = words.size();
+        words.size(at + bounds.size());
+        for (int dimension : bounds.keySet().toIntArray()) {
+            int cutCount = bounds.get(dimension).appendTo(words);
+            words.set(at++, (long) dimension << Integer.SIZE | cutCount);
+            words.elements()[DIMENSIONS] |= BlockKeys.bitOf(dimension);
+            words.elements()[STEPS] += 1 + Integer.SIZE - Integer.numberOfLeadingZeros(cutCount);
         }
+        entries.forEach((int entry) -> words.add(entry));
+        entries.clear();
+        bounds.clear();
     }
 
-    private static void addTest(int dimension, long side, long first, long length, LongArrayList words) {
-        words.set(DIMENSIONS, words.getLong(DIMENSIONS) | BlockKeys.bitOf(dimension));
-        words.add(side | (long) dimension << Integer.SIZE);
-        words.add(first);
-        words.add(length);
-    }
-
-    private static void endEntry(int entry, LongArrayList words) {
-        words.elements()[words.size() - TEST_WORDS] |= LAST | entry;
-    }
-
-    private static int dimensionOf(long test) {
-        return (int) (test >>> Integer.SIZE) & DIMENSION_MASK;
+    private static int highHalf(long word) {
+        return (int) (word >>> Integer.SIZE);
     }
 }

@@ -51,22 +51,22 @@ final class Cuts {
         return distinct(cuts);
     }
 
-    /** How many of the first so many rising keys are at or below this one. */
-    static int countUpTo(long[] keys, int count, long key) {
-        int found = 0;
+    /** How many of so many rising keys, from one place on, are at or below this one. */
+    static int countUpTo(long[] keys, int from, int count, long key) {
+        int found = from;
         for (int left = count + 1; left > 1; left -= left >> 1) {
             int next = found + (left >> 1);
             // Keys go either way, so this compiles to a conditional move. Masks took twice as long.
             found = key >= keys[next - 1] ? next : found;
         }
-        return found;
+        return found - from;
     }
 
-    private static int countUpTo(long[] keys, long key) {
-        return countUpTo(keys, keys.length, key);
+    static int countUpTo(long[] keys, long key) {
+        return countUpTo(keys, 0, keys.length, key);
     }
 
-    private static long[] distinct(LongArrayList keys) {
+    static long[] distinct(LongArrayList keys) {
         long[] sorted = keys.toLongArray();
         Arrays.sort(sorted);
         int count = 0;

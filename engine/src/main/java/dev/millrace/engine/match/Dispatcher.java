@@ -45,7 +45,7 @@ final class Dispatcher {
         int cost = -Checklist.costOfLeaf(list);
         int passed = 0;
         for (int at = Checklist.START; at < list.length; ) {
-            if (pairs.count > Pairs.CAPACITY - Checklist.MOST_TESTS) {
+            if (pairs.count > Pairs.CAPACITY - Checklist.PAGE) {
                 flush();
             }
             int before = pairs.count;

@@ -21,11 +21,11 @@ final class Leaves {
 
     static final int HEADER = 5;
 
-    /** What a test in a checklist takes. */
-    private static final int TEST = 3;
+    /** What a step of a checklist's searches takes. */
+    private static final int STEP = 3;
 
     /** Tests that cost no more than further levels would, or than the matches beside them do, are not waste. */
-    private static final int FREE = 100;
+    private static final int FREE = 80;
 
     private static final int FREE_WITH_A_MATCH = 8;
 
@@ -81,10 +81,10 @@ final class Leaves {
         return leaf[COST];
     }
 
-    /** What each row is sure to waste in it, given the length of its checklist. */
-    static int wasteOfRow(int[] leaf, int tests) {
+    /** What each row is sure to waste in it, given the steps of its checklist. */
+    static int wasteOfRow(int[] leaf, int steps) {
         int matches = leaf[END] - leaf[FAULTS_END] - leaf[OPEN];
-        return wasteOf(leaf[COST] + TEST * tests, matches);
+        return wasteOf(leaf[COST] + STEP * steps, matches);
     }
 
     /** The same for a row of a vector. A level costs those so little that every test is waste. */

@@ -99,7 +99,7 @@ final class Tree {
     int childOf(int node, long key) {
         long[] cuts = contents[node];
         int count = cuts.length >> 1;
-        return (int) cuts[count + Cuts.countUpTo(cuts, count, key)];
+        return (int) cuts[count + Cuts.countUpTo(cuts, 0, count, key)];
     }
 
     LongTable table(int node) {
@@ -114,7 +114,7 @@ final class Tree {
         if (contents[node] == null) {
             enterCell(node);
             contents[node] = Checklist.of(leaves[node], terms, dimensions, judge);
-            nodes[STRIDE * node + 2] = Leaves.wasteOfRow(leaves[node], Checklist.testCount(contents[node]));
+            nodes[STRIDE * node + 2] = Leaves.wasteOfRow(leaves[node], Checklist.stepCount(contents[node]));
         }
         return contents[node];
     }
@@ -263,8 +263,8 @@ final class Tree {
         IntArrayList reached = new IntArrayList(4);
         int next = 0;
         for (int pair = at + 1; pair < (at < 0 ? ranges.length : Box.next(box, at)); pair += 2) {
-            int last = Cuts.countUpTo(contents[node], cutCount(node), ranges[pair + 1]);
-            next = Math.max(next, Cuts.countUpTo(contents[node], cutCount(node), ranges[pair]));
+            int last = Cuts.countUpTo(contents[node], 0, cutCount(node), ranges[pair + 1]);
+            next = Math.max(next, Cuts.countUpTo(contents[node], 0, cutCount(node), ranges[pair]));
             for (; next <= last; next++) {
                 reached.add(next);
             }
@@ -419,7 +419,7 @@ final class Tree {
     @SuppressWarnings("NullAway") // It is made again when a row needs it.
     private void onChanged(int node) {
         contents[node] = null;
-        nodes[STRIDE * node + 2] = Leaves.wasteOfRow(leaves[node], 2 * leaves[node][Leaves.BOUNDED]);
+        nodes[STRIDE * node + 2] = Leaves.wasteOfRow(leaves[node], leaves[node][Leaves.BOUNDED]);
     }
 
     private int newLeaf(int parent, long label) {
