@@ -201,7 +201,7 @@ public final class FoldStage {
         worker.expect(task);
         worker.step(task, Long.MAX_VALUE, step -> {
             if (job != null) {
-                demand.onDone(job.work(), step.cpuNanos());
+                demand.onDone(workers.indexOf(worker), job.work(), step.cpuNanos());
             }
             line.settle(job, task);
             run();

@@ -21,6 +21,12 @@ final class WorkerDemand {
     private final FadingSum spentCpuMs = new FadingSum(LOAD_MEMORY_MS);
     private double cpuMsPerRow = FIRST_MS_PER_ROW;
 
+    /**
+     * How many have finished a job since they were called on. They join one at a time, since a worker's first job builds its index, and
+     * that cost would otherwise call on all the others to do the same.
+     */
+    private int joinedCount;
+
     WorkerDemand(Clock clock) {
         this.clock = clock;
     }
@@ -29,7 +35,8 @@ final class WorkerDemand {
         offeredWork.add((double) work, clock.steadyMs());
     }
 
-    void onDone(long work, long cpuNanos) {
+    void onDone(int worker, long work, long cpuNanos) {
+        joinedCount += worker == joinedCount ? 1 : 0;
         long nowMs = clock.steadyMs();
         doneWork.add((double) work, nowMs);
         spentCpuMs.add(cpuNanos / 1e6, nowMs);
@@ -42,6 +49,9 @@ final class WorkerDemand {
 
     int workersFor(long unfinishedWork) {
         double share = offeredWork.perMsAt(clock.steadyMs()) * cpuMsPerRow;
-        return 1 + (int) Math.max(share / SHARE_PER_FOLDER, unfinishedWork * cpuMsPerRow / BACKLOG_PER_FOLDER_MS);
+        double others = Math.max(share / SHARE_PER_FOLDER, unfinishedWork * cpuMsPerRow / BACKLOG_PER_FOLDER_MS);
+        int count = 1 + (int) Math.min(joinedCount, others);
+        joinedCount = Math.min(joinedCount, count);
+        return count;
     }
 }

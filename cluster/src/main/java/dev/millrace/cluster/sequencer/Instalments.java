@@ -24,6 +24,10 @@ public final class Instalments {
     /** As {@link Catalog#bytesOfLive} counts: some 500 short queries. */
     private static final long INSTALMENT_BYTES = 1_500_000;
 
+    /** Learning them at full pace takes several cores. So they are smaller, if the request still needs no more than so many. */
+    private static final long SMALLEST_BYTES = INSTALMENT_BYTES / 5;
+
+    private static final int USUAL_COUNT = Integer.getInteger("ic", 100);
     private static final long GAP_MS = 20;
 
     /** @param streamKeys of the streams and tables that it names */
@@ -42,21 +46,21 @@ public final class Instalments {
 
     /** The statements as they are to be submitted. A request that drops, replaces or writes anything stays whole. */
     public static List<Definition> of(List<Definition> statements) {
-        if (!statements.stream().allMatch(statement -> streamKeyOf(statement) != null)) {
+        long allBytes = statements.stream().mapToLong(Instalments::bytesOf).sum();
+        if (allBytes <= INSTALMENT_BYTES || !statements.stream().allMatch(statement -> streamKeyOf(statement) != null)) {
             return statements;
         }
+        long bytesEach = Math.min(INSTALMENT_BYTES, Math.max(SMALLEST_BYTES, allBytes / USUAL_COUNT));
         List<Definition> instalments = new ArrayList<>();
         long bytes = 0;
         // A guard stays with its statement.
         int guardedThrough = 0;
         for (int from = 0, to = 1; to <= statements.size(); to++) {
-            bytes += statements.get(to - 1) instanceof Definition.OfQuery query
-                    ? Catalog.bytesOfLive(query.encodedPlan())
-                    : 0;
+            bytes += bytesOf(statements.get(to - 1));
             guardedThrough = statements.get(to - 1) instanceof Definition.OfGuard guard
                     ? to + guard.definitions()
                     : guardedThrough;
-            if ((bytes >= INSTALMENT_BYTES && to >= guardedThrough) || (to == statements.size() && from > 0)) {
+            if ((bytes >= bytesEach && to >= guardedThrough) || (to == statements.size() && from > 0)) {
                 instalments.add(new Definition.OfInstalment(
                         Statements.CODEC.encode(new Statements(statements.subList(from, to)))));
                 from = to;
@@ -163,6 +167,10 @@ public final class Instalments {
             streamKeys.addAll(underWay.streamKeys());
             results.addAll(underWay.results());
         }
+    }
+
+    private static long bytesOf(Definition statement) {
+        return statement instanceof Definition.OfQuery query ? Catalog.bytesOfLive(query.encodedPlan()) : 0;
     }
 
     private static List<Definition> open(Definition instalment) {
