@@ -47,7 +47,8 @@ public final class Instalments {
     /** The statements as they are to be submitted. A request that drops, replaces or writes anything stays whole. */
     public static List<Definition> of(List<Definition> statements) {
         long allBytes = statements.stream().mapToLong(Instalments::bytesOf).sum();
-        if (allBytes <= INSTALMENT_BYTES || !statements.stream().allMatch(statement -> streamKeyOf(statement) != null)) {
+        if (allBytes <= INSTALMENT_BYTES
+                || !statements.stream().allMatch(statement -> streamKeyOf(statement) != null)) {
             return statements;
         }
         long bytesEach = Math.min(INSTALMENT_BYTES, Math.max(SMALLEST_BYTES, allBytes / USUAL_COUNT));

@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -21,6 +22,7 @@ final class Standings {
     private final long limit;
     private final List<SortColumn> columns;
     private final IntArrayList groups = new IntArrayList();
+    private final LongHeapPriorityQueue bestScores = new LongHeapPriorityQueue();
 
     Standings(@Nullable Ranking ranking) {
         limit = ranking == null ? Long.MAX_VALUE : ranking.limit();
@@ -31,13 +33,37 @@ final class Standings {
 
     /** Takes in each {@code rows[i]} of a block of group rows, whose groups are given by row. */
     void add(ColumnBatch block, int[] rowGroups, int[] rows, int count, Evaluator evaluator) {
-        for (int i = 0; i < count; i++) {
-            groups.add(rowGroups[rows[i]]);
-        }
-        for (SortColumn column : columns) {
-            column.add(evaluator.evaluate(column.key.value(), block, rows, count), rows, count);
+        IntArrayList kept = IntArrayList.wrap(rows, count);
+        for (int at = 0; at < columns.size(); at++) {
+            SortColumn column = columns.get(at);
+            ColumnVector values = evaluator.evaluate(column.key.value(), block, rows, count);
+            if (at == 0 && !column.isText && limit > 0 && limit < groups.size() + count) {
+                kept = contenders(column.key, values, rows, count);
+            }
+            column.add(values, kept.elements(), kept.size());
             evaluator.release();
         }
+        for (int i = 0; i < kept.size(); i++) {
+            groups.add(rowGroups[kept.getInt(i)]);
+        }
+    }
+
+    /** Leaves out the rows that enough others have beaten on the first key alone. */
+    private IntArrayList contenders(Ranking.SortKey key, ColumnVector values, int[] rows, int count) {
+        IntArrayList contenders = new IntArrayList();
+        long flip = key.descending() ? 0 : -1;
+        long scoreOfNull = key.nullsFirst() ? Long.MAX_VALUE : Long.MIN_VALUE;
+        for (int i = 0; i < count; i++) {
+            long score = values.isNull(rows[i]) ? scoreOfNull : OrderedLongs.of(values, rows[i]) ^ flip;
+            if (bestScores.size() < limit || score >= bestScores.firstLong()) {
+                contenders.add(rows[i]);
+                bestScores.enqueue(score);
+                if (bestScores.size() > limit) {
+                    bestScores.dequeueLong();
+                }
+            }
+        }
+        return contenders;
     }
 
     /** The groups to give, in order. No two have the same keys, so the order does not depend on how they came. */

@@ -131,7 +131,7 @@ final class RandomFilters {
                         "x / y IS DISTINCT FROM ~",
                         "k = # AND x > ~",
                         "k = 1 AND n < #");
-            case 1 -> integer(random.nextInt(2)) + not + " IN (#, #, #)";
+            case 1 -> integer(random.nextInt(2)) + not + pick(" IN (#, #, #)", " IN (#" + ", #".repeat(40) + ")");
             case 2 -> textual() + not + pick(" IN (@, @)", " BETWEEN @ AND @", " BETWEEN @ AND @", " LIKE u");
             case 3, 4 -> textual() + not + " LIKE $" + pick("", "", "", " ESCAPE '/'");
             case 5 -> textual() + comparison() + pick("@", "@", "u");

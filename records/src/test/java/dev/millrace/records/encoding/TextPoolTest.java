@@ -1,0 +1,44 @@
+package dev.millrace.records.encoding;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class TextPoolTest {
+    private final TextPool pool = new TextPool();
+
+    @Test
+    void noTagIsGivenToTwoTextsWhileTheRingGoesRound() {
+        pool.limitTo(8000);
+        SplittableRandom random = new SplittableRandom(1);
+        Map<Long, String> byTag = new HashMap<>();
+        int repeats = 0;
+        for (int round = 0; round < 2000; round++) {
+            String[] texts = new String[1 + random.nextInt(100)];
+            Arrays.setAll(texts, at -> "é".repeat(20 * random.nextInt(8)) + "x".repeat(random.nextInt(5)));
+            long[] tags = decode(texts);
+            for (int at = 0; at < texts.length; at++) {
+                String earlier = tags[at] == TextPool.NO_TAG ? null : byTag.put(tags[at], texts[at]);
+                assertThat(earlier).isIn(null, texts[at]);
+                repeats += earlier == null ? 0 : 1;
+            }
+        }
+        assertThat(repeats).isGreaterThan(10_000);
+    }
+
+    private long[] decode(String[] texts) {
+        ByteWriter out = new ByteWriter();
+        Arrays.stream(texts).forEach(out::putText);
+        String[] decoded = new String[texts.length];
+        long[] tags = new long[texts.length];
+        pool.decode(new ByteReader(out.view()), decoded, tags);
+        assertThat(decoded).isEqualTo(texts);
+        return tags;
+    }
+}
