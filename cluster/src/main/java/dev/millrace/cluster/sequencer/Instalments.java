@@ -27,7 +27,7 @@ public final class Instalments {
     /** Learning them at full pace takes several cores. So they are smaller, if the request still needs no more than so many. */
     private static final long SMALLEST_BYTES = INSTALMENT_BYTES / 5;
 
-    private static final int USUAL_COUNT = Integer.getInteger("ic", 100);
+    private static final int USUAL_COUNT = 100;
     private static final long GAP_MS = 20;
 
     /** @param streamKeys of the streams and tables that it names */
