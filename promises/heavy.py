@@ -56,3 +56,5 @@ class Heavy:
 
 
 HEAVY = [Heavy(0), Heavy(1), Heavy(2, 1000, 1000), Heavy(3, 1000, 3000), Heavy(4, 500, 1000), Heavy(5, 4000, 4000)]
+# The places of those whose results a further query reads, and gives as they are.
+COPIED = [0, 3]

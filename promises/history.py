@@ -9,6 +9,8 @@
 | `drop` | Its acknowledged DROP |
 | `replacement` | An acknowledged CREATE OR REPLACE, and when it was seen to have taken over |
 | `heavy` | When large bodies were accepted, their windows' digests, and which queries had been split off |
+| `story` | The records of one stream under layers of queries, and all that subscribers and SELECT got from those |
+| `handling` | Readings and orders for one alarm, what was raised after each, and its changes |
 | `table` | The table's rows after a change, and the time from which records must see them |
 | `raised` | What an alarm said was raised |
 | `position` | How far a node said that the source had been read |
@@ -21,7 +23,7 @@
 | `subscription` | Cursors, and each line with the time at which it came |
 | `log` | A stretch of a stream's log, as one node gave it |
 | `pulse` | Whether a node answered at all |
-| `clock` | The time of the newest tick, the leader and the problems, from a status call |
+| `clock` | The time of the newest tick, the Raft term and the problems, from a status call |
 | `fault` | What the checker did to its own cluster |
 | `failure` | Something that never finished, or a node that exited by itself |
 """

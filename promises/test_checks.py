@@ -7,12 +7,13 @@ from functools import partial
 from random import Random
 from types import SimpleNamespace
 
-from . import workload
+from . import layers, workload
 from .checks import CHECKS, Evidence
 
 _UNAVAILABLE = {"error": {"code": "unavailable", "message": "no leader", "retryable": True}}
 _PROBED = ["no_404_after_create", "repeated_statements", "names_in_use", "all_or_none", "tables", "added_columns"]
 _PROBED += ["dropped_streams", "show", "new_tokens", "roles", "revoked_tokens", "purged_results"]
+_PROBED += ["cascades", "catalogs", "long_requests"]
 _RAISE = {"small": 3, "alarm": "raised", "at": 1255, "since": 1005, "request": "b"}
 
 
@@ -71,16 +72,45 @@ def sound_history():
     for time in range(1000, 7000, 200):
         add("pulse", node="n", sent=time, got=time + 1, status=200)
     _add_alarm(add)
+    _add_stories(add)
     return events
 
 
 def _add_alarm(add):
     """Requests a and b keep alarm h's condition true, so it is raised in the first tick after its hold."""
     add("life", name="h", template="held", stream="s", starts_at=1000, sent=990, got=1001)
-    add("clock", sent=1261, got=1262, time=1260, leader="n", problems=[])
+    add("clock", sent=1261, got=1262, time=1260, term=1, problems=[])
     add("line", content={"query": "h", "window_start": 1259, "window_end": 1260, "rows": [_RAISE]})
     add("raised", name="h", sent=1300, body={"lines": [{"query": "h", "as_of": 1300, "raised": [_RAISE]}]})
     add("audit", node="n", entries=[{"number": number, "subjects": [name]} for number, name in enumerate("qhq")])
+
+
+def _add_stories(add):
+    """One record goes through every layer. An alarm is raised, acknowledged and cleared."""
+    rows = [{"ts": 5500, "time": 5500, "feeder": 0, "meter": 3, "kw": 2.5, "reg": 7}]
+    results = layers.serial_run("live", rows, {"by_feeder": set()})
+    results["newcomer"] = results["by_feeder"]
+    lines = [
+        {"query": name, "window_start": end - 1000, "window_end": end, "rows": given}
+        for name in results
+        for end, given in results[name].items()
+    ]
+    read = {"query": "by_meter", "text": next(iter(layers.READS)), "through": 6000, "rows": [{"n": 1}]}
+    story = {"prefix": "", "clock": "live", "starts_at": 1000, "until": 20_000, "copied": "by_feeder", "joined_at": 2000}
+    add("story", rows=rows, late=[], readings=[lines, lines], reads=[read], **story)
+    raised = [{"k": 1, "v": 9, "_acknowledged_at": 1100, "_shelved_until": None}]
+    steps = [{"verb": verb, "key": 1, "value": 9} for verb in ("reading", "ACKNOWLEDGE", "CLEAR")]
+    steps[1]["raised"] = raised
+    changes = [{"k": 1, "alarm": "raised", "v": 9}, {"k": 1, "alarm": "cleared", "v": None}]
+    add("handling", name="a", limit=4, steps=steps, changes=changes)
+
+
+def _in_story(query, change):
+    def forge(events):
+        for reading in events["story"][0].readings:
+            change(reading, next(line for line in reading if line["query"] == query))
+
+    return forge
 
 
 def _adding(kind, **fields):
@@ -124,8 +154,8 @@ def _replaced(handover):
     return _adding("replacement", name="q", template="ranked", stream="s", starts_at=1600, done=6000, handover=handover)
 
 
-def _ticked_at(time, leader="n"):
-    return _adding("clock", sent=time - 1, got=time + 1, time=time, leader=leader, problems=[])
+def _ticked_at(time, term=1):
+    return _adding("clock", sent=time - 1, got=time + 1, time=time, term=term, problems=[])
 
 
 def _held(start, until):
@@ -214,6 +244,18 @@ FORGERIES = [
     ("held_up_rows_mark_timers", _held(1200, 4000)),
     ("large_windows_equal_the_serial_run", _adding("heavy", times=[1005], heard={"big": []}, split=[])),
     ("splits_change_no_result", _adding("heavy", times=[1005], heard={"big": [[1006, "0"]]}, split=["big"])),
+    ("layers_equal_the_serial_run", _in_story("peak", lambda lines, line: line["rows"][0].update(n=2))),
+    ("layers_equal_the_serial_run", _in_story("sessions", list.remove)),
+    ("layers_equal_the_serial_run", _in_story("overload", list.append)),
+    ("a_new_reader_sees_later_windows", _in_story("newcomer", list.remove)),
+    ("marks_reach_readers", _in_story("by_meter", lambda lines, line: line.update(gap=True))),
+    ("our_delays_mark_every_layer", _set("story", 0, late=[{"ts": 5600, "sent": 5700}])),
+    ("selects_equal_the_serial_run", lambda events: events["story"][0].reads[0].update(rows=[{"n": 0}])),
+    ("cascades_drop_just_the_readers", _wrong_probe("cascades")),
+    ("catalogs_are_up_to_date", _wrong_probe("catalogs")),
+    ("long_requests_apply_all_or_none", _wrong_probe("long_requests")),
+    ("handled_alarms_equal_the_serial_run", lambda events: events["handling"][0].changes.pop()),
+    ("handled_alarms_equal_the_serial_run", lambda events: events["handling"][0].steps[1].update(verb="SHELVE")),
     ("purged_results_are_gone", _wrong_probe("purged_results")),
     ("every_gap_marks_its_windows", _all(_outage(1300, 5000), _set_line(1, window_end=3000))),
     (
@@ -262,7 +304,7 @@ class ChecksTest(unittest.TestCase):
             vars(events["attempt"][4]).update(status=429, sent=2999, got=3000)
             events["clock"].clear()
             for n, time in enumerate(times):
-                _add(events, "clock", sent=3000 + n, got=3001 + n, time=time, leader="n", problems=[])
+                _add(events, "clock", sent=3000 + n, got=3001 + n, time=time, term=1, problems=[])
             self.assertEqual("a_cut_off_node_says_so" not in violated(events), excused)
 
     def test_an_outage_excuses_tail_and_a_later_handover(self):
@@ -270,9 +312,9 @@ class ChecksTest(unittest.TestCase):
         _all(_outage(1000, 5000), _tail_gives_up(printed=0), _replaced(handover=5000))(events)
         self.assertFalse({"tail_keeps_trying", "handovers_come_when_due"} & violated(events))
 
-    def test_a_change_of_leader_excuses_a_mark(self):
+    def test_a_new_term_excuses_a_mark(self):
         events = sound_history()
-        _all(_ticked_at(1500, "other"), _set_line(1, gap=True, window_start=1300, window_end=1400))(events)
+        _all(_ticked_at(1500, term=2), _set_line(1, gap=True, window_start=1300, window_end=1400))(events)
         self.assertNotIn("only_gaps_mark_windows", violated(events))
 
     def test_every_check_has_a_forgery(self):

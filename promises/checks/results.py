@@ -4,7 +4,7 @@ from bisect import bisect_right
 from functools import cache
 
 from .. import alarms
-from ..heavy import HEAVY
+from ..heavy import COPIED, HEAVY
 from .evidence import describe, exactly, unless
 
 
@@ -114,7 +114,7 @@ def raised_keys_match_the_changes(evidence):
 
 def _heavy_queries(evidence, were_split):
     for use in evidence.events["heavy"]:
-        for query, (name, got) in zip(HEAVY, use.heard.items()):
+        for query, (name, got) in zip(HEAVY + [HEAVY[place] for place in COPIED], use.heard.items()):
             if (name in use.split) == were_split:
                 wanted = query.windows(use.times)
                 yield unless(got == wanted, lambda: f"{name}, with bodies at {use.times}: got {got}, wanted {wanted}")

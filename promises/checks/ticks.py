@@ -24,7 +24,7 @@ class Ticks:
         self._times = [*sorted(times), math.inf]
         self.quiet = [(start, end) for start, end in pairwise(self._times) if end - start > GAP_MS]
         clocks = pairwise(sorted(events["clock"], key=lambda clock: clock.time))
-        changes = [(old.time, new.time) for old, new in clocks if old.leader != new.leader]
+        changes = [(old.time, new.time) for old, new in clocks if old.term != new.term]
         self.elections = [
             (start, end)
             for start, end in pairwise(self._times)

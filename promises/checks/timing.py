@@ -10,7 +10,7 @@ from .holds import BOUND_MS, RETRIES_MS
 from .ticks import overlapping
 
 # How long a slow or silent node may go unnoticed.
-_NOTICE_MS = 1000
+NOTICE_MS = 1000
 
 
 def late_rows_are_counted(evidence):
@@ -43,7 +43,7 @@ def rows_sent_on_time_count_or_are_marked(evidence):
     unmarked = [line for line in evidence.lines if line.get("query") == name and "rows" in line and "gap" not in line]
     for row in evidence.expectations.rows[evidence.run.stream]:
         sent = min(attempt.sent for attempt in evidence.requests[row["request"]].attempts)
-        if row["seen"] is not None and -MAX_AHEAD_MS < sent - row["seen"] <= DELAY_MS - _NOTICE_MS:
+        if row["seen"] is not None and -MAX_AHEAD_MS < sent - row["seen"] <= DELAY_MS - NOTICE_MS:
             kept = not row["late"] or not any(w["window_start"] <= row["seen"] < w["window_end"] for w in unmarked)
             yield unless(kept, lambda: f"{row} was sent at {sent}, and is missing from a window with no mark")
 

@@ -42,9 +42,9 @@ class Definer:
             run.probe("no_404_after_create", f"subscribing to {name}", found, 200)
             if life == 0:
                 run.churned.append(name)
-            run.probe("repeated_statements", text, self._execute(random, text), 200, body=created.body)
+            run.probe("repeated_statements", text, self.execute(random, text), 200, body=created.body)
             clash = QUERIES[other].create(name, run.stream)
-            run.probe("names_in_use", clash, self._execute(random, clash), 409, "name_in_use")
+            run.probe("names_in_use", clash, self.execute(random, clash), 409, "name_in_use")
             run.stopping.wait(random.choice([0, 0.3, 2, 5]))
             self.drop(random, name)
 
@@ -77,7 +77,7 @@ class Definer:
         run = self._run
         name = run.unique("never")
         text = f"{workload.create_stream(name)}; DROP QUERY {name}_missing"
-        run.probe("all_or_none", text, self._execute(random, text), 404, "unknown_query")
+        run.probe("all_or_none", text, self.execute(random, text), 404, "unknown_query")
         described = api.call(random.choice(run.urls), "GET", f"/v1/streams/{name}")
         run.probe("all_or_none", f"describing {name}", described, 404, "unknown_stream")
 
@@ -99,15 +99,15 @@ class Definer:
         ends_at = reply.body["results"][0]["ends_at"]
         self._run.recorder.write("drop", name=name, ends_at=ends_at, sent=asked, got=reply.got)
         if random.random() < 0.5:
-            self._run.probe("repeated_statements", text, self._execute(random, text), 200, body=reply.body)
+            self._run.probe("repeated_statements", text, self.execute(random, text), 200, body=reply.body)
         return ends_at
 
-    def apply(self, random, text):
-        reply = self._execute(random, text)
+    def apply(self, random, text, timeout=3):
+        reply = self.execute(random, text, timeout)
         if reply.status != 200:
-            raise GaveUp(f"{text} got {reply}")
+            raise GaveUp(f"{text[:500]} got {reply}")
         return reply
 
-    def _execute(self, random, text):
+    def execute(self, random, text, timeout=3):
         numbering = next(self._numbers)
-        return self._run.final_reply(text, random, lambda url: api.sql(url, text, numbering))
+        return self._run.final_reply(text[:500], random, lambda url: api.sql(url, text, numbering, timeout))

@@ -20,14 +20,16 @@ def use_heavily(run, random):
     definer.apply(random, f"CREATE STREAM {stream} (meter BIGINT)")
     selects = (query.select(stream) for query in heavy.HEAVY * (1 + _UNREAD_COPIES))
     definer.apply(random, ";".join(f"CREATE QUERY {name} AS {select}" for name, select in zip(names, selects)))
+    copies = {f"{names[place]}_copy": names[place] for place in heavy.COPIED}
+    definer.apply(random, ";".join(f"CREATE QUERY {copy} AS SELECT * FROM {name}" for copy, name in copies.items()))
     times = [_send(run, random, stream, body) for body in range(_BODIES)]
-    heard = {name: [] for name in names[: len(heavy.HEAVY)]}
+    heard = {name: [] for name in [*names[: len(heavy.HEAVY)], *copies]}
     until = times[-1] + max(query.size for query in heavy.HEAVY)
     run.insist(f"the results of {stream}", lambda: read_windows(random.choice(run.urls), heard, until, random))
     status = run.final_reply("status", random, lambda url: api.call(url, "GET", "/v1/status"))
     split = [entry["query"] for entry in status.body["heavy_queries"]]
     run.recorder.write("heavy", times=times, heard=heard, split=split)
-    _purge(run, random, definer, stream, names)
+    _purge(run, random, definer, stream, [*names, *copies])
 
 
 def _send(run, random, stream, body):

@@ -10,7 +10,7 @@ from .. import api, workload
 SILENCE_S = 3
 
 
-def _listen(url, cursors, seconds, until):
+def listen(url, cursors, seconds, until):
     """Does nothing but note when each line comes."""
     heard = []
     with api.subscribe(url, cursors, SILENCE_S) as lines:
@@ -25,10 +25,10 @@ def _listen(url, cursors, seconds, until):
 def _listen_apart(*arguments):
     """In a process of its own. Among the checker's busy threads it would take lines in bursts."""
     with ProcessPoolExecutor(1, get_context("spawn")) as process:
-        return process.submit(_listen, *arguments).result()
+        return process.submit(listen, *arguments).result()
 
 
-def follow(run, url, cursors, purpose, seconds, until=None, listen=_listen):
+def follow(run, url, cursors, purpose, seconds, until=None, listen=listen):
     """Subscribes for that long, or until progress reaches `until`. Moves `cursors` on, and says if it got there."""
     asked = dict(cursors)
     heard, outcome = listen(url, asked, seconds, until)
@@ -38,12 +38,12 @@ def follow(run, url, cursors, purpose, seconds, until=None, listen=_listen):
         number, line = run.recorder.intern(text)
         seen.append((time, number))
         progress = line.get("progress", progress)
-        _advance(cursors, line)
+        advance(cursors, line)
     run.recorder.write("subscription", node=url, purpose=purpose, cursors=asked, lines=seen, **outcome)
     return until is not None and progress >= until
 
 
-def _advance(cursors, line):
+def advance(cursors, line):
     if "progress" in line:
         for name, after in cursors.items():
             cursors[name] = max(after or 0, line["progress"], line.get("after", {}).get(name, 0))
@@ -136,5 +136,5 @@ def take_pulse(run, url):
 def read_clock(run, random):
     reply = api.call(random.choice(run.urls), "GET", "/v1/status", timeout=1)
     if reply.status == 200:
-        told = {name: reply.body[name] for name in ("time", "leader", "problems")}
+        told = {name: reply.body[name] for name in ("time", "term", "problems")}
         run.recorder.write("clock", sent=reply.sent, got=reply.got, **told)

@@ -2,11 +2,13 @@
 
 from functools import partial
 
-from .. import api
+from .. import api, layers
 from . import kafka, readers, tools
 from .connectors import Connector, send_points
 from .definers import Definer
 from .heavy_user import use_heavily
+from .layered import Story
+from .operators import create_many, handle_alarm
 from .producers import NumberedProducer, Replayer, send_unnumbered
 from .revisers import Replacer, TableKeeper, Widener
 from .run import PATIENCE_S, Run
@@ -61,6 +63,10 @@ def _start_definers(run):
     run.repeat(Replacer(run).step, 1)
     run.repeat(partial(use_heavily, run), 4)
     run.repeat(Widener(run).step, 8)
+    for clock in layers.CLOCKS:
+        run.repeat(lambda random, clock=clock: Story(run, clock, random).tell(), 0.5)
+    run.repeat(partial(handle_alarm, run), 0.5)
+    run.repeat(partial(create_many, run), 3)
     if api.is_secure(run.urls[0]):
         keeper = TokenKeeper(run)
         run.repeat(keeper.issue_and_revoke, 1)

@@ -39,15 +39,21 @@ def select(run, random):
     name, url = run.prefix + random.choice(_TEMPLATES), random.choice(run.urls)
     sent, through = api.now(), run.acked_through
     after = sent - random.randint(0, 10_000)
+    rows = try_select(url, f"SELECT * FROM {name} WHERE window_end > {after}")
+    if rows is not None:
+        write_down(run, "SELECT", url, sent, {name: after}, _as_lines(name, rows), through)
+
+
+def try_select(url, text):
+    """Gives None if the node is down, or says that it is not getting through."""
     try:
-        rows = postgres.select(url, f"SELECT * FROM {name} WHERE window_end > {after}", timeout=3)
+        return postgres.select(url, text, timeout=3)
     except OSError:
-        return
+        return None
     except postgres.Refused as refusal:
         if refusal.args[0] == _UNAVAILABLE:
-            return
+            return None
         raise
-    write_down(run, "SELECT", url, sent, {name: after}, _as_lines(name, rows), through)
 
 
 def _as_lines(name, rows):

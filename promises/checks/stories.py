@@ -1,0 +1,164 @@
+"""Queries over queries, SELECT, the handling of alarms, and long requests."""
+
+from collections import defaultdict
+from functools import cache
+
+from .. import layers
+from .evidence import exactly, unless
+from .ticks import overlapping
+from .timing import NOTICE_MS
+
+
+def _by_query(story, reading):
+    lines = defaultdict(list)
+    for line in reading:
+        if line.get("window_end", 0) <= story.until:
+            lines[line["query"]].append(line)
+    return lines
+
+
+def _marked(lines, mark):
+    return {line["window_end"] for line in lines if line.get(mark)}
+
+
+@cache
+def _serial_runs(evidence):
+    """Each story with its results. Only the first second can be partial, and only on the cluster's clock."""
+    runs = []
+    for story in evidence.events["story"]:
+        partial = {-(-story.starts_at // 1000) * 1000} if story.clock != "history" else set()
+        runs.append((story, layers.serial_run(story.clock, story.rows, {"by_feeder": partial})))
+    return runs
+
+
+def _compare(what, lines, results, until):
+    got = [(line.get("window_end"), line.get("rows", line)) for line in lines]
+    wanted = [(end, rows) for end, rows in results.items() if end <= until]
+    for one, other in zip([*got, "no more"], [*wanted, "no more"]):
+        if exactly(one) != exactly(other):
+            yield f"{what}: got {one}, wanted {other}"
+            return
+        yield None
+
+
+def layers_equal_the_serial_run(evidence):
+    """For a subscriber who hops between nodes all along, and for one who starts afresh at the end."""
+    for story, results in _serial_runs(evidence):
+        for reading in story.readings:
+            lines = _by_query(story, reading)
+            for name in results:
+                yield from _compare(f"{story.prefix}{name} on {story.clock}", lines[name], results[name], story.until)
+
+
+def a_new_reader_sees_later_windows(evidence):
+    for story, results in _serial_runs(evidence):
+        for reading in story.readings:
+            lines = _by_query(story, reading)["newcomer"]
+            first = min([story.joined_at + 1, *(line.get("window_end", 0) for line in lines)])
+            later = {end: rows for end, rows in results[story.copied].items() if end >= first}
+            yield from _compare(f"{story.prefix}newcomer on {story.copied}", lines, later, story.until)
+
+
+def marks_reach_readers(evidence):
+    """History has no marks at all, and every node gives the same."""
+    for story in evidence.events["story"]:
+        lines, again = (_by_query(story, reading) for reading in story.readings)
+        for name, layer in layers.on_clock(story.clock).items():
+            for mark in ("gap", "partial"):
+                what, marked = f"{mark} in {story.prefix}{name} on {story.clock}", _marked(lines[name], mark)
+                yield unless(marked == _marked(again[name], mark), lambda: f"{what} came both ways")
+                yield unless(story.clock != "history" or not marked, lambda: f"{what} at {marked}")
+                below = set().union(*(_marked(lines[source], mark) for source in layer.inputs))
+                for end in (line.get("window_end", 0) for line in lines[name]):
+                    if any(end - layer.size < other <= end for other in below):
+                        yield unless(end in marked, lambda: f"{what} is missing at {end}")
+
+
+def our_delays_mark_every_layer(evidence):
+    """An outage does on `accepted_at`. On live measured time, so does a row that was sent on time and came late."""
+    for story in evidence.events["story"]:
+        missed = [row["ts"] for row in story.late if row["sent"] - row["ts"] <= layers.DELAY_MS - NOTICE_MS]
+        spoiled = {"arrival": evidence.ticks.stopped, "live": [(ts, ts + 1) for ts in missed], "history": []}
+        for line in story.readings[0]:
+            if "window_end" in line and line["query"] != "high":
+                start = max(line["window_start"], story.starts_at)
+                if overlapping(spoiled[story.clock], start, line["window_end"]):
+                    yield unless("gap" in line, lambda: f"{story.prefix} on {story.clock}: {line} is not marked")
+
+
+def selects_equal_the_serial_run(evidence):
+    for story, results in _serial_runs(evidence):
+        for read in story.reads:
+            wanted = layers.read(read["text"], results[read["query"]], read["through"])
+            yield unless(exactly(read["rows"]) == exactly(wanted), lambda: f"{story.prefix}: {read}, wanted {wanted}")
+
+
+def cascades_drop_just_the_readers(evidence):
+    return evidence.probes("cascades")
+
+
+def catalogs_are_up_to_date(evidence):
+    return evidence.probes("catalogs")
+
+
+def long_requests_apply_all_or_none(evidence):
+    return evidence.probes("long_requests")
+
+
+class _HandledAlarm:
+    def __init__(self, limit):
+        self._limit = limit
+        self._raised = {}
+        self._acknowledged = set()
+        self._shelved = set()
+        self.changes = []
+
+    def take(self, verb, key, value):
+        chosen = {raised for raised in self._raised if raised <= key}
+        if verb == "REPLACE":
+            self._limit = value
+        elif verb == "ACKNOWLEDGE":
+            self._acknowledged |= chosen
+        elif verb == "SHELVE":
+            self._shelved = self._shelved | chosen if value % 2 else self._shelved - chosen
+        elif verb == "CLEAR":
+            for cleared in sorted(chosen):
+                self._clear(cleared, None)
+        elif value > self._limit and key not in self._raised:
+            self._raised[key] = value
+            self.changes.append((key, "raised", value))
+        elif value <= self._limit and key in self._raised:
+            self._clear(key, value)
+
+    def _clear(self, key, value):
+        del self._raised[key]
+        self._acknowledged.discard(key)
+        self.changes.append((key, "cleared", value))
+
+    def raised(self):
+        return [(key, v, key in self._acknowledged, key in self._shelved) for key, v in sorted(self._raised.items())]
+
+
+def handled_alarms_equal_the_serial_run(evidence):
+    for handling in evidence.events["handling"]:
+        alarm = _HandledAlarm(handling.limit)
+        for number, step in enumerate(handling.steps):
+            alarm.take(step["verb"], step["key"], step["value"])
+            if "raised" in step:
+                got = [(r["k"], r["v"], bool(r.get("_acknowledged_at")), bool(r.get("_shelved_until"))) for r in step["raised"]]
+                yield unless(got == alarm.raised(), lambda: f"{handling.name}, step {number}: {step}, wanted {alarm.raised()}")
+        got = [(row["k"], row["alarm"], row["v"]) for row in handling.changes]
+        yield unless(got == alarm.changes, lambda: f"{handling.name} gave {got}, wanted {alarm.changes}")
+
+
+CHECKS = [
+    layers_equal_the_serial_run,
+    a_new_reader_sees_later_windows,
+    marks_reach_readers,
+    our_delays_mark_every_layer,
+    selects_equal_the_serial_run,
+    cascades_drop_just_the_readers,
+    catalogs_are_up_to_date,
+    long_requests_apply_all_or_none,
+    handled_alarms_equal_the_serial_run,
+]

@@ -1,0 +1,143 @@
+"""A user of queries over queries. Each story has a stream of its own, from its CREATE to its DROP."""
+
+import json
+from dataclasses import replace
+
+from .. import api, layers, workload
+from . import readers, tools
+from .definers import Definer
+
+_REQUESTS = 60
+_METERS = 9
+
+
+class Story:
+    def __init__(self, run, clock, random):
+        self._run = run
+        self._clock = clock
+        self._random = random
+        self._definer = Definer(run)
+        self._prefix = run.unique("layers") + "_"
+        self._layers = layers.on_clock(clock)
+        self._numbers = api.numberings(self._prefix)
+        self._rows = []
+        self._stamps = set()
+        self._late = []
+        self._now = workload.REPLAY_START
+        self._reads = []
+        self._cursors = {self._prefix + name: 0 for name in self._layers}
+        self._heard = []
+        self._starts_at = 0
+
+    def tell(self):
+        """Half way, a copy of one query is created, and another that shared a subquery is dropped."""
+        prefix, random = self._prefix, self._random
+        creates = [layer.create(prefix, name, self._clock) for name, layer in self._layers.items()]
+        creates.append(self._layers["importing"].create(prefix, "twin", self._clock))
+        created = self._apply(";".join([layers.create_stream(prefix, self._clock), *creates]))
+        self._starts_at = created[-1]["starts_at"]
+        self._load()
+        self._apply(f"DROP QUERY {prefix}twin")
+        copied = random.choice(["by_feeder", "rolling", "both"])
+        newcomer = layers.Layer(f"SELECT * FROM {{p}}{copied}", None, (copied,))
+        joined_at = self._apply(newcomer.create(prefix, "newcomer", self._clock))[0]["starts_at"]
+        joined_at = self._now if self._clock == "history" else joined_at
+        self._cursors[prefix + "newcomer"] = 0
+        self._load()
+        until = max(row["time"] for row in self._rows or [{"time": self._starts_at}]) + layers.REACH_MS
+        if self._clock == "history":
+            self._now += 3 * layers.REACH_MS
+            self._send()
+        afresh = []
+        for cursors, heard in ((self._cursors, self._heard), (dict.fromkeys(self._cursors, 0), afresh)):
+            self._run.insist(f"the results of {prefix}", lambda: self._follow(cursors, heard, 5, until))
+        self._run.recorder.write(
+            "story",
+            prefix=prefix,
+            clock=self._clock,
+            starts_at=self._starts_at,
+            rows=self._rows,
+            late=self._late,
+            until=until,
+            readings=[self._heard, afresh],
+            reads=self._reads,
+            copied=copied,
+            joined_at=joined_at,
+        )
+        self._drop(self._layers | {"newcomer": newcomer})
+
+    def _apply(self, text):
+        return self._definer.apply(self._random, text).body["results"]
+
+    def _load(self):
+        for _ in range(_REQUESTS // 2):
+            self._send()
+            if self._random.random() < 0.3:
+                self._follow(self._cursors, self._heard, self._random.uniform(0, 0.4))
+                self._select()
+            self._run.stopping.wait(self._random.choice([0, 0.05, 0.1, 0.1, 0.2, 0.2, 0.3, 1]))
+
+    def _send(self):
+        """Stamps differ, and the late rows of a request are those with the lowest."""
+        random = self._random
+        self._now = self._now + random.randint(0, 700) if self._clock == "history" else api.now()
+        drawn = {self._now - random.randint(0, layers.DELAY_MS + 200) for _ in range(random.randint(1, 9))}
+        earliest = 0 if self._clock == "history" else self._starts_at
+        stamps = [stamp for stamp in drawn - self._stamps if stamp >= earliest]
+        if not stamps:
+            return
+        self._stamps.update(stamps)
+        rows = [self._draw_row(stamp) for stamp in stamps]
+        request = (api.records_path(self._prefix + "s"), workload.as_ndjson(rows), api.NDJSON | next(self._numbers))
+        sent = api.now()
+        ack = self._run.final_reply(self._prefix, random, lambda url: api.call(url, "POST", *request)).body
+        late = sorted(stamps)[: ack.get("late", 0)]
+        self._late += ({"ts": stamp, "sent": sent} for stamp in late)
+        for row in rows:
+            if row["ts"] not in late:
+                self._rows.append(row | {"time": ack["accepted_at"] if self._clock == "arrival" else row["ts"]})
+
+    def _draw_row(self, stamp):
+        random = self._random
+        meter = random.randrange(_METERS)
+        return {"ts": stamp, "feeder": meter % 3, "meter": meter, "kw": random.uniform(-9, 9), "reg": random.randrange(999)}
+
+    def _follow(self, cursors, heard, seconds, until=None):
+        """Says whether it got to `until`."""
+        texts, _ = readers.listen(self._random.choice(self._run.urls), dict(cursors), seconds, until)
+        for line in (json.loads(text) for _, text in texts):
+            readers.advance(cursors, line)
+            if "query" in line:
+                heard.append(line | {"query": line["query"].removeprefix(self._prefix)})
+        return until is not None and min(cursors.values()) >= until
+
+    def _select(self):
+        """Windows that one node has given have closed, so any node must have them."""
+        name, text = self._random.choice(["by_meter", "by_feeder", "peak"]), self._random.choice(list(layers.READS))
+        through = self._cursors[self._prefix + name]
+        source = f"FROM {self._prefix}{name} WHERE window_end <= {through}"
+        rows = tools.try_select(self._random.choice(self._run.urls), text.format(source))
+        if rows is not None:
+            self._reads.append({"query": name, "text": text, "through": through, "rows": rows})
+
+    def _drop(self, live):
+        run, prefix = self._run, self._prefix
+        self._probe_catalogs({"s", *live})
+        refused = self._definer.execute(self._random, f"DROP QUERY {prefix}by_meter")
+        run.probe("cascades", f"dropping {prefix}by_meter alone", refused, 409, "name_in_use")
+        reply = self._definer.apply(self._random, f"DROP QUERY {prefix}by_meter CASCADE")
+        readers_ = layers.readers_of("by_meter", live)
+        dropped = sorted(name for name in reply.body["results"][0]["dropped_queries"] if name.startswith(prefix))
+        wanted = {"dropped": sorted(prefix + name for name in readers_)}
+        run.probe("cascades", f"dropping {prefix}by_meter", replace(reply, body={"dropped": dropped}), 200, body=wanted)
+        self._probe_catalogs({"s", *live} - readers_ - {"by_meter"})
+        self._apply(f"DROP STREAM {prefix}s CASCADE")
+
+    def _probe_catalogs(self, names):
+        pattern = self._prefix.replace("_", "\\_") + "%"
+        text = f"SELECT table_name FROM information_schema.tables WHERE table_name LIKE '{pattern}'"
+        sent = api.now()
+        rows = tools.try_select(self._random.choice(self._run.urls), text)
+        if rows is not None:
+            reply = api.Reply(200, sent, api.now(), {"names": sorted(row["table_name"] for row in rows)})
+            self._run.probe("catalogs", text, reply, 200, body={"names": sorted(self._prefix + name for name in names)})
