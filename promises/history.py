@@ -10,6 +10,7 @@
 | `replacement` | An acknowledged CREATE OR REPLACE, and when it was seen to have taken over |
 | `heavy` | When large bodies were accepted, their windows' digests, and which queries had been split off |
 | `story` | The records of one stream under layers of queries, and all that subscribers and SELECT got from those |
+| `crowd` | What the summaries of meter arithmetic over many meters gave |
 | `handling` | Readings and orders for one alarm, what was raised after each, and its changes |
 | `table` | The table's rows after a change, and the time from which records must see them |
 | `raised` | What an alarm said was raised |

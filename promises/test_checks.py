@@ -7,7 +7,7 @@ from functools import partial
 from random import Random
 from types import SimpleNamespace
 
-from . import layers, workload
+from . import crowd, layers, workload
 from .checks import CHECKS, Evidence
 
 _UNAVAILABLE = {"error": {"code": "unavailable", "message": "no leader", "retryable": True}}
@@ -247,6 +247,7 @@ FORGERIES = [
     ("layers_equal_the_serial_run", _in_story("peak", lambda lines, line: line["rows"][0].update(n=2))),
     ("layers_equal_the_serial_run", _in_story("sessions", list.remove)),
     ("layers_equal_the_serial_run", _in_story("overload", list.append)),
+    ("crowds_equal_the_serial_run", _adding("crowd", prefix="", until=crowd.UNTIL, lines=[])),
     ("a_new_reader_sees_later_windows", _in_story("newcomer", list.remove)),
     ("marks_reach_readers", _in_story("by_meter", lambda lines, line: line.update(gap=True))),
     ("our_delays_mark_every_layer", _set("story", 0, late=[{"ts": 5600, "sent": 5700}])),

@@ -3,7 +3,7 @@
 from collections import defaultdict
 from functools import cache
 
-from .. import layers
+from .. import crowd, layers
 from .evidence import exactly, unless
 from .ticks import overlapping
 from .timing import NOTICE_MS
@@ -13,7 +13,7 @@ def _by_query(story, reading):
     lines = defaultdict(list)
     for line in reading:
         if line.get("window_end", 0) <= story.until:
-            lines[line["query"]].append(line)
+            lines[line["query"].removeprefix(story.prefix)].append(line)
     return lines
 
 
@@ -50,6 +50,13 @@ def layers_equal_the_serial_run(evidence):
                 yield from _compare(f"{story.prefix}{name} on {story.clock}", lines[name], results[name], story.until)
 
 
+def crowds_equal_the_serial_run(evidence):
+    for sent in evidence.events["crowd"]:
+        lines = _by_query(sent, sent.lines)
+        for name, results in crowd.serial_run().items():
+            yield from _compare(sent.prefix + name, lines[name], results, sent.until)
+
+
 def a_new_reader_sees_later_windows(evidence):
     for story, results in _serial_runs(evidence):
         for reading in story.readings:
@@ -80,7 +87,7 @@ def our_delays_mark_every_layer(evidence):
         missed = [row["ts"] for row in story.late if row["sent"] - row["ts"] <= layers.DELAY_MS - NOTICE_MS]
         spoiled = {"arrival": evidence.ticks.stopped, "live": [(ts, ts + 1) for ts in missed], "history": []}
         for line in story.readings[0]:
-            if "window_end" in line and line["query"] != "high":
+            if "window_end" in line and line["query"] != story.prefix + "high":
                 start = max(line["window_start"], story.starts_at)
                 if overlapping(spoiled[story.clock], start, line["window_end"]):
                     yield unless("gap" in line, lambda: f"{story.prefix} on {story.clock}: {line} is not marked")
@@ -153,6 +160,7 @@ def handled_alarms_equal_the_serial_run(evidence):
 
 CHECKS = [
     layers_equal_the_serial_run,
+    crowds_equal_the_serial_run,
     a_new_reader_sees_later_windows,
     marks_reach_readers,
     our_delays_mark_every_layer,

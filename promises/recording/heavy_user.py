@@ -3,6 +3,7 @@
 import json
 
 from .. import api, heavy
+from . import readers
 from .definers import Definer
 
 _BODIES = 4
@@ -26,9 +27,7 @@ def use_heavily(run, random):
     heard = {name: [] for name in [*names[: len(heavy.HEAVY)], *copies]}
     until = times[-1] + max(query.size for query in heavy.HEAVY)
     run.insist(f"the results of {stream}", lambda: read_windows(random.choice(run.urls), heard, until, random))
-    status = run.final_reply("status", random, lambda url: api.call(url, "GET", "/v1/status"))
-    split = [entry["query"] for entry in status.body["heavy_queries"]]
-    run.recorder.write("heavy", times=times, heard=heard, split=split)
+    run.recorder.write("heavy", times=times, heard=heard, split=readers.heavy_queries(run, random))
     _purge(run, random, definer, stream, [*names, *copies])
 
 

@@ -1,9 +1,8 @@
 """A user of queries over queries. Each story has a stream of its own, from its CREATE to its DROP."""
 
-import json
 from dataclasses import replace
 
-from .. import api, layers, workload
+from .. import api, crowd, layers, workload
 from . import readers, tools
 from .definers import Definer
 
@@ -48,9 +47,8 @@ class Story:
         if self._clock == "history":
             self._now += 3 * layers.REACH_MS
             self._send()
-        afresh = []
-        for cursors, heard in ((self._cursors, self._heard), (dict.fromkeys(self._cursors, 0), afresh)):
-            self._run.insist(f"the results of {prefix}", lambda: self._follow(cursors, heard, 5, until))
+        self._run.insist(f"the results of {prefix}", lambda: self._follow(5, until))
+        afresh = readers.results(self._run, random, list(self._cursors), until)
         self._run.recorder.write(
             "story",
             prefix=prefix,
@@ -73,7 +71,7 @@ class Story:
         for _ in range(_REQUESTS // 2):
             self._send()
             if self._random.random() < 0.3:
-                self._follow(self._cursors, self._heard, self._random.uniform(0, 0.4))
+                self._follow(self._random.uniform(0, 0.4))
                 self._select()
             self._run.stopping.wait(self._random.choice([0, 0.05, 0.1, 0.1, 0.2, 0.2, 0.3, 1]))
 
@@ -102,14 +100,8 @@ class Story:
         meter = random.randrange(_METERS)
         return {"ts": stamp, "feeder": meter % 3, "meter": meter, "kw": random.uniform(-9, 9), "reg": random.randrange(999)}
 
-    def _follow(self, cursors, heard, seconds, until=None):
-        """Says whether it got to `until`."""
-        texts, _ = readers.listen(self._random.choice(self._run.urls), dict(cursors), seconds, until)
-        for line in (json.loads(text) for _, text in texts):
-            readers.advance(cursors, line)
-            if "query" in line:
-                heard.append(line | {"query": line["query"].removeprefix(self._prefix)})
-        return until is not None and min(cursors.values()) >= until
+    def _follow(self, seconds, until=None):
+        return readers.gather(self._random.choice(self._run.urls), self._cursors, self._heard, seconds, until)
 
     def _select(self):
         """Windows that one node has given have closed, so any node must have them."""
@@ -141,3 +133,18 @@ class Story:
         if rows is not None:
             reply = api.Reply(200, sent, api.now(), {"names": sorted(row["table_name"] for row in rows)})
             self._run.probe("catalogs", text, reply, 200, body={"names": sorted(self._prefix + name for name in names)})
+
+
+def send_crowd(run, random):
+    definer = Definer(run)
+    prefix = run.unique("crowd") + "_"
+    creates = [summary.create(prefix, name, "history") for name, summary in crowd.SUMMARIES.items()]
+    definer.apply(random, ";".join([layers.create_stream(prefix, "history"), *creates]))
+    for body in range(crowd.BODIES):
+        request = (api.records_path(prefix + "s"), crowd.as_csv(body), api.CSV | api.numbered(prefix, body), 15)
+        run.final_reply(prefix, random, lambda url: api.call(url, "POST", *request))
+        run.stopping.wait(random.uniform(0, 3))
+    lines = readers.results(run, random, [prefix + name for name in crowd.SUMMARIES], crowd.UNTIL)
+    split = any(name.startswith("#") for name in readers.heavy_queries(run, random))
+    run.recorder.write("crowd", prefix=prefix, until=crowd.UNTIL, lines=lines, split=split)
+    definer.apply(random, f"DROP STREAM {prefix}s CASCADE")

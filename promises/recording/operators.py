@@ -12,6 +12,8 @@ _STEPS = 40
 _KEYS = 4
 _QUERIES = 3000
 _TIMEOUT_S = 15
+# Keys that raise nothing, but are enough to split the alarm off its shard.
+_CROWD = "k,v\n" + "".join(f"{k},0\n" for k in range(_KEYS, 400_000))
 
 
 def handle_alarm(run, random):
@@ -23,44 +25,34 @@ def handle_alarm(run, random):
     def define(limit):
         return f"CREATE OR REPLACE ALARM {name} ON {stream} PER k RAISE WHEN v > {limit}"
 
+    def send(body, media_type):
+        request = (api.records_path(stream), body, media_type | next(numbers), _TIMEOUT_S)
+        return run.final_reply(stream, random, lambda url: api.call(url, "POST", *request))
+
     def act(verb, key, value):
         if verb == "reading":
-            request = (api.records_path(stream), json.dumps({"k": key, "v": value}), api.NDJSON | next(numbers))
-            return run.final_reply(stream, random, lambda url: api.call(url, "POST", *request))
+            return send(json.dumps({"k": key, "v": value}), api.NDJSON)
         order = f"{verb} ALARM {name} WHERE k <= {key}" + (f" FOR {value % 2} HOURS" if verb == "SHELVE" else "")
         return definer.apply(random, define(value) if verb == "REPLACE" else order)
 
     definer.apply(random, f"CREATE STREAM {stream} (k INT, v INT); {define(4)}")
+    is_crowded = random.random() < 0.3
     steps = []
     for _ in range(_STEPS):
         verb = random.choice(["reading"] * 5 + ["ACKNOWLEDGE", "SHELVE", "CLEAR", "REPLACE"])
         step = {"verb": verb, "key": random.randrange(_KEYS), "value": random.randrange(10)}
         act(**step)
+        if is_crowded and random.random() < 0.1:
+            send(_CROWD, api.CSV)
         if random.random() < 0.6:
             look = run.final_reply(name, random, lambda url: api.read_lines(url, f"/v1/alarms?query={name}", 5))
             step["raised"] = look.body["lines"][0]["raised"]
         steps.append(step)
         run.stopping.wait(random.choice([0, 0, 0.3]))
-    lines = _results(run, random, [name], api.now() + 1000)
+    lines = readers.results(run, random, [name], api.now() + 1000)
     changes = [row for line in lines for row in line["rows"]]
-    run.recorder.write("handling", name=name, limit=4, steps=steps, changes=changes)
+    run.recorder.write("handling", name=name, split=name in readers.heavy_queries(run, random), limit=4, steps=steps, changes=changes)
     definer.apply(random, f"DROP STREAM {stream} CASCADE")
-
-
-def _results(run, random, names, until):
-    cursors = dict.fromkeys(names, 0)
-    lines = []
-
-    def attempt():
-        heard, _ = readers.listen(random.choice(run.urls), dict(cursors), _TIMEOUT_S, until)
-        for line in (json.loads(text) for _, text in heard):
-            readers.advance(cursors, line)
-            if "query" in line:
-                lines.append(line)
-        return min(cursors.values()) >= until
-
-    run.insist(f"the results of {names[0]}", attempt)
-    return lines
 
 
 def create_many(run, random):
@@ -95,7 +87,7 @@ def create_many(run, random):
         body = "k\n" + "".join(f"{k}\n" for k in range(_QUERIES))
         request = (api.records_path(stream), body, api.CSV | api.numbered(stream, 0))
         ack = run.final_reply(stream, random, lambda url: api.call(url, "POST", *request))
-        lines = _results(run, random, names, ack.body["accepted_at"] + 1)
+        lines = readers.results(run, random, names, ack.body["accepted_at"] + 1)
         right = {line["query"] for line in lines if line.get("rows") == [{"k": int(line["query"].rsplit("q")[-1])}]}
         probe("the results", ack, [len(lines), len(right)], [_QUERIES, _QUERIES])
     definer.apply(random, f"DROP STREAM {stream} CASCADE")

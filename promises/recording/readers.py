@@ -10,7 +10,7 @@ from .. import api, workload
 SILENCE_S = 3
 
 
-def listen(url, cursors, seconds, until):
+def _listen(url, cursors, seconds, until):
     """Does nothing but note when each line comes."""
     heard = []
     with api.subscribe(url, cursors, SILENCE_S) as lines:
@@ -25,10 +25,10 @@ def listen(url, cursors, seconds, until):
 def _listen_apart(*arguments):
     """In a process of its own. Among the checker's busy threads it would take lines in bursts."""
     with ProcessPoolExecutor(1, get_context("spawn")) as process:
-        return process.submit(listen, *arguments).result()
+        return process.submit(_listen, *arguments).result()
 
 
-def follow(run, url, cursors, purpose, seconds, until=None, listen=listen):
+def follow(run, url, cursors, purpose, seconds, until=None, listen=_listen):
     """Subscribes for that long, or until progress reaches `until`. Moves `cursors` on, and says if it got there."""
     asked = dict(cursors)
     heard, outcome = listen(url, asked, seconds, until)
@@ -38,17 +38,40 @@ def follow(run, url, cursors, purpose, seconds, until=None, listen=listen):
         number, line = run.recorder.intern(text)
         seen.append((time, number))
         progress = line.get("progress", progress)
-        advance(cursors, line)
+        _advance(cursors, line)
     run.recorder.write("subscription", node=url, purpose=purpose, cursors=asked, lines=seen, **outcome)
     return until is not None and progress >= until
 
 
-def advance(cursors, line):
+def _advance(cursors, line):
     if "progress" in line:
         for name, after in cursors.items():
             cursors[name] = max(after or 0, line["progress"], line.get("after", {}).get(name, 0))
     elif "window_end" in line:
         cursors[line["query"]] = line["window_end"]
+
+
+def results(run, random, names, until):
+    """Gives the queries' own lines, from their start until progress reaches `until`, through any faults."""
+    cursors = dict.fromkeys(names, 0)
+    lines = []
+    run.insist(f"the results of {names[0]}", lambda: gather(random.choice(run.urls), cursors, lines, 15, until))
+    return lines
+
+
+def gather(url, cursors, lines, seconds, until=None):
+    """Like `follow`, but adds the queries' own lines to a list, and records nothing."""
+    heard, _ = _listen(url, dict(cursors), seconds, until)
+    for line in (json.loads(text) for _, text in heard):
+        _advance(cursors, line)
+        if "query" in line:
+            lines.append(line)
+    return until is not None and min(cursors.values()) >= until
+
+
+def heavy_queries(run, random):
+    status = run.final_reply("status", random, lambda url: api.call(url, "GET", "/v1/status"))
+    return [entry["query"] for entry in status.body["heavy_queries"]]
 
 
 def steady_subscriber(run, url):

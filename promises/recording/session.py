@@ -7,7 +7,7 @@ from . import kafka, readers, tools
 from .connectors import Connector, send_points
 from .definers import Definer
 from .heavy_user import use_heavily
-from .layered import Story
+from .layered import Story, send_crowd
 from .operators import create_many, handle_alarm
 from .producers import NumberedProducer, Replayer, send_unnumbered
 from .revisers import Replacer, TableKeeper, Widener
@@ -65,6 +65,7 @@ def _start_definers(run):
     run.repeat(Widener(run).step, 8)
     for clock in layers.CLOCKS:
         run.repeat(lambda random, clock=clock: Story(run, clock, random).tell(), 0.5)
+    run.repeat(partial(send_crowd, run), 4)
     run.repeat(partial(handle_alarm, run), 0.5)
     run.repeat(partial(create_many, run), 3)
     if api.is_secure(run.urls[0]):
