@@ -8,7 +8,7 @@ from .workload import REPLAY_START
 
 BODIES = 5
 UNTIL = REPLAY_START + BODIES * 1000 + layers.REACH_MS
-_METERS = 80_000
+METERS = 80_000
 
 
 def _rows(body):
@@ -17,7 +17,7 @@ def _rows(body):
         return [{"ts": UNTIL + layers.REACH_MS, "meter": 0, "reg": 0}]
     return [
         {"ts": REPLAY_START + body * 600 + meter % 500, "meter": meter, "reg": meter * (body + 1) % 1000}
-        for meter in range(_METERS)
+        for meter in range(METERS)
         if (meter + body) % 3
     ]
 

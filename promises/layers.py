@@ -254,7 +254,9 @@ LAYERS = {
     ),
     "others": Layer(
         "SELECT meter, f.kw - m.kw AS kw FROM {p}by_meter m JOIN {p}by_feeder f USING (window_end, feeder)",
-        lambda known: _joined(known, "by_feeder", "feeder", lambda m, f: {"meter": m["meter"], "kw": f["kw"] - m["kw"]}),
+        lambda known: _joined(
+            known, "by_feeder", "feeder", lambda m, f: {"meter": m["meter"], "kw": f["kw"] - m["kw"]}
+        ),
         ("by_meter", "by_feeder"),
     ),
     "ranked": Layer(

@@ -6,6 +6,7 @@ from collections import defaultdict
 from functools import partial
 from random import Random
 from types import SimpleNamespace
+from unittest import mock
 
 from . import crowd, layers, workload
 from .checks import CHECKS, Evidence
@@ -96,7 +97,14 @@ def _add_stories(add):
         for end, given in results[name].items()
     ]
     read = {"query": "by_meter", "text": next(iter(layers.READS)), "through": 6000, "rows": [{"n": 1}]}
-    story = {"prefix": "", "clock": "live", "starts_at": 1000, "until": 20_000, "copied": "by_feeder", "joined_at": 2000}
+    story = {
+        "prefix": "",
+        "clock": "live",
+        "starts_at": 1000,
+        "until": 20_000,
+        "copied": "by_feeder",
+        "joined_at": 2000,
+    }
     add("story", rows=rows, late=[], readings=[lines, lines], reads=[read], **story)
     raised = [{"k": 1, "v": 9, "_acknowledged_at": 1100, "_shelved_until": None}]
     steps = [{"verb": verb, "key": 1, "value": 9} for verb in ("reading", "ACKNOWLEDGE", "CLEAR")]
@@ -250,7 +258,7 @@ FORGERIES = [
     ("crowds_equal_the_serial_run", _adding("crowd", prefix="", until=crowd.UNTIL, lines=[])),
     ("a_new_reader_sees_later_windows", _in_story("newcomer", list.remove)),
     ("marks_reach_readers", _in_story("by_meter", lambda lines, line: line.update(gap=True))),
-    ("our_delays_mark_every_layer", _set("story", 0, late=[{"ts": 5600, "sent": 5700}])),
+    ("our_delays_mark_every_layer", _set("story", 0, late=[{"ts": 5600, "attempts": [{"sent": 5700}]}])),
     ("selects_equal_the_serial_run", lambda events: events["story"][0].reads[0].update(rows=[{"n": 0}])),
     ("cascades_drop_just_the_readers", _wrong_probe("cascades")),
     ("catalogs_are_up_to_date", _wrong_probe("catalogs")),
@@ -287,6 +295,7 @@ def violated(events):
     return {check.__name__ for check in CHECKS if any(check(evidence))}
 
 
+@mock.patch.object(crowd, "METERS", 30)
 class ChecksTest(unittest.TestCase):
     def test_a_sound_history_passes(self):
         self.assertEqual(violated(sound_history()), set())

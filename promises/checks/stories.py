@@ -84,13 +84,16 @@ def marks_reach_readers(evidence):
 def our_delays_mark_every_layer(evidence):
     """An outage does on `accepted_at`. On live measured time, so does a row that was sent on time and came late."""
     for story in evidence.events["story"]:
-        missed = [row["ts"] for row in story.late if row["sent"] - row["ts"] <= layers.DELAY_MS - NOTICE_MS]
-        spoiled = {"arrival": evidence.ticks.stopped, "live": [(ts, ts + 1) for ts in missed], "history": []}
+        missed = [row for row in story.late if row["attempts"][0]["sent"] - row["ts"] <= layers.DELAY_MS - NOTICE_MS]
+        moments = [(row["ts"], row["ts"] + 1, row["attempts"]) for row in missed]
+        spoiled = {"arrival": evidence.ticks.stopped, "live": moments, "history": []}
         for line in story.readings[0]:
             if "window_end" in line and line["query"] != story.prefix + "high":
                 start = max(line["window_start"], story.starts_at)
-                if overlapping(spoiled[story.clock], start, line["window_end"]):
-                    yield unless("gap" in line, lambda: f"{story.prefix} on {story.clock}: {line} is not marked")
+                if causes := overlapping(spoiled[story.clock], start, line["window_end"]):
+                    yield unless(
+                        "gap" in line, lambda: f"{line['query']} at {line['window_end']} is not marked: {causes}"
+                    )
 
 
 def selects_equal_the_serial_run(evidence):
@@ -152,8 +155,13 @@ def handled_alarms_equal_the_serial_run(evidence):
         for number, step in enumerate(handling.steps):
             alarm.take(step["verb"], step["key"], step["value"])
             if "raised" in step:
-                got = [(r["k"], r["v"], bool(r.get("_acknowledged_at")), bool(r.get("_shelved_until"))) for r in step["raised"]]
-                yield unless(got == alarm.raised(), lambda: f"{handling.name}, step {number}: {step}, wanted {alarm.raised()}")
+                got = [
+                    (r["k"], r["v"], bool(r.get("_acknowledged_at")), bool(r.get("_shelved_until")))
+                    for r in step["raised"]
+                ]
+                yield unless(
+                    got == alarm.raised(), lambda: f"{handling.name}, step {number}: {step}, wanted {alarm.raised()}"
+                )
         got = [(row["k"], row["alarm"], row["v"]) for row in handling.changes]
         yield unless(got == alarm.changes, lambda: f"{handling.name} gave {got}, wanted {alarm.changes}")
 

@@ -87,10 +87,16 @@ class Story:
         self._stamps.update(stamps)
         rows = [self._draw_row(stamp) for stamp in stamps]
         request = (api.records_path(self._prefix + "s"), workload.as_ndjson(rows), api.NDJSON | next(self._numbers))
-        sent = api.now()
-        ack = self._run.final_reply(self._prefix, random, lambda url: api.call(url, "POST", *request)).body
+        attempts = []
+
+        def attempt(url):
+            reply = api.call(url, "POST", *request)
+            attempts.append({"node": url, "sent": reply.sent, "got": reply.got, "status": reply.status})
+            return reply
+
+        ack = self._run.final_reply(self._prefix, random, attempt).body
         late = sorted(stamps)[: ack.get("late", 0)]
-        self._late += ({"ts": stamp, "sent": sent} for stamp in late)
+        self._late += ({"ts": stamp, "attempts": attempts} for stamp in late)
         for row in rows:
             if row["ts"] not in late:
                 self._rows.append(row | {"time": ack["accepted_at"] if self._clock == "arrival" else row["ts"]})
@@ -98,7 +104,13 @@ class Story:
     def _draw_row(self, stamp):
         random = self._random
         meter = random.randrange(_METERS)
-        return {"ts": stamp, "feeder": meter % 3, "meter": meter, "kw": random.uniform(-9, 9), "reg": random.randrange(999)}
+        return {
+            "ts": stamp,
+            "feeder": meter % 3,
+            "meter": meter,
+            "kw": random.uniform(-9, 9),
+            "reg": random.randrange(999),
+        }
 
     def _follow(self, seconds, until=None):
         return readers.gather(self._random.choice(self._run.urls), self._cursors, self._heard, seconds, until)

@@ -51,7 +51,9 @@ def handle_alarm(run, random):
         run.stopping.wait(random.choice([0, 0, 0.3]))
     lines = readers.results(run, random, [name], api.now() + 1000)
     changes = [row for line in lines for row in line["rows"]]
-    run.recorder.write("handling", name=name, split=name in readers.heavy_queries(run, random), limit=4, steps=steps, changes=changes)
+    run.recorder.write(
+        "handling", name=name, split=name in readers.heavy_queries(run, random), limit=4, steps=steps, changes=changes
+    )
     definer.apply(random, f"DROP STREAM {stream} CASCADE")
 
 
