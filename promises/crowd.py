@@ -27,6 +27,13 @@ def as_csv(body):
     return "ts,meter,reg\n" + "".join(f"{row['ts']},{row['meter']},{row['reg']}\n" for row in _rows(body))
 
 
+@cache
+def totals_of_latest(body):
+    """Once this body has been sent."""
+    regs = {row["meter"]: row["reg"] for sent in range(body + 1) for row in _rows(sent)}
+    return [{"n": len(regs), "reg": sum(regs.values())}]
+
+
 def _summary(name, column):
     def serial(known):
         results = layers.LAYERS[name].serial(known)

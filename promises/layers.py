@@ -320,6 +320,9 @@ LAYERS = {
     ),
 }
 
+# It gives no results to follow, only rows to look up.
+LATEST = Layer("SELECT DISTINCT ON (meter) meter, ts, reg FROM {p}s ORDER BY meter, ts DESC", None)
+
 # What SELECT must give for the rows of a query that has `feeder`, `kw` and `n`. `{}` is its FROM and WHERE.
 READS = {
     "SELECT count(*) AS n {}": lambda rows: [{"n": len(rows)}],
@@ -346,6 +349,10 @@ def serial_run(clock, rows, partial):
 
 def read(text, results, through):
     return READS[text]([row for row in _as_rows(results) if row["time"] < through])
+
+
+def latest(rows):
+    return grouped(sorted(rows, key=lambda row: row["ts"]), ["meter"], ts=(_last, "ts"), reg=(_last, "reg"))
 
 
 def readers_of(name, layers):

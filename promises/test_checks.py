@@ -14,7 +14,7 @@ from .checks import CHECKS, Evidence
 _UNAVAILABLE = {"error": {"code": "unavailable", "message": "no leader", "retryable": True}}
 _PROBED = ["no_404_after_create", "repeated_statements", "names_in_use", "all_or_none", "tables", "added_columns"]
 _PROBED += ["dropped_streams", "show", "new_tokens", "roles", "revoked_tokens", "purged_results"]
-_PROBED += ["cascades", "catalogs", "long_requests"]
+_PROBED += ["cascades", "catalogs", "long_requests", "latest_rows"]
 _RAISE = {"small": 3, "alarm": "raised", "at": 1255, "since": 1005, "request": "b"}
 
 
@@ -260,6 +260,7 @@ FORGERIES = [
     ("marks_reach_readers", _in_story("by_meter", lambda lines, line: line.update(gap=True))),
     ("our_delays_mark_every_layer", _set("story", 0, late=[{"ts": 5600, "attempts": [{"sent": 5700}]}])),
     ("selects_equal_the_serial_run", lambda events: events["story"][0].reads[0].update(rows=[{"n": 0}])),
+    ("latest_rows_reflect_every_ack", _wrong_probe("latest_rows")),
     ("cascades_drop_just_the_readers", _wrong_probe("cascades")),
     ("catalogs_are_up_to_date", _wrong_probe("catalogs")),
     ("long_requests_apply_all_or_none", _wrong_probe("long_requests")),

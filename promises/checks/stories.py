@@ -103,6 +103,10 @@ def selects_equal_the_serial_run(evidence):
             yield unless(exactly(read["rows"]) == exactly(wanted), lambda: f"{story.prefix}: {read}, wanted {wanted}")
 
 
+def latest_rows_reflect_every_ack(evidence):
+    return evidence.probes("latest_rows")
+
+
 def cascades_drop_just_the_readers(evidence):
     return evidence.probes("cascades")
 
@@ -173,6 +177,7 @@ CHECKS = [
     marks_reach_readers,
     our_delays_mark_every_layer,
     selects_equal_the_serial_run,
+    latest_rows_reflect_every_ack,
     cascades_drop_just_the_readers,
     catalogs_are_up_to_date,
     long_requests_apply_all_or_none,

@@ -20,8 +20,8 @@ class Story:
         self._layers = layers.on_clock(clock)
         self._numbers = api.numberings(self._prefix)
         self._rows = []
-        self._stamps = set()
         self._late = []
+        self._sent = []
         self._now = workload.REPLAY_START
         self._reads = []
         self._cursors = {self._prefix + name: 0 for name in self._layers}
@@ -33,6 +33,7 @@ class Story:
         prefix, random = self._prefix, self._random
         creates = [layer.create(prefix, name, self._clock) for name, layer in self._layers.items()]
         creates.append(self._layers["importing"].create(prefix, "twin", self._clock))
+        creates.append(layers.LATEST.create(prefix, "latest", self._clock))
         created = self._apply(";".join([layers.create_stream(prefix, self._clock), *creates]))
         self._starts_at = created[-1]["starts_at"]
         self._load()
@@ -70,6 +71,8 @@ class Story:
     def _load(self):
         for _ in range(_REQUESTS // 2):
             self._send()
+            if self._random.random() < 0.2:
+                self._look_up()
             if self._random.random() < 0.3:
                 self._follow(self._random.uniform(0, 0.4))
                 self._select()
@@ -81,10 +84,9 @@ class Story:
         self._now = self._now + random.randint(0, 700) if self._clock == "history" else api.now()
         drawn = {self._now - random.randint(0, layers.DELAY_MS + 200) for _ in range(random.randint(1, 9))}
         earliest = 0 if self._clock == "history" else self._starts_at
-        stamps = [stamp for stamp in drawn - self._stamps if stamp >= earliest]
+        stamps = [stamp for stamp in drawn - {row["ts"] for row in self._sent} if stamp >= earliest]
         if not stamps:
             return
-        self._stamps.update(stamps)
         rows = [self._draw_row(stamp) for stamp in stamps]
         request = (api.records_path(self._prefix + "s"), workload.as_ndjson(rows), api.NDJSON | next(self._numbers))
         attempts = []
@@ -97,6 +99,7 @@ class Story:
         ack = self._run.final_reply(self._prefix, random, attempt).body
         late = sorted(stamps)[: ack.get("late", 0)]
         self._late += ({"ts": stamp, "attempts": attempts} for stamp in late)
+        self._sent += rows
         for row in rows:
             if row["ts"] not in late:
                 self._rows.append(row | {"time": ack["accepted_at"] if self._clock == "arrival" else row["ts"]})
@@ -124,9 +127,17 @@ class Story:
         if rows is not None:
             self._reads.append({"query": name, "text": text, "through": through, "rows": rows})
 
+    def _look_up(self):
+        """By key, or all rows. Late records count too."""
+        meters = self._random.choice([range(_METERS), self._random.sample(range(_METERS), 2)])
+        where = f"WHERE meter IN {tuple(meters)}" if len(meters) < _METERS else ""
+        wanted = layers.latest(row for row in self._sent if row["meter"] in meters)
+        text = f"SELECT meter, ts, reg FROM {self._prefix}latest {where} ORDER BY meter"
+        _probe_select(self._run, self._random, "latest_rows", text, wanted)
+
     def _drop(self, live):
         run, prefix = self._run, self._prefix
-        self._probe_catalogs({"s", *live})
+        self._probe_catalogs({"s", "latest", *live})
         refused = self._definer.execute(self._random, f"DROP QUERY {prefix}by_meter")
         run.probe("cascades", f"dropping {prefix}by_meter alone", refused, 409, "name_in_use")
         reply = self._definer.apply(self._random, f"DROP QUERY {prefix}by_meter CASCADE")
@@ -134,27 +145,34 @@ class Story:
         dropped = sorted(name for name in reply.body["results"][0]["dropped_queries"] if name.startswith(prefix))
         wanted = {"dropped": sorted(prefix + name for name in readers_)}
         run.probe("cascades", f"dropping {prefix}by_meter", replace(reply, body={"dropped": dropped}), 200, body=wanted)
-        self._probe_catalogs({"s", *live} - readers_ - {"by_meter"})
+        self._probe_catalogs({"s", "latest", *live} - readers_ - {"by_meter"})
         self._apply(f"DROP STREAM {prefix}s CASCADE")
 
     def _probe_catalogs(self, names):
         pattern = self._prefix.replace("_", "\\_") + "%"
-        text = f"SELECT table_name FROM information_schema.tables WHERE table_name LIKE '{pattern}'"
-        sent = api.now()
-        rows = tools.try_select(self._random.choice(self._run.urls), text)
-        if rows is not None:
-            reply = api.Reply(200, sent, api.now(), {"names": sorted(row["table_name"] for row in rows)})
-            self._run.probe("catalogs", text, reply, 200, body={"names": sorted(self._prefix + name for name in names)})
+        text = f"SELECT table_name FROM information_schema.tables WHERE table_name LIKE '{pattern}' ORDER BY 1"
+        wanted = [{"table_name": self._prefix + name} for name in sorted(names)]
+        _probe_select(self._run, self._random, "catalogs", text, wanted)
+
+
+def _probe_select(run, random, check, text, wanted):
+    sent = api.now()
+    rows = tools.try_select(random.choice(run.urls), text)
+    if rows is not None:
+        run.probe(check, text, api.Reply(200, sent, api.now(), {"rows": rows}), 200, body={"rows": wanted})
 
 
 def send_crowd(run, random):
     definer = Definer(run)
     prefix = run.unique("crowd") + "_"
     creates = [summary.create(prefix, name, "history") for name, summary in crowd.SUMMARIES.items()]
+    creates.append(layers.LATEST.create(prefix, "latest", "history"))
     definer.apply(random, ";".join([layers.create_stream(prefix, "history"), *creates]))
     for body in range(crowd.BODIES):
         request = (api.records_path(prefix + "s"), crowd.as_csv(body), api.CSV | api.numbered(prefix, body), 15)
         run.final_reply(prefix, random, lambda url: api.call(url, "POST", *request))
+        totals = f"SELECT count(*) AS n, sum(reg) AS reg FROM {prefix}latest"
+        _probe_select(run, random, "latest_rows", totals, crowd.totals_of_latest(body))
         run.stopping.wait(random.uniform(0, 3))
     lines = readers.results(run, random, [prefix + name for name in crowd.SUMMARIES], crowd.UNTIL)
     split = any(name.startswith("#") for name in readers.heavy_queries(run, random))
