@@ -81,3 +81,25 @@ The simulator could not see it, because `Marked` takes its gaps from the same ti
 
 Reading the topic back needs an end that no timeout decides. `kafka out` exits once its queries are dropped and written, so the
 checker gives it queries of its own, drops them, and judges the topic as one more subscription. `kcat` is the other party, since it shares no code with the connectors.
+
+## A second review
+
+Another model, which had written none of the code or of these checks, read each later change beside what it replaced. It planted no bugs.
+
+| Change | Verdict | Why |
+|---|---|---|
+| The storm's and the mixes' reference for late rows | Stricter | A late row or a stopped query still fails the run, but every other answer is now checked too. The count in the ack must fit some watermark. A window that lacks all its rows has no line, so no mark is asked of it |
+| `Final`: a dropped query's last windows; the earliest stop of a sliced query | Stricter; as strict | It needs a fork, the grace and unfinished work. The earliest stop is the one that subscribers are told |
+| `Accounted` | Stricter | Nine more shares, and half the slack for windows. The log's reads are still unchecked |
+| The two checks of holds, and Kafka, in the promise checker | Stricter | They are additions. One of them [found a fault](promises-again.md#a-third-check) |
+| `SerialAlarm`, `RaisedIsExact`, `Marked`: operators' orders | As strict with no orders, and stricter with them | An order's content comes from its sender, and only its time from the ticks. One applied twice or never fails. One just at a line's position may count or not. Alarms in forks get no orders there, so the promise checker gives them some |
+| `AlarmWatcher`: what is raised over results goes to `Stacked` | **Looser than the manual** | The keys must be exact as of the line's position, but nothing asks that position to be recent. The manual made no exception, and a `SELECT` over such a query did miss closed windows |
+| `CreditTest`: bounds follow `ALLOWED_MS` | **Looser, by 65 ms** | The design's constant rose from 50 to 115 ms, and the bounds will follow any later rise in silence. `OverloadTest` still holds the promised 300 ms as a number |
+| `PaceTest`, `TickPaceTest` | 5 ms looser, by design | The period went from 5 to 10 ms, and is asserted. The allowance for hops is unchanged |
+| `ForkTest.alarmsThatFillTheRoomStopNoSmallQuery` | Same assertions, **narrower load** | It failed because an alarm met its own limit first, which the product had halved. The load was changed to pass, and it does still fill the room. That a modest alarm now stops sooner is a loss that no test holds |
+| `FoldTaskTest`: 4 batches for 5 | As strict | Still an exact list |
+| `BudgetTest` | As strict about when, **looser about what** | It asserts that the batch is called unavoidable, and no longer that its limits are lifted |
+| `GivingWayTest`, `PlacementControllerTest` | As strict | The old crowd of 1,000 has a test of its own with the new exact figure. The cut's assertion is the old one in new terms |
+| `ThrowawayClusterTest`: over 1,000 queries, for the name `q2000` | **Looser** | The name proved that churn had run, and churn could take it away. The count was first guessed at 1,500 and then lowered to pass. It shows only that the warm-up defined its queries. No promise rests on it |
+
+The stricter rules for `Prompt` are still not on the main line, because the product fails them.

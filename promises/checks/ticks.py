@@ -23,8 +23,9 @@ class Ticks:
         times |= {clock.time for clock in events["clock"]} | {life.starts_at for life in events["life"]}
         self._times = [*sorted(times), math.inf]
         self.quiet = [(start, end) for start, end in pairwise(self._times) if end - start > GAP_MS]
-        clocks = pairwise(sorted(events["clock"], key=lambda clock: clock.time))
-        changes = [(old.time, new.time) for old, new in clocks if old.term != new.term]
+        clocks = pairwise(sorted(events["clock"], key=lambda clock: (clock.time, clock.term)))
+        # A status shows a new term before that term's first tick.
+        changes = [(old.time, self.next_after(new.time)) for old, new in clocks if old.term != new.term]
         self.elections = [
             (start, end)
             for start, end in pairwise(self._times)
