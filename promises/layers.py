@@ -323,9 +323,10 @@ LAYERS = {
 # It gives no results to follow, only rows to look up.
 LATEST = Layer("SELECT DISTINCT ON (meter) meter, ts, reg FROM {p}s ORDER BY meter, ts DESC", None)
 
+COUNT = "SELECT count(*) AS n {}"
 # What SELECT must give for the rows of a query that has `feeder`, `kw` and `n`. `{}` is its FROM and WHERE.
 READS = {
-    "SELECT count(*) AS n {}": lambda rows: [{"n": len(rows)}],
+    COUNT: lambda rows: [{"n": len(rows)}],
     "SELECT DISTINCT feeder, n {} ORDER BY 1, 2": lambda rows: grouped(rows, ["feeder", "n"]),
     "SELECT feeder, sum(kw) AS kw, max(n) AS n {} GROUP BY 1 ORDER BY 1": lambda rows: grouped(
         rows, ["feeder"], kw=(math.fsum, "kw"), n=(max, "n")

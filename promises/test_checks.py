@@ -96,7 +96,7 @@ def _add_stories(add):
         for name in results
         for end, given in results[name].items()
     ]
-    read = {"query": "by_meter", "text": next(iter(layers.READS)), "through": 6000, "rows": [{"n": 1}]}
+    read = {"query": "by_meter", "text": layers.COUNT, "through": 6000, "rows": [{"n": 1}]}
     story = {
         "prefix": "",
         "clock": "live",

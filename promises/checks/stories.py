@@ -12,7 +12,7 @@ from .timing import NOTICE_MS
 def _by_query(story, reading):
     lines = defaultdict(list)
     for line in reading:
-        if line.get("window_end", 0) <= story.until:
+        if "ends_at" not in line and line.get("window_end", 0) <= story.until:
             lines[line["query"].removeprefix(story.prefix)].append(line)
     return lines
 

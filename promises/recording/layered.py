@@ -44,11 +44,9 @@ class Story:
         joined_at = self._now if self._clock == "history" else joined_at
         self._cursors[prefix + "newcomer"] = 0
         self._load()
-        until = max(row["time"] for row in self._rows or [{"time": self._starts_at}]) + layers.REACH_MS
-        if self._clock == "history":
-            self._now += 3 * layers.REACH_MS
-            self._send()
-        self._run.insist(f"the results of {prefix}", lambda: self._follow(5, until))
+        is_abrupt = self._clock != "live" and random.random() < 0.5
+        until = self._end_abruptly() if is_abrupt else self._let_all_close()
+        self._run.insist(f"the results of {prefix}", lambda: self._follow(2, until))
         afresh = readers.results(self._run, random, list(self._cursors), until)
         self._run.recorder.write(
             "story",
@@ -63,7 +61,26 @@ class Story:
             copied=copied,
             joined_at=joined_at,
         )
-        self._drop(self._layers | {"newcomer": newcomer})
+        if not is_abrupt:
+            self._drop(self._layers | {"newcomer": newcomer})
+
+    def _end_abruptly(self):
+        """The DROP must give every window that had closed, however far the layers lag."""
+        self._send()
+        self._apply(f"DROP STREAM {self._prefix}s CASCADE")
+        return self._closed_through()
+
+    def _let_all_close(self):
+        until = max(row["time"] for row in self._rows or [{"time": self._starts_at}]) + layers.REACH_MS
+        if self._clock == "history":
+            self._now += 3 * layers.REACH_MS
+            self._send()
+        return until
+
+    def _closed_through(self):
+        """By the acks alone. A live watermark may have been held, so they say nothing of that."""
+        newest = max((row["time"] for row in self._rows), default=0)
+        return {"arrival": newest, "live": 0, "history": newest - layers.DELAY_MS}[self._clock]
 
     def _apply(self, text):
         return self._definer.apply(self._random, text).body["results"]
@@ -74,8 +91,9 @@ class Story:
             if self._random.random() < 0.2:
                 self._look_up()
             if self._random.random() < 0.3:
-                self._follow(self._random.uniform(0, 0.4))
                 self._select()
+            if self._random.random() < 0.3:
+                self._follow(self._random.uniform(0, 0.4))
             self._run.stopping.wait(self._random.choice([0, 0.05, 0.1, 0.1, 0.2, 0.2, 0.3, 1]))
 
     def _send(self):
@@ -119,9 +137,10 @@ class Story:
         return readers.gather(self._random.choice(self._run.urls), self._cursors, self._heard, seconds, until)
 
     def _select(self):
-        """Windows that one node has given have closed, so any node must have them."""
-        name, text = self._random.choice(["by_meter", "by_feeder", "peak"]), self._random.choice(list(layers.READS))
-        through = self._cursors[self._prefix + name]
+        """Any node must have the windows that an ack has closed, and those that another node has given."""
+        text = self._random.choice(list(layers.READS))
+        name = self._random.choice(list(self._layers) if text == layers.COUNT else ["by_meter", "by_feeder", "peak"])
+        through = max(self._cursors[self._prefix + name], self._closed_through())
         source = f"FROM {self._prefix}{name} WHERE window_end <= {through}"
         rows = tools.try_select(self._random.choice(self._run.urls), text.format(source))
         if rows is not None:

@@ -55,18 +55,19 @@ def results(run, random, names, until):
     """Gives the queries' own lines, from their start until progress reaches `until`, through any faults."""
     cursors = dict.fromkeys(names, 0)
     lines = []
-    run.insist(f"the results of {names[0]}", lambda: gather(random.choice(run.urls), cursors, lines, 15, until))
+    run.insist(f"the results of {names[0]}", lambda: gather(random.choice(run.urls), cursors, lines, 3, until))
     return lines
 
 
 def gather(url, cursors, lines, seconds, until=None):
-    """Like `follow`, but adds the queries' own lines to a list, and records nothing."""
+    """Like `follow`, but adds the queries' own lines to a list. A dropped query has got there once it says so."""
     heard, _ = _listen(url, dict(cursors), seconds, until)
     for line in (json.loads(text) for _, text in heard):
         _advance(cursors, line)
         if "query" in line:
             lines.append(line)
-    return until is not None and min(cursors.values()) >= until
+    ended = {line["query"] for line in lines if "ends_at" in line}
+    return until is not None and all(after >= until or name in ended for name, after in cursors.items())
 
 
 def heavy_queries(run, random):
