@@ -217,6 +217,7 @@ It shows at once in the simulator if a quarter of the links are slow at any mome
 
 A node counts as loaded as its requests come to use half a core, which is the measure that credit already had. A loaded node still spills at 16 ms, and at once.
 This replaced the rule that went by the period of ticks, which could not help: these machines were at 10 ms for half of the run.
+The 400 ms at first began when the delay was seen, and a home whose link gained 150 ms then kept its producers for about 700 ms. They now include the delay itself.
 Pauses alone did not spread producers in the simulator, since little is under way when a node wakes.
 
 When the leader's rack was destroyed, a new leader took about a second, and the shards that we looked at published within 0.6 s. But a few producers' acks grew to 6 s late

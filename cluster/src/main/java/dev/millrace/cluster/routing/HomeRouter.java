@@ -74,7 +74,8 @@ public final class HomeRouter implements Router {
             slowSinceMs = Long.MAX_VALUE;
             return null;
         }
-        slowSinceMs = Math.min(slowSinceMs, known.nowMs());
+        // A delay is seen only once it has lasted that long.
+        slowSinceMs = Math.min(slowSinceMs, known.nowMs() - (long) job.ownDelayMs());
         if (job.ownDelayMs() <= STUCK_MS - job.blame() * (STUCK_MS - QUICK_MS)) {
             return null;
         }
