@@ -64,4 +64,4 @@ The nodes' CPU at about 22M records a second on the Zen 3 VM, in cores:
 
 About 3 cores are spent whatever the rate, on 17,000 requests and 140,000 result rows a second. Each record adds about 145 ns. So 40M/s needs nearly 9 cores
 that never rest, and a delay under 300 ms needs a quarter of them idle, because all windows close at once. On 8 cores that leaves 75 ns a record,
-which is less than folding alone takes beside other threads. Compression, checksums and copying together are under a tenth, so nothing was to be had there.
+which is less than folding alone takes beside other threads. Compression, checksums and copying together are about a tenth, so little was to be had there.
