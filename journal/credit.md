@@ -95,8 +95,19 @@ the target with their links a third to a half full. These VMs' tunnels add to ea
 
 **Why 300 ms is missed.** In an overload's first second a request may wait 130 ms in the line, and credit overshoots, since it grows as quickly as a storm's
 fivefold step needs. The two cannot be told apart until a queue has formed. On one-core nodes that are kept full, a request takes 50 ms between the
-seconds and 300 while windows close, and the close shares the core with it. A lower target while refusing would cure that, and bring back the first row
-of the table above whenever producers retry, so it was not built.
+seconds and 300 while windows close, and the close shares the core with it. A lower target while refusing would bring back the 3,455 ms above whenever producers retry.
+
+Nor would it be enough. `bench storm --scenario overload` offered 16M records a second to three one-core nodes with 5,000 queries, on a machine with other load:
+
+| Credit | Accepted | Acks' p99 | Results' median | Worst 5 s |
+|---|---|---|---|---|
+| As it is | 11.5M/s | 269 ms | 605 ms | 983 ms |
+| Blamed for nearly every wait for CPU | 11.3M/s | 234 | 531 | 843 |
+| And a target of 60 ms, and 40 ms in the line | 9.8M/s | 153 | 478 | 807 |
+
+The cores stayed 97% busy in all three. The loop takes half of each, for results, copies and requests, and a refused request has been read all the same. In another run results
+followed their windows' ends within 330 ms. The rest of the measure is the slowest request of each slide, which took up to 770 ms, mostly at its first try. A cure
+would have to refuse a request before its body is sent, which needs a round trip more, or credit that producers hold. Neither was built.
 
 ## What it does not do
 
