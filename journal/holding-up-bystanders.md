@@ -27,14 +27,16 @@ All on three nodes with 1 GiB heaps that share one 8-core VM with the clients.
 
 ## Time, after all
 
-[Counted work](bounded-folds.md#counted-work-not-time) was chosen because cold code would blame the innocent. But counts drift with every change to the engine, and the promise is about time. So time is a backstop, with three guards:
+[Counted work](bounded-folds.md#counted-work-not-time) was chosen because cold code would blame the innocent. But counts drift with every change to the engine, and the promise is about time. So time is a backstop, with four guards:
 
 - It is the thread's CPU time, which a pause does not add to.
 - It holds only for a first try.
+- Work that is over 32 times slower than its count is taken for cold code.
 - Blame is still by count, and never falls on a fold that few of the sampled rows match. With nobody to blame, the batch is rerun untimed.
 
 At first it held only where the cluster had a second stream, for fear of cold code. That gave users a path that no benchmark took. With the condition gone, the storm with no warm-up gave up no batch, even on a machine
-with five times more threads than cores: its slowest fold took 61 ms.
+with five times more threads than cores: its slowest fold took 61 ms. Nor did the mixes `web`, `usage` and `topics`. `drawn` did once: 152 ms for 861 rows, of which under 1 ms was counted, and 11 innocent
+folds were forked. Counts have been short by 25 times at worst, so time now counts for at most 32 times the counted work.
 
 If most of a stream's folds must go from such a batch, the rest go with them. The leftovers had cost two or three more rounds, mostly in walking an index built for those that had left.
 

@@ -60,15 +60,18 @@ class FoldLimitsTest {
     @Test
     void aBatchThatTakesLongIsGivenUpThoughItsCountIsLowAndOnlyDenseFoldsAreBlamed() {
         long[] nanos = {0};
-        graph.limitTo(new FoldLimits(LIMIT, true, 50_000, () -> nanos[0] += 100_000_000, () -> false));
+        graph.limitTo(new FoldLimits(LIMIT, true, 600_000, () -> nanos[0] += 100_000_000, () -> false));
         long dense = add("SELECT SUM(x)" + SECOND + "GROUP BY window_end");
         add("SELECT SUM(x)" + SECOND + "WHERE k = 0 GROUP BY window_end");
-        Overflow overflow = overflowOf(Lane.WHOLE_SECONDS, meters(50_000));
+        assertThat(fold(Lane.WHOLE_SECONDS, meters(5000)).overflow())
+                .as("so little work is slow only in cold code")
+                .isNull();
+        Overflow overflow = overflowOf(Lane.WHOLE_SECONDS, meters(600_000));
         assertThat(overflow.cause()).isEqualTo(Overflow.Cause.TIME);
         assertThat(blamed(overflow)).containsExactly(dense);
 
         add("SELECT MAX(x)" + SECOND + "GROUP BY window_end");
-        assertThat(blamed(overflowOf(Lane.WHOLE_SECONDS, meters(50_000))))
+        assertThat(blamed(overflowOf(Lane.WHOLE_SECONDS, meters(600_000))))
                 .as("the rest go with most")
                 .hasSize(3);
     }

@@ -15,6 +15,9 @@ final class FoldWorkspace {
     private static final long READING_WORK = 10;
     private static final long LONGEST_BATCH_NANOS = 150_000_000;
 
+    /** Counts have been short by 25 times. Work that is slower still is cold code, which is nobody's fault. */
+    private static final long MOST_SLOWNESS = 32;
+
     final RowEvaluator evaluator = new RowEvaluator();
     final Effort effort = evaluator.effort;
     final WorkAllowance allowance = new WorkAllowance(effort);
@@ -57,7 +60,8 @@ final class FoldWorkspace {
     }
 
     boolean isOverdue() {
-        return limits.cpuNanos().getAsLong() - beganNanos > LONGEST_BATCH_NANOS;
+        return (effort.work() - beganWork) * MOST_SLOWNESS > LONGEST_BATCH_NANOS
+                && limits.cpuNanos().getAsLong() - beganNanos > LONGEST_BATCH_NANOS;
     }
 
     /** How many times longer the batch in hand has taken than its count says. At least 1. */
