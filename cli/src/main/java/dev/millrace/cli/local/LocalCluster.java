@@ -5,7 +5,6 @@ import dev.millrace.cli.security.Keyring;
 import dev.millrace.client.Credentials;
 import dev.millrace.server.NodeConfig;
 import dev.millrace.server.runtime.Address;
-import dev.millrace.server.runtime.IoErrors;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.channels.FileChannel;
@@ -115,7 +114,7 @@ public final class LocalCluster {
             }
             readiness.awaitReady(nodes().subList(0, size));
         } catch (IOException e) {
-            throw failure(dir, e);
+            throw CommandFailure.ofFolder(dir, e);
         }
     }
 
@@ -126,7 +125,7 @@ public final class LocalCluster {
             NodeProcesses processes = new NodeProcesses(dir.toRealPath());
             processes.end(Stream.ofNullable(processes.running().get(id)).toList());
         } catch (IOException e) {
-            throw failure(dir, e);
+            throw CommandFailure.ofFolder(dir, e);
         }
         start();
     }
@@ -147,7 +146,7 @@ public final class LocalCluster {
             processes.end(running.values());
             return running.size();
         } catch (IOException e) {
-            throw failure(dir, e);
+            throw CommandFailure.ofFolder(dir, e);
         }
     }
 
@@ -156,7 +155,7 @@ public final class LocalCluster {
         try {
             return ClusterFile.read(dir).map(ClusterFile::nodes).orElse(List.of());
         } catch (IOException e) {
-            throw failure(dir, e);
+            throw CommandFailure.ofFolder(dir, e);
         }
     }
 
@@ -248,9 +247,5 @@ public final class LocalCluster {
         String flags = System.getenv().getOrDefault("MILLRACE_NODE_OPTS", "").strip();
         List<String> chosen = flags.isEmpty() ? List.of() : List.of(flags.split("\\s+"));
         return coreEach ? JvmProfile.onOneCore(chosen) : chosen;
-    }
-
-    private static CommandFailure failure(Path dir, IOException cause) {
-        return new CommandFailure("cannot use the folder " + dir + ": " + IoErrors.reason(cause));
     }
 }

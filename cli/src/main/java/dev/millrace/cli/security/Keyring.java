@@ -3,7 +3,6 @@ package dev.millrace.cli.security;
 import dev.millrace.cli.CommandFailure;
 import dev.millrace.client.Credentials;
 import dev.millrace.cluster.view.Token;
-import dev.millrace.server.runtime.IoErrors;
 import dev.millrace.server.security.NodeFiles;
 import dev.millrace.server.security.Secrets;
 import java.io.IOException;
@@ -43,7 +42,7 @@ public record Keyring(Path dir) {
         try {
             return Credentials.read(adminToken(), authority());
         } catch (IOException e) {
-            throw failure(e);
+            throw CommandFailure.ofFolder(dir, e);
         }
     }
 
@@ -71,7 +70,7 @@ public record Keyring(Path dir) {
             SecretFiles.write(files.certificate(), issued.certificate());
             return true;
         } catch (IOException e) {
-            throw failure(e);
+            throw CommandFailure.ofFolder(dir, e);
         } catch (GeneralSecurityException e) {
             throw new CommandFailure("cannot make a certificate with " + authorityKey() + ": " + e.getMessage());
         }
@@ -84,7 +83,7 @@ public record Keyring(Path dir) {
             SecretFiles.write(adminToken(), secret + "\n");
             SecretFiles.write(firstTokenHash(), Token.hashOf(secret) + "\n");
         } catch (IOException e) {
-            throw failure(e);
+            throw CommandFailure.ofFolder(dir, e);
         }
     }
 
@@ -105,9 +104,5 @@ public record Keyring(Path dir) {
 
     private Path firstTokenHash() {
         return new NodeFiles(dir).firstTokenHash();
-    }
-
-    private CommandFailure failure(IOException cause) {
-        return new CommandFailure("cannot use the folder " + dir + ": " + IoErrors.reason(cause));
     }
 }

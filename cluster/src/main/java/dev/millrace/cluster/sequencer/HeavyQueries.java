@@ -51,8 +51,7 @@ final class HeavyQueries {
     }
 
     /**
-     * Whether a new query is grouped like a heavy one, and so should start in the heavy lane. Measuring and moving takes
-     * a second or two, in which a few such queries at once would stall everybody.
+     * Whether a new query is grouped like a heavy one, in which case release 0.1.0 started it in the heavy lane.
      */
     boolean suspects(RegisteredQuery query) {
         // An alarm could not come back, since no understudy can rebuild its keys.

@@ -1,29 +1,26 @@
 package dev.millrace.simulator.workload;
 
-import dev.millrace.cluster.Node;
 import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.records.Invariants;
 import dev.millrace.simulator.fleet.Fleet;
 import dev.millrace.simulator.fleet.Host;
+import dev.millrace.simulator.fleet.TickWatcher;
 import dev.millrace.simulator.history.History;
 import java.util.Arrays;
 import java.util.List;
 
 /** Asks what is raised from time to time. It also reads the ticks' times, from which the reference learns of gaps. */
 final class AlarmWatcher {
-    private static final long READ_TICKS_EVERY_MS = 250;
-
     private final Fleet fleet;
     private final History history;
-    private long nextTickIndex = 1;
     private long lastTickTime;
 
     AlarmWatcher(Fleet fleet, History history) {
         this.fleet = fleet;
         this.history = history;
-        fleet.world().every(READ_TICKS_EVERY_MS, () -> fleet.hosts().forEach(this::readTicks));
+        TickWatcher.start(fleet, this::take);
     }
 
     /** Whether every gap before this time is known. */
@@ -59,47 +56,34 @@ final class AlarmWatcher {
         }
     }
 
-    /** Only from the node's own disk, so that watching sends no messages. */
-    private void readTicks(Host host) {
-        if (host.node() instanceof Node node && !host.machine().isPaused()) {
-            host.machine().execute(() -> {
-                if (node.tickHistory().syncedThrough() >= nextTickIndex) {
-                    node.tickHistory().read(nextTickIndex, ticks -> ticks.forEach(this::take));
-                }
-            });
-        }
-    }
-
     private void take(Tick tick) {
-        if (tick.index() == nextTickIndex) {
-            if (nextTickIndex++ > 1 && tick.time() - lastTickTime > 1000) {
-                history.gaps.put(lastTickTime, tick.time());
-                history.marks.put(lastTickTime, tick.time());
-            } else if (tick.changes().stream().anyMatch(Change.TimeBent.class::isInstance)) {
-                history.marks.put(lastTickTime, tick.time());
+        if (tick.index() > 1 && tick.time() - lastTickTime > 1000) {
+            history.gaps.put(lastTickTime, tick.time());
+            history.marks.put(lastTickTime, tick.time());
+        } else if (tick.changes().stream().anyMatch(Change.TimeBent.class::isInstance)) {
+            history.marks.put(lastTickTime, tick.time());
+        }
+        for (Change change : tick.changes()) {
+            if (change instanceof Change.WindowsMarked holdUp) {
+                history.holdUps.add(holdUp);
             }
-            for (Change change : tick.changes()) {
-                if (change instanceof Change.WindowsMarked holdUp) {
-                    history.holdUps.add(holdUp);
+        }
+        lastTickTime = tick.time();
+        for (Change change : tick.changes()) {
+            history.shardEvents.take(change);
+            history.alarmOrders.take(change);
+            if (change instanceof Change.ShardSplit split) {
+                history.forks.add(split.child());
+                fleet.note(split.child().shard() + " is split off "
+                        + split.child().parent() + " with "
+                        + Arrays.toString(split.child().queryIds()) + " at " + History.sinceStart(tick.time())
+                        + ", as of " + History.sinceStart(split.child().edge()));
+            } else if (change instanceof Change.QueryStopped stopped) {
+                history.stops.add(stopped);
+                if (history.diskFillings > 0) {
+                    history.stoppedOnFullDisks.add(stopped.queryId());
                 }
-            }
-            lastTickTime = tick.time();
-            for (Change change : tick.changes()) {
-                history.shardEvents.take(change);
-                history.alarmOrders.take(change);
-                if (change instanceof Change.ShardSplit split) {
-                    history.forks.add(split.child());
-                    fleet.note(split.child().shard() + " is split off "
-                            + split.child().parent() + " with "
-                            + Arrays.toString(split.child().queryIds()) + " at " + History.sinceStart(tick.time())
-                            + ", as of " + History.sinceStart(split.child().edge()));
-                } else if (change instanceof Change.QueryStopped stopped) {
-                    history.stops.add(stopped);
-                    if (history.diskFillings > 0) {
-                        history.stoppedOnFullDisks.add(stopped.queryId());
-                    }
-                    fleet.note(stopped.toString());
-                }
+                fleet.note(stopped.toString());
             }
         }
     }

@@ -2,11 +2,10 @@ package dev.millrace.simulator.measured;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.millrace.cluster.Node;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.simulator.fleet.Fleet;
-import dev.millrace.simulator.fleet.Host;
+import dev.millrace.simulator.fleet.TickWatcher;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -18,11 +17,10 @@ final class HoldLog {
     private static final long LONGEST_MS = 20_000 + 8_500;
 
     private final Map<Integer, NavigableMap<Long, Long>> byStream = new HashMap<>();
-    private long nextTickIndex = 1;
     private long time;
 
     HoldLog(Fleet fleet) {
-        fleet.world().every(250, () -> fleet.hosts().forEach(this::read));
+        TickWatcher.start(fleet, this::take);
     }
 
     boolean hasReached(long instant) {
@@ -34,20 +32,7 @@ final class HoldLog {
         return byStream.computeIfAbsent(streamId, id -> new TreeMap<>());
     }
 
-    private void read(Host host) {
-        if (host.node() instanceof Node node && !host.machine().isPaused()) {
-            host.machine().execute(() -> {
-                if (node.tickHistory().syncedThrough() >= nextTickIndex) {
-                    node.tickHistory().read(nextTickIndex, ticks -> ticks.forEach(this::take));
-                }
-            });
-        }
-    }
-
     private void take(Tick tick) {
-        if (tick.index() != nextTickIndex) {
-            return;
-        }
         for (Change change : tick.changes()) {
             if (change instanceof Change.WatermarkHeld held) {
                 long from = held.hold().from();
@@ -59,7 +44,6 @@ final class HoldLog {
                 assertThat(time - from + until - tick.time()).as("%s", held).isLessThanOrEqualTo(LONGEST_MS);
             }
         }
-        nextTickIndex++;
         time = tick.time();
     }
 }

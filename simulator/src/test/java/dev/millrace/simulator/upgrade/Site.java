@@ -26,7 +26,7 @@ final class Site {
 
     private static final long LIMIT_MS = 15_000;
     private static final long READING_MS = 1000;
-    /** So small that some queries move to heavy lanes. */
+    /** So small that some queries count as heavy. */
     private static final long SHARD_BUDGET = 2;
 
     private final World world;
