@@ -104,3 +104,6 @@ raised 40 keys unmarked. The promise checker saw it, and we first blamed the che
 Only the request's way from the entrance to its ack was watched. On a secure cluster, the independent check saw a node that was catching up refuse a row twice, since it could not check the token. The row
 landed late, and its window had no mark. Line protocol's look-ups were unwatched too. Now any step that a protocol takes with records in hand is followed to its outcome. An unknown token counts only while the node is out of touch,
 since strangers could otherwise hold every watermark.
+
+The same check then lost 43 rows in three runs of three. For some seconds after a restart under load, a node's connection threads were seconds behind while its loop reported on time. A request that nobody has read gives no sign.
+Holding for as long as a node is not ready would have marked windows at every rolling restart, since a warm-up can outlast the bound. So a stand-in goes through each connection thread ten times a second, and is watched as a request is.

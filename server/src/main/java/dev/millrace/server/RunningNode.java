@@ -10,6 +10,7 @@ import dev.millrace.cluster.runtime.MemoryAccount;
 import dev.millrace.cluster.storage.NewerFormatException;
 import dev.millrace.server.http.HttpLimits;
 import dev.millrace.server.http.HttpServer;
+import dev.millrace.server.http.UnreadRequests;
 import dev.millrace.server.peer.PeerNetwork;
 import dev.millrace.server.runtime.FileDisk;
 import dev.millrace.server.runtime.GivingWay;
@@ -87,6 +88,7 @@ public final class RunningNode implements AutoCloseable {
             Node made = new Node(environment, config.toOptions(means.shardBudget()));
             made.beReadyOnlyWhen(warm::isDone);
             http.serve(identity == null ? new OpenGate(made) : made.newTokenGate(identity.firstToken()));
+            new UnreadRequests(httpLoops, loop, made).keepWatch();
             node.complete(made);
         });
     }

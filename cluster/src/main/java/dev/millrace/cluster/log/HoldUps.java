@@ -33,10 +33,10 @@ public final class HoldUps {
         final long sinceMs;
         final long patienceMs;
 
-        Unanswered(@Nullable StreamInfo stream, long sinceMs) {
+        Unanswered(@Nullable StreamInfo stream, long sinceMs, long patienceMs) {
             streamId = stream == null ? null : stream.id();
             this.sinceMs = sinceMs;
-            patienceMs = Patience.of(stream);
+            this.patienceMs = patienceMs;
         }
     }
 
@@ -65,7 +65,10 @@ public final class HoldUps {
         if (streamName != null && !mayExist(stream)) {
             return;
         }
-        Unanswered request = new Unanswered(stream, clock.steadyMs());
+        Unanswered request = new Unanswered(
+                stream,
+                clock.steadyMs(),
+                streamName == null ? Patience.leastIn(ticks.view().catalog()) : Patience.of(stream));
         unanswered.add(request);
         checkLater();
         reply.whenComplete((done, failure) -> {

@@ -26,7 +26,7 @@ public final class Patience {
                 : Math.max(LEAST_MS, Math.min(MOST_MS, rule.delayMs() / PARTS_OF_DELAY));
     }
 
-    static long leastIn(Catalog catalog) {
+    public static long leastIn(Catalog catalog) {
         long least = MOST_MS;
         for (StreamInfo stream : catalog.streams()) {
             if (of(stream) < least && catalog.isLive(stream)) {

@@ -1,0 +1,51 @@
+package dev.millrace.server.http;
+
+import dev.millrace.cluster.access.NodeApi;
+import dev.millrace.cluster.runtime.Loop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.StreamSupport;
+
+/**
+ * Rows that wait in a socket are held up too, but nothing has read them to say so. This sends a stand-in through each
+ * connection thread, and has the node watch that.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A stand-in fails only as the node stops.
+public final class UnreadRequests {
+    private static final long GAP_MS = 100;
+
+    /** A new client's request takes a turn of the thread each for its connection, its head and its body. */
+    private static final int TURNS = 3;
+
+    private final EventLoopGroup threads;
+    private final Loop loop;
+    private final NodeApi node;
+
+    public UnreadRequests(EventLoopGroup threads, Loop loop, NodeApi node) {
+        this.threads = threads;
+        this.loop = loop;
+        this.node = node;
+    }
+
+    public void keepWatch() {
+        if (threads.isShuttingDown()) {
+            return;
+        }
+        CompletableFuture<Void> all = CompletableFuture.allOf(StreamSupport.stream(threads.spliterator(), false)
+                .map(thread -> afterTurns(TURNS, thread))
+                .toArray(CompletableFuture<?>[]::new));
+        node.watch(null, all);
+        all.thenRunAsync(() -> loop.schedule(GAP_MS, this::keepWatch), loop::execute);
+    }
+
+    private static CompletableFuture<Void> afterTurns(int turns, EventExecutor thread) {
+        CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
+        for (int turn = 0; turn < turns; turn++) {
+            // A plain task that is added by another would run in the same turn.
+            done = done.thenRunAsync(() -> {}, task -> thread.schedule(task, 0, TimeUnit.MILLISECONDS));
+        }
+        return done;
+    }
+}
