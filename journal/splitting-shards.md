@@ -100,3 +100,11 @@ same subscription, was wrong for both.
 - In the other, the window went out right after the last windows of a like query in a late fork. By all signs that was the name's previous life, and a name's lives are delivered in order.
 
 So the check would need both excuses. A third seed, with a greedy alert in a founding shard beside 160 new forks, was not traced.
+
+## A checkpoint that had let go too soon
+
+One seed of the measured-time simulation gave a hopping window without its oldest pane. A split ends the query in the parent, at a time in the log. On measured time that was turned at once into a last watermark. A replica
+that was behind heard of the split early, reached that watermark long before the end, and freed the panes. Its next checkpoint was from before the split's edge, and a replica of the fork began from it.
+For a `DROP` the shortcut had been harmless, since nothing ever went on. Now the end takes effect only when the log's time gets there.
+
+The main simulation draws few queries on measured time, and the build runs six seeds of the one that does. The fault showed only because an unrelated change shifted those seeds.

@@ -19,6 +19,20 @@ class MeasuredAlarmTest {
     private static final String BAND = "ON s PER k RAISE WHEN v < 207 CLEAR WHEN v > 212";
     private static final String SILENT = "ON s PER k TIMED BY ts RAISE WHEN SILENT FOR 3 SECONDS";
 
+    /** A replica that is behind hears of a split early, and the fork then starts from its checkpoint. */
+    @Test
+    void aCheckpointFromBeforeAnEndIsWholeThoughTheWatermarkMovesNoFurther() {
+        AlarmRig rig = new AlarmRig(
+                        REPLAYED,
+                        "ON HOP(s, ts, INTERVAL '1' SECOND, INTERVAL '2' SECOND) PER k RAISE WHEN COUNT(*) = 2 REPORT k AS key")
+                .send(100, reading(5500, 1, 0), reading(6500, 1, 0))
+                .moveWatermark(101, 6000);
+        rig.shard().end(0, AlarmRig.START + 5000);
+
+        assertThat(rig.restartAt(1000).moveWatermark(2000, 7000).changesBy(3000))
+                .containsExactly("1 raised 7000 7000 1");
+    }
+
     @Test
     void aRuleMeansTheSameLiveAndOnARecording() {
         for (String rule : List.of(SAG, SILENT)) {

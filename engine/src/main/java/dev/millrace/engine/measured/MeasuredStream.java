@@ -151,15 +151,15 @@ final class MeasuredStream {
                 plan);
     }
 
-    /** The query gives the windows that the watermark has passed by then. */
+    /**
+     * The query gives the windows that the watermark has passed by then. It keeps all its state until then, even if the watermark
+     * gets there sooner, since a fork may go on from any earlier checkpoint.
+     */
     void end(long queryId, long endsAt) {
         MeasuredQuery query = queries.get(queryId);
         if (query.endsAt == Long.MAX_VALUE) {
             query.endsAt = endsAt;
             ending.add(query);
-            Map.Entry<Long, Long> move = moves.floorEntry(endsAt);
-            giveNothingAfter(
-                    query, !rule.followsData() ? clockWatermarkAt(endsAt) : move != null ? move.getValue() : watermark);
         }
     }
 
@@ -308,13 +308,18 @@ final class MeasuredStream {
 
     /** Closes the windows that are due by this time, and gives the ids of the queries that end by then. */
     void advanceTo(long time, LongConsumer ended) {
+        List<MeasuredQuery> due = new ArrayList<>(0);
+        while (!ending.isEmpty() && ending.element().endsAt <= time) {
+            MeasuredQuery query = ending.remove();
+            giveNothingAfter(query, watermarkAt(query.endsAt));
+            due.add(query);
+        }
         if (!crowded.isEmpty() && mergedEpochEnd <= time) {
             closeThrough(mergedEpochEnd);
             stopCrowded();
         }
         closeThrough(time);
-        while (!ending.isEmpty() && ending.element().endsAt <= time) {
-            MeasuredQuery query = ending.remove();
+        for (MeasuredQuery query : due) {
             free(query);
             ended.accept(query.id);
         }
@@ -387,6 +392,12 @@ final class MeasuredStream {
                 crowded.add(cohort);
             }
         }
+    }
+
+    /** For a time that it has yet to advance past. */
+    private long watermarkAt(long time) {
+        Map.Entry<Long, Long> move = moves.floorEntry(time);
+        return !rule.followsData() ? clockWatermarkAt(time) : move != null ? move.getValue() : watermark;
     }
 
     private long clockWatermarkAt(long time) {

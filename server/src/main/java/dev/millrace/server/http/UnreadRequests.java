@@ -37,7 +37,7 @@ public final class UnreadRequests {
                 .map(thread -> afterTurns(TURNS, thread))
                 .toArray(CompletableFuture<?>[]::new));
         node.watch(null, all);
-        all.thenRunAsync(() -> loop.schedule(GAP_MS, this::keepWatch), loop::execute);
+        all.thenRunAsync(() -> loop.schedule(GAP_MS, this::keepWatch), loop);
     }
 
     private static CompletableFuture<Void> afterTurns(int turns, EventExecutor thread) {

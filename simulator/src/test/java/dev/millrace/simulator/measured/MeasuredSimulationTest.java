@@ -26,8 +26,11 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -45,12 +48,14 @@ final class MeasuredSimulationTest {
     private long nextNumber;
     private boolean defining;
     private boolean stopped;
+    private boolean filledDisks;
 
     static LongStream seeds() {
         return LongStream.rangeClosed(Long.getLong("firstMeasuredSeed", 1), Long.getLong("measuredSeeds", 6));
     }
 
     @ParameterizedTest
+    @Execution(ExecutionMode.CONCURRENT)
     @MethodSource("seeds")
     void equalsASerialRun(long seed) {
         run(seed, Shape::draw);
@@ -76,7 +81,7 @@ final class MeasuredSimulationTest {
     private void run(long seed, Function<Dice, Shape> shape) {
         world = new World(seed);
         dice = new Dice(world.random());
-        fleet = new Fleet(world, shape.apply(dice), line -> {});
+        fleet = new Fleet(world, shape.apply(dice), line -> filledDisks |= line.contains("full disk"));
         Operator operator = new Operator(fleet);
         HoldLog holds = new HoldLog(fleet);
         List<Feed> feeds = List.of(new Feed(fleet, "live", false), new Feed(fleet, "replay", true));
@@ -97,7 +102,7 @@ final class MeasuredSimulationTest {
         world.runFor(100);
         stopped = true;
         await(() -> nemesis.isMended() && !defining && feeds.stream().allMatch(Feed::isAnswered));
-        watchers.add(new Watcher(fleet, List.copyOf(lives.keySet()), false));
+        watchers.add(new Watcher(fleet, List.copyOf(lives.keySet()), false, () -> filledDisks));
         // By then every window of a row that is not absurdly early has closed, even if the only clock was fast.
         long end = 10_000
                 + feeds.stream()
@@ -119,7 +124,9 @@ final class MeasuredSimulationTest {
         });
         for (int i = 0; i < 4; i++) {
             List<String> names = dice.someOf(List.copyOf(lives.keySet()), 0.3);
-            world.after(dice.between(0, 10_000), () -> watchers.add(new Watcher(fleet, names, dice.chance(0.5))));
+            world.after(
+                    dice.between(0, 10_000),
+                    () -> watchers.add(new Watcher(fleet, names, dice.chance(0.5), () -> filledDisks)));
         }
     }
 
@@ -129,7 +136,7 @@ final class MeasuredSimulationTest {
         lives.forEach((name, queries) -> {
             if (feedsByQuery.get(name).equals(feed)) {
                 List<Result> all = queries.stream()
-                        .flatMap(query -> serial.results(query, now).stream())
+                        .flatMap(query -> serial.results(query, now).stream().filter(upToAnyStop(name, query)))
                         .toList();
                 watchers.stream()
                         .filter(watcher -> watcher.results.containsKey(name))
@@ -140,6 +147,17 @@ final class MeasuredSimulationTest {
                                         .toList()));
             }
         });
+    }
+
+    /** A life that was stopped owes every window up to the last that anybody got. */
+    private Predicate<Result> upToAnyStop(String name, Query query) {
+        Map.Entry<String, Long> life = Map.entry(name, query.startsAt());
+        long last = watchers.stream().anyMatch(watcher -> watcher.stopped.contains(life))
+                ? watchers.stream()
+                        .mapToLong(watcher -> watcher.lastEnds.getOrDefault(life, 0L))
+                        .reduce(0, Math::max)
+                : Long.MAX_VALUE;
+        return result -> result.end() <= last;
     }
 
     /** Windows over shorter windows, which must equal the same windows over the rows. It is never dropped. */
