@@ -19,7 +19,7 @@ final class Workbench {
     private static final long UNSENT_WORK_FOR_A_BYTE = 100;
 
     /** In a millisecond about so much of a partial is finished, sent and merged, on cores that have other work too. */
-    private static final long BYTES_PER_MS = 40_000;
+    private static final long BYTES_PER_MS = 25_000;
 
     final MegaGraph graph;
     final List<OpenPartial> live = new ArrayList<>();
