@@ -64,6 +64,11 @@ public final class Node implements Backend {
         return onLoop(ready -> LeadershipTransfer.begin(environment, parts.consensus, () -> ready.complete(null)));
     }
 
+    /** For a warm-up, which would end before the first snapshot was due. Call it on the loop. */
+    public void takeSnapshot() {
+        parts.consensus.takeSnapshot();
+    }
+
     /** The way in for a node that needs tokens. Call it once, on the loop. */
     public Gate newTokenGate(@Nullable Token first) {
 

@@ -103,6 +103,11 @@ public final class RunningNode implements AutoCloseable {
         loop.execute(() -> LockSupport.parkNanos(length.toNanos()));
     }
 
+    /** Has it save a snapshot of the sequencer, if it is a voter. It returns at once. */
+    public void takeSnapshot() {
+        loop.execute(() -> node.join().takeSnapshot());
+    }
+
     /** Stops it dead, as a crash would. Its pools' threads end when they have been idle for a while. */
     @Override
     public void close() {

@@ -69,9 +69,11 @@ public final class ThrowawayCluster {
         return credentials;
     }
 
-    /** Freezes each node in turn, for long enough that the others go round it, and replace it if it leads. */
+    /** Has each node in turn take a snapshot and freeze, for long enough that the others go round it, and replace it if it leads. */
     void stallNext() {
-        nodes.get(stalls++ % nodes.size()).stall(STALL);
+        RunningNode next = nodes.get(stalls++ % nodes.size());
+        next.takeSnapshot();
+        next.stall(STALL);
     }
 
     boolean hasFailed() {

@@ -32,6 +32,9 @@ public interface Consensus {
     /** On the leader: has another voter that suits take over at once. Returns false if none keeps up, or this node does not lead. */
     boolean handOver(Predicate<String> suits);
 
+    /** On a voter: saves a snapshot now, and not when one is next due. */
+    void takeSnapshot();
+
     /** Rises with each election. It is 0 on a node that is no voter. */
     int term();
 

@@ -42,7 +42,7 @@ public final class RaftConsensus implements Consensus {
 
     /** The first few of {@code join} found the cluster if it is new. With an empty list, this node runs alone. */
     public RaftConsensus(Environment environment, Messenger messenger, List<String> join, ReplicatedState state) {
-        this(environment, messenger, join, state, Tuning.PRODUCT);
+        this(environment, messenger, join, state, Tuning.forNodeAt(environment.address()));
     }
 
     RaftConsensus(
@@ -92,6 +92,13 @@ public final class RaftConsensus implements Consensus {
     @Override
     public @Nullable String leader() {
         return voter == null ? null : voter.leader();
+    }
+
+    @Override
+    public void takeSnapshot() {
+        if (voter != null) {
+            voter.takeSnapshot();
+        }
     }
 
     @Override

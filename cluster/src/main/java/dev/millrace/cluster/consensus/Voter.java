@@ -319,7 +319,7 @@ final class Voter {
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // If the library has nothing new to save, the next scrub asks again.
-    private void takeSnapshot() {
+    void takeSnapshot() {
         node.takeSnapshot();
     }
 
