@@ -49,7 +49,11 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
         }
         String directives = System.getProperty(DIRECTIVES_PROPERTY);
         if (directives != null) {
-            flags.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:CompilerDirectivesFile=" + directives));
+            // A core of its own must carry high rates too, so the engine does get the optimising compiler.
+            flags.addAll(List.of(
+                    "-XX:TieredStopAtLevel=4",
+                    "-XX:+UnlockDiagnosticVMOptions",
+                    "-XX:CompilerDirectivesFile=" + directives));
         }
         flags.addAll(userFlags);
         return flags;
@@ -118,8 +122,9 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
 
     /** A node that counted on all the cores would start more collector and folding threads than could ever run. */
     private static JvmProfile large(long heapBytes, int nodes, int cores) {
-        int share = Math.min(cores, 1 + (cores + nodes - 1) / nodes);
-        long startMib = Math.min(heapBytes / MIB, 400L * Math.min(share, 4));
+        boolean crowded = nodes >= cores;
+        int share = crowded ? 1 : Math.min(cores, 1 + (cores + nodes - 1) / nodes);
+        long startMib = Math.min(heapBytes / MIB, 400L * Math.min(Math.max(share, 2), 4));
         List<String> flags = new ArrayList<>(List.of(
                 System.getProperty(SERVER_FLAGS_PROPERTY, "-XX:+UseG1GC").split(" ")));
         flags.addAll(List.of(
@@ -128,6 +133,10 @@ record JvmProfile(List<String> flags, Map<String, String> environment, long leas
                 "-Xmn" + startMib / 4 + "m",
                 "-XX:+AlwaysPreTouch",
                 "-Xmx" + heapBytes / MIB + "m"));
+        if (crowded) {
+            // With a core each at most, the optimising compiler would take half the machine for minutes.
+            flags.add("-XX:TieredStopAtLevel=1");
+        }
         String archive = System.getProperty(ARCHIVE_PROPERTY);
         if (archive != null) {
             flags.add("-XX:SharedArchiveFile=" + archive);

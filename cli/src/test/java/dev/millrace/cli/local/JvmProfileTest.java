@@ -17,6 +17,13 @@ class JvmProfileTest {
     }
 
     @Test
+    void nodesWithACoreEachAtMostHaveOnlyTheQuickCompiler() {
+        assertThat(JvmProfile.choose(3, 3, 8 * GIB, List.of()).flags())
+                .contains("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=1");
+        assertThat(JvmProfile.choose(3, 4, 8 * GIB, List.of()).flags()).doesNotContain("-XX:TieredStopAtLevel=1");
+    }
+
+    @Test
     void manyNodesOrLittleMemoryGiveTheSmallProfile() {
         assertThat(JvmProfile.choose(100, 32, 128 * GIB, List.of()).flags()).contains("-XX:+UseSerialGC");
         assertThat(JvmProfile.choose(3, 32, GIB, List.of()).flags()).contains("-XX:+UseSerialGC");
