@@ -1,6 +1,9 @@
 package dev.millrace.cli.local;
 
 import dev.millrace.cli.CommandFailure;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -8,6 +11,8 @@ import java.util.regex.Pattern;
 /** Reads a list of cores in taskset's form, such as {@code 0-3,8}. */
 public final class CoreList {
     private static final Pattern RANGE = Pattern.compile("(\\d{1,4})(?:-(\\d{1,4}))?");
+
+    private static final String ALLOWED = "Cpus_allowed_list:";
 
     private CoreList() {}
 
@@ -23,5 +28,18 @@ public final class CoreList {
             cores.set(first, last + 1);
         }
         return cores;
+    }
+
+    /** Those that this process may use. */
+    public static String allowed() {
+        try {
+            return Files.readAllLines(Path.of("/proc/self/status")).stream()
+                    .filter(line -> line.startsWith(ALLOWED))
+                    .map(line -> line.substring(ALLOWED.length()).strip())
+                    .findFirst()
+                    .orElseThrow();
+        } catch (IOException e) {
+            throw new CommandFailure("choosing cores needs Linux: cannot read " + e.getMessage());
+        }
     }
 }

@@ -41,6 +41,9 @@ public final class NodeMain {
                             "The warm-up ended early, so this node may be slow at first: {}", failure.toString()));
         }
         warm.complete(null);
+        if (warmUpMs() > 0) {
+            CompilerCores.confineForFirstWork();
+        }
     }
 
     public static long warmUpMs() {

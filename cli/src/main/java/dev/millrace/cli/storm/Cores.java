@@ -1,10 +1,6 @@
 package dev.millrace.cli.storm;
 
-import dev.millrace.cli.CommandFailure;
 import dev.millrace.cli.local.CoreList;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -12,8 +8,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps the driver and the nodes on separate cores. Lists of cores are in taskset's form, such as 0-3,8. */
 final class Cores {
-    private static final String ALLOWED = "Cpus_allowed_list:";
-
     private Cores() {}
 
     /**
@@ -25,8 +19,8 @@ final class Cores {
         if (nodes == null && driver == null) {
             return null;
         }
-        String forNodes = nodes != null ? nodes : others(allowed(), driver);
-        String forDriver = driver != null ? driver : others(allowed(), nodes);
+        String forNodes = nodes != null ? nodes : others(CoreList.allowed(), driver);
+        String forDriver = driver != null ? driver : others(CoreList.allowed(), nodes);
         if (CoreList.parse(forNodes).intersects(CoreList.parse(forDriver))) {
             warn.accept("The driver shares cores with the nodes, which will add to the delays");
         }
@@ -42,7 +36,7 @@ final class Cores {
 
     /** As many of this process's cores as it has, up to the count. */
     static String first(int count) {
-        return CoreList.parse(allowed()).stream()
+        return CoreList.parse(CoreList.allowed()).stream()
                 .limit(count)
                 .mapToObj(Integer::toString)
                 .collect(Collectors.joining(","));
@@ -55,17 +49,5 @@ final class Cores {
             rest.andNot(CoreList.parse(taken));
         }
         return rest.isEmpty() ? all : rest.stream().mapToObj(Integer::toString).collect(Collectors.joining(","));
-    }
-
-    private static String allowed() {
-        try {
-            return Files.readAllLines(Path.of("/proc/self/status")).stream()
-                    .filter(line -> line.startsWith(ALLOWED))
-                    .map(line -> line.substring(ALLOWED.length()).strip())
-                    .findFirst()
-                    .orElseThrow();
-        } catch (IOException e) {
-            throw new CommandFailure("choosing cores needs Linux: cannot read " + e.getMessage());
-        }
     }
 }
