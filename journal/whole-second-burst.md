@@ -106,7 +106,7 @@ the smaller changes were judged on 5 cores of a Zen 5 VM, and by the stage that 
 
 | Change | Evidence |
 |---|---|
-| A large partial goes out shortly before its epoch ends, and a small one follows (`Workbench`). The lead is its usual size at 25 kB a millisecond | On two VMs, with and without: last partial at 10 and 19 ms, and 15 and 24; last shard at 34 and 50, and 51 and 59. On the 8 cores, 22 and 32, and 50 and 66 |
+| A large partial goes out shortly before its epoch ends, and a small one follows (`Workbench`). The lead was its usual size at 40 kB a millisecond. It is now at 25, since a busy node still missed the end | On two VMs, with and without: last partial at 10 and 19 ms, and 15 and 24; last shard at 34 and 50, and 51 and 59. On the 8 cores, 22 and 32, and 50 and 66 |
 | HTTP threads leave 1 ms between polls (`SpacedPolling`) | Their wake-ups fell from 11,800 to 5,300 a second, and their CPU from 0.94 to 0.69 cores. The run without was slower all over, which may explain half of that. With 2 ms: 3,500 and 0.67 |
 | All nodes send their batches 6 ms before a tick | Measured only together with the last. The disk threads went from 0.55 to 0.37 and 0.45 cores |
 | Survivors are copied once less (`MaxTenuringThreshold=1`) | The longest pause in a storm was 16 to 18 ms in three runs of five, against 21 to 31. The median stayed at 10 |
