@@ -84,3 +84,16 @@ So about 5% of the engine's speed pays for the [cold start](warm-up.md#how-long-
 `millrace node` let G1 size its heap, and so missed what `cluster start` had learnt. On 24 machines at 10M records/s, a pre-touched heap with a fixed young generation and a tenuring threshold of 1 cut the longest
 pause from between 30 and 60 ms to 13, and the p99 from 177 to 130, in one run each. That run had 4 GB with 64 MB young. Where nodes hold all the shards, so small a young generation only makes
 [more pauses](whole-second-burst.md#what-did-not-help). So the launcher gives a lone node the sizes of `cluster start`, within a tenth of the free memory, unless the user sizes the heap.
+
+## Three nodes on two or three cores
+
+A laptop's cluster was worse than 0.1.0's. On 2 cores of a VM, at 200,000 records/s with 5,000 queries, results were 19 s late against 2.8 s. The optimising threads of three nodes took the cores that the work needed, and never finished.
+
+With no more cores than nodes, `JvmProfile` now uses only the quick compiler. These are p99s in ms, from single runs on a busy machine, so only their order means anything.
+
+| Cores | Release 0.1.0 | Only the quick compiler |
+|---|---|---|
+| 2 | 509, on 1.98 cores | 154, on 1.44 |
+| 3, a new cluster | 4,671 | 124 |
+
+The price is a lower highest rate on such a cluster, which we did not measure. On 8 cores the same choice [costs half as much CPU again](warm-up.md#how-long-it-must-be). Scenarios that pin each node to a core of its own keep the optimising compiler for the engine.

@@ -136,3 +136,48 @@ So **the two aims conflict, and we kept the delay**. With one or two cores no be
 | The optimising compiler for the engine alone | 6.2 cores against 5.7 |
 | Compilers at a niceness of 10 from the start | The warm-up's own load starves them. They still took 1.8 cores 15 s into the real work |
 | The optimising threads at 19, or `SCHED_IDLE`, once warm | They still took 2.3 cores at 19. `SCHED_IDLE` left the storm on 7.5 cores |
+
+## Keeping the compiler out of the first work
+
+Even after 25 s, the first real second gives the optimising compiler a queue, and the three nodes' six threads then hold most of the 8 cores. A lower priority does not help, since a waking thread still
+waits for a core that one of them has. So once a node is warm, `CompilerCores` moves those threads to the last quarter of its cores with `taskset`. Nodes that share cores share these too.
+
+The figure is the p99 of the first second with records, in ms, from single runs with nothing else on the machine.
+
+| Warm-up | The optimising threads | ms |
+|---|---|---|
+| 11 s | On one core for good | 612, and slow for 25 s |
+| 11 s | On one core, until 24 s of compiling | 1,120, with a noisy host |
+| 11 s | On two cores, likewise | 362, then 229 and 149 |
+| 16 s | On one core, likewise | 337 |
+| 25 s | Free | 386, then 181 |
+| 25 s | On one core, likewise | 214, then 158 |
+
+We kept 25 s, with two cores of eight. `-Dmillrace.warmUpMs=11000` is the other side of the trade: ready within 10 s of release 0.1.0, and one second over 300 ms. On VMs that gave the nodes 5 cores, 11 s was much
+worse than 20 or 25 whatever the compiler's cores, and confining it for good slowed the recovery. That is why it is let go.
+
+| Also tried, at 11 s | ms |
+|---|---|
+| A load of more and smaller requests, to reach the way in sooner | 765 to 2,054 |
+| Keeping the optimising compiler off the SQL compiler | 1,457 |
+
+## Two more things that a warm-up must cover
+
+**Subscribers left healthy nodes.** A subscriber leaves a node whose progress is overdue. A new cluster's first collection takes 45 to 90 ms, so hundreds left at once, and their new subscriptions made the next node late.
+A subscription now has twice the patience for its first 10 s. An older one still leaves after a pause of about 75 ms.
+
+**The first Raft snapshot** came 45 to 50 s after the first records, on all voters at once. It threw away 34 compiled methods and encoded 40,000 queries in the interpreter, which made one second 250 to 400 ms late.
+The throwaway nodes now take a snapshot, and each voter has its own interval (`Tuning.forNodeAt`).
+
+## Nodes of one core
+
+`slow-subscribers` runs 24 nodes of one core each, and misses its bound. In one run with 11 s of warm-up, the calm's worst 5 s were 6,847 ms and the storm's 371, with nothing wrong or missing. We did not run it without the stalled readers,
+so their part of the 371 is not known. The calm is the cold start again: the load, both compilers and the real node share the one core.
+
+| One core a node, on a busy machine | The calm's worst 5 s, ms |
+|---|---|
+| 11 s of warm-up | 787 to 1,591 |
+| 11 s, with only the quick compiler | 497 |
+| 25 s | 357 |
+
+None holds 300 ms, and 25 s would make every small machine wait nine times as long as 0.1.0 did. So such nodes keep 10 s.
