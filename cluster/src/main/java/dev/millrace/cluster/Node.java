@@ -109,6 +109,11 @@ public final class Node implements Backend {
                 parts.log.holdUps().watch(stream, step.whenCompleteAsync((done, failure) -> {}, loop::executeSoon)));
     }
 
+    /** As {@link #watch}, for any stream. It is called and completed on the loop, so it waits in no queue. */
+    public void watchStandIn(CompletableFuture<?> standIn) {
+        parts.log.holdUps().watch(null, standIn);
+    }
+
     @Override
     public CompletableFuture<List<Holds.Hold>> holds(StreamInfo stream) {
         return onLoop(reply -> parts.ticks.afterFreshTick(

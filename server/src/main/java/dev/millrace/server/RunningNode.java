@@ -88,7 +88,7 @@ public final class RunningNode implements AutoCloseable {
             Node made = new Node(environment, config.toOptions(means.shardBudget()));
             made.beReadyOnlyWhen(warm::isDone);
             http.serve(identity == null ? new OpenGate(made) : made.newTokenGate(identity.firstToken()));
-            new UnreadRequests(httpLoops, loop, made).keepWatch();
+            new UnreadRequests(httpLoops, loop, made::watchStandIn).keepWatch();
             node.complete(made);
         });
     }

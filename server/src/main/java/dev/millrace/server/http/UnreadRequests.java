@@ -1,16 +1,16 @@
 package dev.millrace.server.http;
 
-import dev.millrace.cluster.access.NodeApi;
 import dev.millrace.cluster.runtime.Loop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.StreamSupport;
 
 /**
- * Rows that wait in a socket are held up too, but nothing has read them to say so. This sends a stand-in through each
- * connection thread, and has the node watch that.
+ * Rows that wait in a socket, or behind the loop's other tasks, are held up too, but nothing has seen them to say so. This
+ * sends a stand-in through each connection thread and then the loop's queue, and has the node watch that.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A stand-in fails only as the node stops.
 public final class UnreadRequests {
@@ -21,14 +21,15 @@ public final class UnreadRequests {
 
     private final EventLoopGroup threads;
     private final Loop loop;
-    private final NodeApi node;
+    private final Consumer<CompletableFuture<?>> watch;
 
-    public UnreadRequests(EventLoopGroup threads, Loop loop, NodeApi node) {
+    public UnreadRequests(EventLoopGroup threads, Loop loop, Consumer<CompletableFuture<?>> watch) {
         this.threads = threads;
         this.loop = loop;
-        this.node = node;
+        this.watch = watch;
     }
 
+    /** Call it on the loop. */
     public void keepWatch() {
         if (threads.isShuttingDown()) {
             return;
@@ -36,8 +37,7 @@ public final class UnreadRequests {
         CompletableFuture<Void> all = CompletableFuture.allOf(StreamSupport.stream(threads.spliterator(), false)
                 .map(thread -> afterTurns(TURNS, thread))
                 .toArray(CompletableFuture<?>[]::new));
-        node.watch(null, all);
-        all.thenRunAsync(() -> loop.schedule(GAP_MS, this::keepWatch), loop);
+        watch.accept(all.thenRunAsync(() -> loop.schedule(GAP_MS, this::keepWatch), loop));
     }
 
     private static CompletableFuture<Void> afterTurns(int turns, EventExecutor thread) {

@@ -51,7 +51,6 @@ import org.jspecify.annotations.Nullable;
 /** A node with one stream, which records what it is asked and lets the test choose when and how it answers. */
 final class FakeNode implements Session, Gate {
     final List<String> refusedStreams = new CopyOnWriteArrayList<>();
-    final BlockingQueue<CompletableFuture<?>> watched = new LinkedBlockingQueue<>();
     static final Schema SCHEMA = new Schema(
             List.of(
                     new Column(Name.unquoted("k"), ColumnType.BIGINT),
@@ -110,7 +109,6 @@ final class FakeNode implements Session, Gate {
 
     @Override
     public void watch(String stream, CompletableFuture<?> step) {
-        watched.add(step);
         var unused = step.whenComplete((done, failure) -> {
             if (failure != null) {
                 refusedStreams.add(String.valueOf(stream));

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.millrace.server.runtime.NettyLoop;
 import dev.millrace.server.runtime.Sockets;
 import io.netty.channel.EventLoopGroup;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -16,17 +18,17 @@ class UnreadRequestsTest {
         EventLoopGroup threads = Sockets.newLoops("http", 2);
         EventLoopGroup own = Sockets.newLoops("loop", 1);
         Semaphore busy = new Semaphore(0);
-        FakeNode node = new FakeNode();
+        BlockingQueue<CompletableFuture<?>> watched = new LinkedBlockingQueue<>();
         try {
             threads.execute(busy::acquireUninterruptibly);
-            new UnreadRequests(threads, new NettyLoop(own.next(), failure -> {}), node).keepWatch();
-            CompletableFuture<?> standIn = node.watched.take();
+            new UnreadRequests(threads, new NettyLoop(own.next(), failure -> {}), watched::add).keepWatch();
+            CompletableFuture<?> standIn = watched.take();
             threads.submit(() -> {}).sync();
             assertThat(standIn).isNotDone();
 
             busy.release();
             standIn.get();
-            assertThat(node.watched.take()).isNotSameAs(standIn);
+            assertThat(watched.take()).isNotSameAs(standIn);
         } finally {
             busy.release();
             var unused = threads.shutdownGracefully(0, 0, TimeUnit.SECONDS);
