@@ -8,6 +8,8 @@ from .evidence import exactly, unless
 from .ticks import overlapping
 from .timing import NOTICE_MS
 
+_DROP_WAITS_MS = 3000
+
 
 def _by_query(story, reading):
     lines = defaultdict(list)
@@ -31,7 +33,11 @@ def _serial_runs(evidence):
     return runs
 
 
-def _compare(what, lines, results, until):
+def _compare(what, lines, results, until, drop_ms=0):
+    """A DROP that has waited its time for a reader may give up the rest of its windows, with an error."""
+    if drop_ms >= _DROP_WAITS_MS and lines and "dropped" in lines[-1].get("error", {}).get("message", ""):
+        lines = lines[:-1]
+        until = lines[-1]["window_end"] if lines else 0
     got = [(line.get("window_end"), line.get("rows", line)) for line in lines]
     wanted = [(end, rows) for end, rows in results.items() if end <= until]
     for one, other in zip([*got, "no more"], [*wanted, "no more"]):
@@ -47,7 +53,9 @@ def layers_equal_the_serial_run(evidence):
         for reading in story.readings:
             lines = _by_query(story, reading)
             for name in results:
-                yield from _compare(f"{story.prefix}{name} on {story.clock}", lines[name], results[name], story.until)
+                yield from _compare(
+                    f"{story.prefix}{name} on {story.clock}", lines[name], results[name], story.until, story.drop_ms
+                )
 
 
 def crowds_equal_the_serial_run(evidence):
@@ -61,9 +69,9 @@ def a_new_reader_sees_later_windows(evidence):
     for story, results in _serial_runs(evidence):
         for reading in story.readings:
             lines = _by_query(story, reading)["newcomer"]
-            first = min([story.joined_at + 1, *(line.get("window_end", 0) for line in lines)])
+            first = min([story.joined_at + 1, *(line["window_end"] for line in lines if "rows" in line)])
             later = {end: rows for end, rows in results[story.copied].items() if end >= first}
-            yield from _compare(f"{story.prefix}newcomer on {story.copied}", lines, later, story.until)
+            yield from _compare(f"{story.prefix}newcomer on {story.copied}", lines, later, story.until, story.drop_ms)
 
 
 def marks_reach_readers(evidence):
