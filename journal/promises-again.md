@@ -79,3 +79,33 @@ The five machines had a power cut on one and later on all, partitions of two fro
 - **No `progress` line came for 1.6 s**, once, while a backlog of windows did. Every reader of that run was taking lines in bursts, on a box with two clusters and two checkers. The
   cause is not proved. Readers no longer wait for the history's lock, the last runs had a box each, and the limit is unchanged.
 - After its peers were paused for 6 s, a node warned that their clocks had jumped. Its time stayed right.
+
+## A third check
+
+Queries over queries, meter arithmetic, operators' orders to alarms, richer `SELECT`s and instalments had only their authors' tests. A model that had written none of them
+listed the manual's promises afresh, and gave each of these a client in the checker.
+
+Each **story** has a stream of its own and up to 20 layered queries, on one of the three clocks. It sends one request at a time, with stamps that all differ, so the acks alone say
+what the log holds and which rows were late. That keeps the serial run short, and apart from the main history's bounds on ticks. The price is that ties and racing producers are left to the simulator. Other clients send
+enough meters to split `INCREASE`, `SESSION` and a handled alarm off their shards, which the simulator does not draw together with orders.
+
+| Fault | Found by | Outcome |
+|---|---|---|
+| `DROP` right after an ack lost a reader's closed windows, with an ordinary `ends_at`. A plain `INCREASE` query is a reader too | Hand, with no fault injected | [Fixed](queries-over-queries.md#a-readers-now). The check that was then added gave 10 violations before the fix |
+| `SELECT` left out the same windows | The same | Fixed with it. 15 violations before |
+| A 503 from the check of a token, and line protocol's look-ups, made no hold. Rows sent on time came late, unmarked | `rows_sent_on_time_count_or_are_marked`, with `--secure` | Fixed |
+| For 4 to 10 s after a restart under load, a node took 2 to 3 s over a request and gave no sign. Rows sent on time came late, unmarked | The same, and `our_delays_mark_every_layer`, in most runs with the new clients | RESTART |
+| A node that had just come back gave 404 to an order for an alarm | `everything_finishes` | The simulator had found it minutes before |
+| Beside `INCREASE`, `FIRST_VALUE` breaks a tie of stamps by value, and not by offset | Hand | Left, and the manual says so |
+
+The first guess at the restart was that the node's HTTP threads were backed up. Thread dumps showed them idle. The loop runs timers between short turns of one queue of tasks, so
+its reports can leave on time while a request waits in that queue, before anything watches it.
+
+Tried once by hand, with nothing found:
+
+- 40,000 `CREATE`s in instalments, with the leader killed, paused, or killed with all others in mid-request. All were there, with the `starts_at` of the repeated reply.
+- 19 statements as each of three roles, over both protocols. Eleven attempts to read or write a file through the catalogs' SQL engine.
+- Layers restored from one node's backup with `accept-loss`, and an export with layers replayed on an empty cluster.
+
+One check was wrong. `only_gaps_mark_windows` knew an election by a change of the leader's address, and missed one that the same node won. It now goes by the Raft term, up to the next known tick, since a status
+shows a term before that term's first tick.
