@@ -93,11 +93,30 @@ The decoder keeps a pool of recent texts, and gives each a number that is never 
 The first version gained nothing on `web`: each entry waited for three cache misses in turn, 227 ns a record in all. In runs of 64 that is 89. Lists of parts as arrays of their
 own made the collector scan cards, so they lie in one array.
 
+The pool first kept the strings themselves. Each new one was a store into an old array, and then outlived a collection: on `topics` and `usage` a node's collector took
+250 ms of CPU a second, most of it scanning cards. Now the pool keeps only bytes, in a ring, and every block gets new strings in a new array. On another machine, `topics` then took 30 to 150.
+
 A text that is new still costs about 1 µs, nearly all in cache misses down the trie. In the mixes a fifth of the rows are such. Walking many texts down it together was not tried.
 
-### Figures
+### Pages
 
-FIGURES
+The first checklist ran through every test, at 24 bytes each. That was quick for hot sites, but where rows spread over all the filters `boxes` and `lists` took 1.4 and 2.3 times as long as with the
+sieve. Now a leaf searches each dimension once for 64 entries, and ANDs their bits, so a leaf can be several times larger for the same cost. Side by side on one 32-core VM, in ns a row:
+
+| Checklist | `boxes` | `lists` | `circles` | `wide` | `fleet` | With near misses | `process` |
+|---|---|---|---|---|---|---|---|
+| Every test | 1,407 | 743 | 2,141 | 4,131 | 535 | 624 | 786 |
+| Pages, with 100 ns a leaf free of charge | 931 | 369 | 1,764 | 3,826 | 580 | 538 | 851 |
+| Pages, with 60 | 735 | 350 | 1,506 | 3,563 | 611 | 647 | 902 |
+
+We took 80. The mixes gained nothing, since the searches cost what the levels above them had. Leaving a page at the first dimension that passes nobody, and fetching
+32 leaves' pages ahead, each changed `drawn` by less than the noise of 10%, and were left out.
+
+### Workers that all start cold
+
+Each folding thread builds its own tree, and its first batch takes 100 ms or more. That cost looked like load, so every node called on all four of its workers, and twelve trees were built at once.
+With two workers at most, the worst 5 s of `process`'s calm fell from 1,991 to 627 ms, and the storm did not change. So workers now join one at a time, each after the last has finished a job.
+One tree for all of a node's workers would save more, but the tree changes as rows pass through it. Rehearsing batches on idle workers was not built.
 
 ## What still falls short
 
