@@ -35,6 +35,34 @@ Three nodes with 4 GiB heaps on one 8-core VM, and the worst delay of an unrelat
 The aim for 10,000 was 50 ms more, and it is missed. The figure falls from one request to the next, which points at cold code; the collector and the compiling of the SQL were not told apart from it.
 What is left of the large one is the check, about 200 ms on each voter's loop, and one entry of some 50 MB in Raft's log. A large DROP is still one tick. It could go in instalments too, if its queries may end at different times.
 
+## In a storm
+
+`--scenario new-shape` creates 10,000 queries in mid-storm, and may add 50 ms to the others' p99. At full pace they came in 0.4 s, and learning them asked for more cores than there were.
+So a request is now cut into about 100 instalments, of 100 to 500 queries: 10,000 take 2 s, and 50,000 or more take as long as before. The price is that other CREATEs wait those 2 s, and so does the
+reply, without which a client cannot subscribe to the first of the new queries.
+
+Three nodes on 8 cores, one run for each pair of figures:
+
+| Instalments | Others' p99 before and after, at 2M/s | At 1M/s, with the driver on the same cores |
+|---|---|---|
+| 500 queries | 327, 1,223 | 174, 3,119 |
+| 100 queries | 97, 699 | 182, 523; 149, 287; 133, 371 |
+| And idle workers learn at an eighth of their pace | | 93, 299; 162, 355 |
+| And compilers at a niceness of 10 | | 109, 303 |
+
+The last two were within the noise, and were left out. **The aim is missed.** In the three seconds from the request, the three nodes together spent this much more than usual:
+
+| On | CPU, s | Note |
+|---|---|---|
+| Compiling | 2.7 | Two thirds is code that is new to the optimising compiler: planning terms, splitting leaves, reading stored results. It outranks the threads that fold and close |
+| Collecting | 1.5 | The new queries survive, so a node pauses three or four times for 25 to 55 ms, and not for 10. Every result waits for every node |
+| Adding to twelve graphs | 1.1 | 9 µs a query in each |
+| Checklists | 0.25 | Each instalment spoils those of the leaves that it reaches |
+| Parsing, and the check on the loops | 0.3 | |
+
+A single pause uses up most of the 50 ms. Those sums do not explain all of the 600 ms at 2M/s, and we did not find where the rest was waited. Learning the queries gradually, but starting
+them all at one later tick, would spare the checklists and the subscribers' catching up. It was not built.
+
 ## Replaying an export
 
 A repeated `CREATE` was compiled before the sequencer could see that it changed nothing. After `ALTER STREAM` had made a name ambiguous, it no longer compiled. Compiling it again on older versions of the stream was
