@@ -16,7 +16,9 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: millrace, severity: page}
-            exp_annotations: {summary: Over 1% of results come later than 300 ms}
+            exp_annotations:
+              summary: Over 1% of results come later than 300 ms
+              description: Look in 'millrace status' for a slow node or a heavy query
 
   - interval: 15s
     input_series:
@@ -34,7 +36,9 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: millrace, instance: a, severity: page}
-            exp_annotations: {summary: "a is over 5 s behind, or has lost the leader"}
+            exp_annotations:
+              summary: "a is over 5 s behind, or has lost the leader"
+              description: Look in 'millrace status' for a late fork. Then check that most voters are up and can reach each other
 
   - interval: 15s
     input_series:
@@ -48,7 +52,9 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: millrace, severity: page}
-            exp_annotations: {summary: Clients are being refused for overload or a full disk}
+            exp_annotations:
+              summary: Clients are being refused for overload or a full disk
+              description: See docs/overload.md, and check the disks
 
   - interval: 15s
     input_series:
@@ -62,7 +68,9 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: millrace, instance: a, severity: warn}
-            exp_annotations: {summary: a lacks copies that it should hold}
+            exp_annotations:
+              summary: a lacks copies that it should hold
+              description: Retire no node until it clears. See docs/failures.md
 
   - interval: 15s
     input_series:
@@ -76,7 +84,9 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: millrace, instance: a, severity: warn}
-            exp_annotations: {summary: Work waits over 100 ms at a}
+            exp_annotations:
+              summary: Work waits over 100 ms at a
+              description: If it is one node, check its host. If it is all, add nodes
 
   - interval: 15s
     input_series:
@@ -92,7 +102,9 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: millrace, severity: page}
-            exp_annotations: {summary: "A node is down, or none answers"}
+            exp_annotations:
+              summary: "A node is down, or none answers"
+              description: Restart it, or declare it lost
 
   - interval: 15s
     input_series:
@@ -106,7 +118,9 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: millrace, instance: a, severity: warn}
-            exp_annotations: {summary: The certificate of a expires within 30 days}
+            exp_annotations:
+              summary: The certificate of a expires within 30 days
+              description: Renew it
 
   - interval: 15s
     input_series:
@@ -120,4 +134,6 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: millrace, severity: page}
-            exp_annotations: {summary: A query or alarm has stopped}
+            exp_annotations:
+              summary: A query or alarm has stopped
+              description: Read the reason in 'millrace status', and replace or drop the query
