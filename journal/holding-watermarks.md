@@ -105,5 +105,8 @@ Only the request's way from the entrance to its ack was watched. On a secure clu
 landed late, and its window had no mark. Line protocol's look-ups were unwatched too. Now any step that a protocol takes with records in hand is followed to its outcome. An unknown token counts only while the node is out of touch,
 since strangers could otherwise hold every watermark.
 
-The same check then lost 43 rows in three runs of three. For some seconds after a restart under load, a node's connection threads were seconds behind while its loop reported on time. A request that nobody has read gives no sign.
+The same check then lost 43 rows in three runs of three. For some seconds after a restart under load, a node answered nothing while it reported on time. A request that nobody has seen gives no sign.
 Holding for as long as a node is not ready would have marked windows at every rolling restart, since a warm-up can outlast the bound. So a stand-in goes through each connection thread ten times a second, and is watched as a request is.
+
+The first guess, that the connection threads were behind, was wrong, and the fault came back in two runs of three. Timing each leg of the stand-in showed 3 ms in those threads and 6,669 ms in the loop's queue of tasks, between
+whose turns timers and sockets are served. Reports leave from a timer. The request, the stand-in and then the sign itself each waited in the queue. Now the watch and the sign go by timers too.

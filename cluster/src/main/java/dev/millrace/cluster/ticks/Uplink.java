@@ -55,13 +55,10 @@ final class Uplink {
         reports.addAll(moreReports);
     }
 
+    /** Always by a timer, as reports go. Behind a backlog of tasks, a node would seem well while it could not say that it is not. */
     private void flushAfter(long waitMs) {
         nextFlush.cancel();
-        if (waitMs > 0) {
-            nextFlush = environment.loop().schedule(waitMs, this::flush);
-        } else {
-            environment.loop().execute(this::flush);
-        }
+        nextFlush = environment.loop().schedule(Math.max(0, waitMs), this::flush);
     }
 
     /** With no parent it all goes, since the senders try again. */

@@ -81,7 +81,7 @@ final class MeasuredSimulationTest {
     private void run(long seed, Function<Dice, Shape> shape) {
         world = new World(seed);
         dice = new Dice(world.random());
-        fleet = new Fleet(world, shape.apply(dice), line -> filledDisks |= line.contains("full disk"));
+        fleet = new Fleet(world, shape.apply(dice), line -> {});
         Operator operator = new Operator(fleet);
         HoldLog holds = new HoldLog(fleet);
         List<Feed> feeds = List.of(new Feed(fleet, "live", false), new Feed(fleet, "replay", true));
@@ -95,7 +95,9 @@ final class MeasuredSimulationTest {
         for (Feed feed : feeds) {
             createLayered(feed);
         }
-        Nemesis nemesis = new Nemesis(fleet, operator, new History());
+        History history = new History();
+        Nemesis nemesis = new Nemesis(fleet, operator, history);
+        world.every(100, () -> filledDisks |= history.diskFillings > 0);
         startClients(feeds);
         world.runFor(dice.between(15_000, 30_000));
         nemesis.heal();
