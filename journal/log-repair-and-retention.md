@@ -66,3 +66,12 @@ Its audit ran to the tick of its own start, so the cluster said that it was read
 | Count a node as caught up only once every batch that it might have synced is past its deadline | Adds seconds to every start |
 | Refuse each batch that names a holder which has restarted | Every rolling restart would give clients a 503, though the third holder is seldom counted on |
 | **The entry node names the incarnations that synced, and the sequencer refuses the batch if one has ended** | Built. The refusal is retryable, and nothing is applied |
+
+## A cut that made a good copy useless
+
+The log was cut once two replicas of each shard had saved. The third was then to save out of turn, at its next epoch. In one seed two replicas had saved early to
+feed a newcomer, the cut passed the third's checkpoint, and 100 ms later the nodes crashed. One of the two checkpoints had lain corrupt, and the other's disk was then emptied.
+The third disk was whole, but the log that followed its checkpoint was gone, so the shard was lost.
+
+Saving sooner would only narrow that gap. So the cut now also waits for every replica that is up and whose checkpoint it has not passed. It waits only while that
+checkpoint is under 20 s old, so a stuck replica cannot fill the disks. A shard that is further behind, or so large that it saves less often, still has the gap.

@@ -22,6 +22,9 @@ final class Housekeeping {
     /** Every node's loop does them in one go, and 40,000 held up the whole cluster for half a second. */
     private static final int MOST_EXPIRED_AT_ONCE = 1000;
 
+    /** Twice the usual gap between checkpoints. */
+    private static final long LONGEST_AWAITED_CHECKPOINT_MS = 20_000;
+
     private final ClusterView view;
     private final Reports reports;
     private final ShardLateness lateness = new ShardLateness();
@@ -95,11 +98,24 @@ final class Housekeeping {
         return reachedBy(voters.size() / 2 + 1, synced);
     }
 
-    /** Like a batch, a shard's state counts as safe on two disks, so one dead replica does not hold the log. */
     private long savedThrough(ShardId shard) {
         List<Member> replicas = view.replicaMembers(shard.partition());
-        int disks = Math.min(2, view.topology().active().size());
-        return reachedBy(disks, reports.of(shard, replicas).stream().mapToLong(NodeReport.ShardProgress::savedThrough));
+        List<Member> up = replicas.stream().filter(Member::up).toList();
+        return safeThrough(
+                Math.min(2, view.topology().active().size()),
+                reports.of(shard, replicas).stream().mapToLong(NodeReport.ShardProgress::savedThrough),
+                reports.of(shard, up).stream().mapToLong(NodeReport.ShardProgress::savedThrough),
+                view.cut().time(),
+                view.time());
+    }
+
+    /**
+     * Like a batch, a shard's state counts as safe on two disks, so one dead replica does not hold the log. But a cut past a working
+     * replica's checkpoint would make a good copy useless, so that one is given time to save again.
+     */
+    static long safeThrough(int disks, LongStream saved, LongStream savedByThoseUp, long cutTime, long now) {
+        long oldestAwaited = Math.max(Math.max(1, cutTime), now - LONGEST_AWAITED_CHECKPOINT_MS);
+        return savedByThoseUp.filter(time -> time >= oldestAwaited).reduce(reachedBy(disks, saved), Math::min);
     }
 
     /** Every node keeps the tables. Past the cut their changes may be deleted, so a majority, or three, must have saved them. */
