@@ -108,3 +108,11 @@ that was behind heard of the split early, reached that watermark long before the
 For a `DROP` the shortcut had been harmless, since nothing ever went on. Now the end takes effect only when the log's time gets there.
 
 The main simulation draws few queries on measured time, and the build runs six seeds of the one that does. The fault showed only because an unrelated change shifted those seeds.
+
+## Two kinds of seed that still fail
+
+Each came about once in 700 seeds, and only on a simulated heap of a few MB.
+
+- A subscriber of queries with dozens of slices never caught up. With 300 kB of memory to plan on, the nodes kept cutting it off as not reading, though it read at once.
+  By the code, a window waits for every slice, and each slice may hold a window and a page whatever the allowance. That was not measured, and is not cured.
+- A query that cannot be sliced, such as an alarm, passed the limit on one step and was stopped, as documented. The check allows no such stop.
