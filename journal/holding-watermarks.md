@@ -110,3 +110,4 @@ Holding for as long as a node is not ready would have marked windows at every ro
 
 The first guess, that the connection threads were behind, was wrong, and the fault came back in two runs of three. Timing each leg of the stand-in showed 3 ms in those threads and 6,669 ms in the loop's queue of tasks, between
 whose turns timers and sockets are served. Reports leave from a timer. The request, the stand-in and then the sign itself each waited in the queue. Now the watch and the sign go by timers too.
+The queue itself is a restarted voter replaying Raft's log in cold code, on a box whose cores three nodes and the checker share. That delay is still there.

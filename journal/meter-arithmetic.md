@@ -42,8 +42,9 @@ A day in a zone begins at the first instant that shows midnight. That rule would
 | An alarm that gives a row for each change | Subscribers and readers would need nothing new, but it stores every reading a second time. Dropped on paper |
 | **State beside the alarms', with no results** | Built, as `DISTINCT ON`. Checkpoints, forks, the memory account and the fresh read of what is raised all served as they were |
 
-Rows are written over in place, so that 2M readings a second make no garbage. They lie in 256 maps by a hash of the key. That keeps a rehash short, and lets a full scan go in pages, where
+Rows are written over in place, so that 2M readings a second make no garbage. A full scan goes in pages, by a hash of the key, where
 one reply of 60 MB from each of many sessions could have filled a heap. The price is that a scan is no snapshot, so each row has its `as_of`.
+At first each page's keys had a map of their own, which made a scan of 2M keys take 0.4 s. But 256 maps for each of 10,000 small queries were more than their rows, so now each page passes over one map.
 
 ## A period as a key
 

@@ -38,3 +38,11 @@ CREATE ALARM high_in_history ON history PER meter_id RAISE WHEN kw > 5 FOR 30 HO
 CREATE ALARM heavy_day ON TUMBLE(history, ts, INTERVAL '1' DAY) PER meter_id RAISE WHEN SUM(kw) > 5 CLEAR WHEN SUM(kw) < 2;
 CREATE ALARM quiet ON brief PER meter_id RAISE WHEN SILENT FOR 35 SECONDS;
 CREATE ALARM missing ON readings PER meter_id RAISE WHEN SILENT FOR 35 SECONDS EXPECTING meters WHERE in_service;
+
+CREATE QUERY all_meters AS SELECT SUM(total) AS total FROM gas_days GROUP BY window_end;
+CREATE QUERY steps AS SELECT meter_id, INCREASE(kw) AS used, MAX_BY(ts, kw) AS peak_at
+FROM TUMBLE(history, ts, INTERVAL '1' DAY) GROUP BY window_end, meter_id;
+CREATE QUERY spells AS SELECT meter_id, COUNT(*) AS n FROM SESSION(history, ts, INTERVAL '30' HOUR) GROUP BY window_end, meter_id;
+CREATE QUERY month_so_far AS SELECT SUM(kw) AS total, MAX(REGEXP_REPLACE(kw::VARCHAR, '[.]', ',')) AS written
+FROM CUMULATE(history, ts, INTERVAL '1' DAY, INTERVAL '1' MONTH) GROUP BY window_end;
+CREATE QUERY latest AS SELECT DISTINCT ON (meter_id) meter_id, ts, kw FROM history ORDER BY meter_id, ts DESC;

@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -30,13 +31,9 @@ public final class LatestRows implements Alarm {
     private final KeyFormat keys;
     private final int[] columns;
     private final KeyCodes codes = new KeyCodes();
-    private final List<Long2ObjectOpenHashMap<byte[]>> parts = Stream.generate(
-                    () -> new Long2ObjectOpenHashMap<byte[]>(0))
-            .limit(Lookup.PARTS)
-            .toList();
+    private final Long2ObjectOpenHashMap<byte[]> entries = new Long2ObjectOpenHashMap<>(0);
     private final ByteWriter row = new ByteWriter();
     private final Changes none;
-    private int keyCount;
     private long rowBytes;
 
     LatestRows(QueryPlan.Latest plan, KeyFormat keys) {
@@ -47,7 +44,7 @@ public final class LatestRows implements Alarm {
 
     @Override
     public boolean take(Readings readings) {
-        int before = keyCount;
+        int before = keyCount();
         ColumnVector times = readings.batch.column(keys.types().size());
         for (int position = 0; position < readings.count(); position++) {
             row.truncate(0);
@@ -57,19 +54,16 @@ public final class LatestRows implements Alarm {
             long time = times.isNull(position) ? Long.MIN_VALUE : times.longs[position];
             keep(keys.encode(readings.batch, position), time, row.view());
         }
-        return keyCount > before;
+        return keyCount() > before;
     }
 
     /** The rows come in no order. */
     public RaisedNow find(Lookup lookup) {
-        List<byte[]> entries = lookup instanceof Lookup.Parts range
-                ? parts.subList(range.from(), range.until()).stream()
-                        .flatMap(part -> part.values().stream())
-                        .toList()
-                : entriesOf(((Lookup.Keys) lookup).values());
+        List<byte[]> wanted =
+                lookup instanceof Lookup.Parts parts ? entriesIn(parts) : entriesOf(((Lookup.Keys) lookup).values());
         ByteWriter found = new ByteWriter(0);
-        entries.forEach(entry -> found.putRaw(rowOf(entry)));
-        return new RaisedNow(entries.size(), found.view());
+        wanted.forEach(entry -> found.putRaw(rowOf(entry)));
+        return new RaisedNow(wanted.size(), found.view());
     }
 
     @Override
@@ -84,12 +78,12 @@ public final class LatestRows implements Alarm {
 
     @Override
     public int keyCount() {
-        return keyCount;
+        return entries.size();
     }
 
     @Override
     public long retainedBytes() {
-        return rowBytes + (long) BYTES_BESIDE_A_ROW * (keyCount + 2L * Lookup.PARTS) + codes.retainedBytes();
+        return rowBytes + (long) BYTES_BESIDE_A_ROW * keyCount() + codes.retainedBytes();
     }
 
     @Override
@@ -99,34 +93,33 @@ public final class LatestRows implements Alarm {
 
     @Override
     public void write(ByteWriter out) {
-        for (Long2ObjectOpenHashMap<byte[]> part : parts) {
-            part.long2ObjectEntrySet().fastForEach(entry -> {
-                codes.write(entry.getLongKey(), out);
-                out.putSigned((long) TIME.get(entry.getValue(), 0)).putBytes(rowOf(entry.getValue()));
-            });
-        }
+        out.putUnsigned(keyCount());
+        entries.long2ObjectEntrySet().fastForEach(entry -> {
+            codes.write(entry.getLongKey(), out);
+            out.putSigned((long) TIME.get(entry.getValue(), 0)).putBytes(rowOf(entry.getValue()));
+        });
     }
 
     @Override
     public void read(ByteReader in) {
+        // Keys come in the order of a table's slots, which would crowd one end of a table that grew as they came.
+        entries.ensureCapacity(in.getCount());
         while (in.remaining() > 0) {
             keep(in.getBytes(), in.getSigned(), in.getBytes());
         }
     }
 
     private void keep(Bytes key, long time, Bytes values) {
-        Long2ObjectOpenHashMap<byte[]> part = partOf(key);
         long code = codes.codeOf(key);
-        byte[] entry = part.get(code);
+        byte[] entry = entries.get(code);
         if (entry != null && time < (long) TIME.get(entry, 0)) {
             return;
         }
-        keyCount += entry == null ? 1 : 0;
         rowBytes += values.length() - (entry == null ? 0 : (int) LENGTH.get(entry, Long.BYTES));
         int size = (ROW_AT + values.length() + Long.BYTES - 1) & -Long.BYTES;
         if (entry == null || entry.length != size) {
             entry = new byte[size];
-            part.put(code, entry);
+            entries.put(code, entry);
         }
         TIME.set(entry, 0, time);
         LENGTH.set(entry, Long.BYTES, values.length());
@@ -135,20 +128,28 @@ public final class LatestRows implements Alarm {
 
     private List<byte[]> entriesOf(Bytes values) {
         ColumnBatch wanted = new ColumnBatch(keys.types(), 1);
-        Stream.Builder<byte[]> entries = Stream.builder();
+        Stream.Builder<byte[]> found = Stream.builder();
         for (ByteReader in = new ByteReader(values); in.remaining() > 0; wanted.clear()) {
             for (int column = 0; column < wanted.columnCount(); column++) {
                 ResultValues.read(in, wanted.column(column), 0);
             }
             Bytes key = keys.encode(wanted, 0);
-            Stream.ofNullable(partOf(key).get(codes.find(key))).forEach(entries);
+            Stream.ofNullable(entries.get(codes.find(key))).forEach(found);
         }
         // Two values can be one key, as 0.0 and -0.0 are.
-        return entries.build().distinct().toList();
+        return found.build().distinct().toList();
     }
 
-    private Long2ObjectOpenHashMap<byte[]> partOf(Bytes key) {
-        return parts.get(Math.floorMod(Key.hashOf(key), Lookup.PARTS));
+    /** A long key's code differs between replicas, so its part goes by its bytes. */
+    private List<byte[]> entriesIn(Lookup.Parts parts) {
+        List<byte[]> found = new ArrayList<>();
+        entries.long2ObjectEntrySet().fastForEach(entry -> {
+            int part = Math.floorMod(Key.hashOf(Bytes.of(codes.keyOf(entry.getLongKey()))), Lookup.PARTS);
+            if (part >= parts.from() && part < parts.until()) {
+                found.add(entry.getValue());
+            }
+        });
+        return found;
     }
 
     private static Bytes rowOf(byte[] entry) {

@@ -68,6 +68,9 @@ final class Story {
         site.sql(OWNER, """
                 CREATE OR REPLACE QUERY replaced AS SELECT MAX(kw) AS peak
                 FROM TUMBLE(brief, accepted_at, INTERVAL '45 s') GROUP BY window_end""");
+        site.sql(
+                OWNER,
+                "ACKNOWLEDGE ALARM high; SHELVE ALARM heavy_day FOR 2 DAYS; CLEAR ALARM high WHERE meter_id = 2");
         sendIf(1, new Condition.Move("file", "line 7", "line 8"));
         sendReadings(PAST_A_SNAPSHOT_SECOND);
         sendHistory(3, "2007-03-25", 7);

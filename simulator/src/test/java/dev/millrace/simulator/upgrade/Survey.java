@@ -9,6 +9,7 @@ import dev.millrace.cluster.tables.TableVersion;
 import dev.millrace.cluster.view.StreamInfo;
 import dev.millrace.cluster.view.Token;
 import dev.millrace.engine.LoggedRows;
+import dev.millrace.engine.Lookup;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ResultValues;
@@ -120,7 +121,12 @@ final class Survey {
     }
 
     private void results() {
-        List<Cursor> cursors = Stream.concat(names("QUERIES").stream(), Stream.of("dropped"))
+        Map<Boolean, List<String>> byKeepingRows = ask("SHOW QUERIES").stream()
+                .collect(Collectors.partitioningBy(
+                        row -> row.contains("latest"),
+                        Collectors.mapping(row -> (String) row.get(0), Collectors.toList())));
+        byKeepingRows.get(true).forEach(this::latest);
+        List<Cursor> cursors = Stream.concat(byKeepingRows.get(false).stream(), Stream.of("dropped"))
                 .map(name -> new Cursor(name, 0L))
                 .toList();
         Map<String, List<ResultLine.Window>> windows = new TreeMap<>();
@@ -141,6 +147,15 @@ final class Survey {
                     raised.keys().rows(),
                     raised.keys().rowCount());
         }
+    }
+
+    private void latest(String name) {
+        ResultLine.Raised found =
+                (ResultLine.Raised) site.await(admin().latest(name, new Lookup.Parts(0, Lookup.PARTS)))
+                        .get(0);
+        int from = lines.size();
+        addRows("latest " + name, found.keys().rows(), found.keys().rowCount());
+        lines.subList(from, lines.size()).sort(null);
     }
 
     private void addRows(String subject, ColumnBatch batch, int columns) {
