@@ -220,3 +220,51 @@ mvn test -Dquick -pl cli -am -Dtest='ConnectorBenchmark#line*' -Dsurefire.failIf
 
 The figures are single runs on three cold nodes that share an 8-core VM, with the driver on another:
 `--rate 2e6 --ramp 4 --seconds 28 --warmup 6 --seed 1`. That ramp starts at 16k, so "none" means less.
+
+## Aggregates and groups on the engine alone
+
+These are `EngineBenchmark` workloads, before the index got pages.
+
+### Aggregates
+
+Each workload in `AggregateWorkloads` has 10,000 queries, one for each feeder of 200 meters, over a 10 s window that slides by 1 s,
+at 1M records a second. So under 1,000 ns a record, one core keeps up. Each figure is the thread's CPU time in one run with `-Dpartials=3
+-Dwarmup=14 -Dseconds=6`, on a quiet 4-core VM.
+
+| Workload | Each query gives | ns a record |
+|---|---|---|
+| `agg-avg` | `AVG(voltage)` | 70 |
+| `agg-filter` | The same with `FILTER` | 98 |
+| `agg-stddev` | `STDDEV(voltage)` | 80 |
+| `agg-first-last` | The first and last voltage | 45 |
+| `agg-distinct` | `COUNT(DISTINCT meter_id)` | 280 |
+| `agg-median` | `MEDIAN(voltage)`, in tenths of a volt | 349 |
+| `agg-median-rounded` | `MEDIAN(ROUND(voltage))` | 164 |
+| `agg-by-meter` | Each meter's peak | 328 |
+| `agg-top-5` | The five highest of those | 337 |
+
+### Many groups, and many constants
+
+`GroupWorkloads` run at 2M records a second, measured in the same way. The warm-up filled the windows, but for `three-sizes` and `slow-slide`.
+The last column is what results wait for at a whole second, in all 8 shards together.
+
+| Workload | What it is | ns a record | State, MB | Merge + close, ms |
+|---|---|---|---|---|
+| `meters-sum` | One sum for each of 2M meters, over 60 slides | 228 | 1,266 | 133 + 68 |
+| `rows-avg` | 4,000 queries of 50 groups, over 30 slides: 200,000 rows a second | 79 | 117 | 27 + 11 |
+| `rows-extremes` | The same with `MIN` and `MAX` | 103 | 128 | 24 + 11 |
+| `rows-stddev` | With `STDDEV` | 135 | 270 | 37 + 16 |
+| `rows-text` | With keys of 35 characters | 404 | 172 | 50 + 15 |
+| `slow-slide` | 2M such keys, with a slide of 10 s | 527 | | 183 |
+| `three-sizes` | As `rows-avg`, with three sizes of window on each fold | 156 | | 29 + 30 |
+| `bands-in-one` | One query with counts above 200 thresholds | 53 | | |
+| `bands-across` | 2,000 queries, each with a sum above its own threshold | 35 | | |
+
+### Other things to time
+
+| To time | Run |
+|---|---|
+| Alarms | `EngineBenchmark sag-10000 load-10000 silence-1 silence-text-1` |
+| Joins, and a table alone | `EngineBenchmark joined-10k storm-10k`; `table.TableBenchmark`; on a cluster, `experiments/table_load.py DIR PORT` |
+| Each kind of [time](time.md) | `TimeBenchmark` |
+| Kafka and line protocol, on a cluster | `mvn test -Dquick -pl cli -am -Dtest=ConnectorBenchmark -Dsurefire.failIfNoSpecifiedTests=false` |

@@ -120,7 +120,29 @@ One tree for all of a node's workers would save more, but the tree changes as ro
 
 ## What still falls short
 
-SHORT
+The aim is 2M records a second for every mix, on three nodes that share 8 cores. [The manual](../docs/engine-performance.md) has the rates. This is where the cores go at that rate, in
+single profiled runs, for all three nodes together:
+
+| Mix | Fold | Windows | HTTP | Loops | Disk | Collector | Compiler | Worst 5 s, ms |
+|---|---|---|---|---|---|---|---|---|
+| `topics` | 1.7 | 0.7 | 1.2 | 0.9 | 0.25 | 0.2 | 0.2 | 170 |
+| `process` | 2.0 | 1.2 | 1.2 | 0.9 | 0.2 | 0.2 | 0.3 | 170 |
+| `assets` | 1.2 | 1.4 | 1.3 | 1.0 | 0.2 | 0.2 | 0.4 | 197 |
+| `usage` | 1.1 | 1.3 | 1.1 | 0.6 | 0.3 | 0.35 | 0.2 | 291 |
+| `web` | 2.5 | 0.6 | 1.2 | 1.0 | 0.35 | 0.2 | 0.35 | 1,423 |
+| `ticks` | 1.3 | 0.6 | 1.5 | 1.1 | 0.3 | 0.2 | 0.5 | 2,511 |
+| `drawn` 468946 | 3.3 | 1.1 | 1.0 | 0.9 | 0.2 | 0.4 | 0.4 | 7,199 |
+
+About 3 cores go on requests, results, the log and the runtime, whatever the queries are. So a mix holds if folding takes under about 1 µs a record.
+
+- **`web`** is just over that. It fell behind as the storm began, and was back under 220 ms after four seconds. Nearly half of its fold is texts, in three tries and a `LOWER`.
+- **`drawn`** has many shapes over many columns, so a row visits 3 to 6 leaves and makes 5 to 18 searches there. Of 3.2 cores in its fold, 0.9 delivered and added up the matches, 0.5 were checklists,
+  0.6 searched texts and 0.2 decoded. Nothing else was over a tenth. Seeds take 0.9 to 2.8 µs a record on the engine alone, so most cannot reach 2M/s.
+- **`ticks`** had cores to spare, and its acks fell behind with its results. Its hot producers send 640 requests a second each, and may have 64 unanswered, so any ack over 100 ms holds one up. We take that to be
+  the limit, and did not prove it. An earlier run of another seed had 467 ms.
+- **Filters on any two of 60 columns** (`wide`) cost about 4 µs a row, since a row must visit a leaf for most columns.
+
+Not tried: walking many new texts down a trie together, one tree for all of a node's workers, and closing the windows of folds without keys as vectors.
 
 ## LIKE
 
