@@ -266,5 +266,5 @@ The last column is what results wait for at a whole second, in all 8 shards toge
 |---|---|
 | Alarms | `EngineBenchmark sag-10000 load-10000 silence-1 silence-text-1` |
 | Joins, and a table alone | `EngineBenchmark joined-10k storm-10k`; `table.TableBenchmark`; on a cluster, `experiments/table_load.py DIR PORT` |
-| Each kind of [time](time.md) | `TimeBenchmark` |
+| Each kind of [time](../docs/time.md) | `TimeBenchmark` |
 | Kafka and line protocol, on a cluster | `mvn test -Dquick -pl cli -am -Dtest=ConnectorBenchmark -Dsurefire.failIfNoSpecifiedTests=false` |
