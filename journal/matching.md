@@ -95,6 +95,7 @@ own made the collector scan cards, so they lie in one array.
 
 The pool first kept the strings themselves. Each new one was a store into an old array, and then outlived a collection: on `topics` and `usage` a node's collector took
 250 ms of CPU a second, most of it scanning cards. Now the pool keeps only bytes, in a ring, and every block gets new strings in a new array. On another machine, `topics` then took 30 to 150.
+With 131,072 places for 32,768, the folds of `web`, `topics` and one `drawn` took 19 to 28% less, in one run each on a busy machine. But every fork has a pool too, so it has 65,536, which take the 9 MB that the strings did.
 
 A text that is new still costs about 1 µs, nearly all in cache misses down the trie. In the mixes a fifth of the rows are such. Walking many texts down it together was not tried.
 

@@ -13,7 +13,7 @@ public final class TextPool {
     /** That of a text which is not in the pool. All others are positive. */
     public static final long NO_TAG = 0;
 
-    private static final int PLACE_BITS = 15;
+    private static final int PLACE_BITS = 16;
     private static final int LONGEST_TEXT = 256;
     private static final int LENGTH_BITS = 9;
     private static final int FEWEST_PLACES = 16;
