@@ -181,3 +181,9 @@ so their part of the 371 is not known. The calm is the cold start again: the loa
 | 25 s | 357 |
 
 None holds 300 ms, and 25 s would make every small machine wait nine times as long as 0.1.0 did. So such nodes keep 10 s.
+
+## A restarted voter's replay
+
+A restarted voter applies every Raft entry since its last snapshot, and `Applier` puts a task for each on the loop's one queue. On a busy machine that was 3,400 tasks of 1 to 2 ms in cold code, and requests waited 5 s behind them.
+The node is not ready meanwhile, but a client that still sends to it waits. **This is not mended.** Feeding the loop one entry at a time would let other tasks pass, but they would then see an older state than they do now,
+and we have not checked that all of them may.
