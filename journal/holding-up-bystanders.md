@@ -23,6 +23,7 @@ All on three nodes with 1 GiB heaps that share one 8-core VM with the clients.
 | 3 s | Deleting hundreds of forks' results took all eight disk threads, and the logs waited | Forks have three of them |
 | 4 s | A founding step could add 25 MB of alarms' keys, in 32 shards at once, or read 100,000 values for each of 100 windows | It may add one piece, and what it reads counts as output |
 | 2.6 s, acks | A new connection waited behind 6,000 others to be accepted | All that wait are accepted at once |
+| 1.4 s | Small batches that a worker had in hand each overflowed in turn, with the queries that had already been split off | They are left to reruns |
 | 1.6 s | A burst of CREATEs went into every graph before any stream's next batch | [Instalments](long-requests.md) |
 
 ## Time, after all

@@ -55,6 +55,9 @@ final class FoldTask {
     @Nullable
     Outgrew outgrew;
 
+    /** The {@link Workbench#overflows} that the loop had heard of when it handed the task over. */
+    int overflowsKnown;
+
     private final List<Input> inputs;
     private final Consumer<LanePartial> output;
     private final List<OpenPartial> own = new ArrayList<>(0);
@@ -79,6 +82,10 @@ final class FoldTask {
             long before = graph.work();
             if (before - began >= work) {
                 return false;
+            }
+            if (pass == null && wouldOverflowToo(bench, inputs.get(next))) {
+                skipNext();
+                continue;
             }
             if (pass == null) {
                 pass = begin(bench, inputs.get(next));
@@ -188,13 +195,24 @@ final class FoldTask {
                     Math.max(2, (int) parts));
         }
         outgrew = new Outgrew(overflow, input.ref().acceptedAt(), growth, bounds);
-        for (; next < inputs.size(); next++) {
-            Input skipped = inputs.get(next);
-            LANES.stream()
-                    .filter(lane -> isFor(lane, skipped))
-                    .forEach(lane -> abandoned.add(
-                            new Abandoned(lane, new long[] {skipped.ref().key()})));
+        bench.overflows++;
+        bench.overflowedStreamId = input.ref().batch().streamId();
+        while (next < inputs.size()) {
+            skipNext();
         }
+    }
+
+    /** It was in hand already, so it would meet the same queries, and keep the split's reruns waiting meanwhile. */
+    private boolean wouldOverflowToo(Workbench bench, Input input) {
+        return bench.overflows > overflowsKnown && input.ref().batch().streamId() == bench.overflowedStreamId;
+    }
+
+    private void skipNext() {
+        Input skipped = inputs.get(next++);
+        LANES.stream()
+                .filter(lane -> isFor(lane, skipped))
+                .forEach(lane -> abandoned.add(
+                        new Abandoned(lane, new long[] {skipped.ref().key()})));
     }
 
     /** Those that end first go first, and of those the lanes with the shortest epochs, which are the quickest. */

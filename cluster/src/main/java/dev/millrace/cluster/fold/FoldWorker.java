@@ -15,7 +15,7 @@ final class FoldWorker {
     /** What any graph takes, for its scratch space. An account that a few of those would use up is charged less. */
     private static final long WORKSPACE_BYTES = 256 << 10;
 
-    record Step(boolean done, long cpuNanos, long heldBytes, long addedBytes) {}
+    record Step(boolean done, long cpuNanos, long heldBytes, long addedBytes, int overflows) {}
 
     private final WorkQueue queue;
     private final Workbench bench;
@@ -28,6 +28,7 @@ final class FoldWorker {
 
     private final long workspaceBytes;
     private long bytesInHand;
+    private int overflowsKnown;
     private boolean retired;
 
     FoldWorker(WorkQueue queue, int partitions, LongSupplier cpuNanos, MemoryAccount memory) {
@@ -77,6 +78,7 @@ final class FoldWorker {
         apply(backlog.takeFor(task.streamIds()));
         long inputBytes = task.inputBytes();
         bytesInHand += inputBytes;
+        task.overflowsKnown = overflowsKnown;
         queue.submit(
                 () -> {
                     long beganNanos = cpuNanos.getAsLong();
@@ -87,10 +89,12 @@ final class FoldWorker {
                             done,
                             cpuNanos.getAsLong() - beganNanos,
                             heldBytes,
-                            Math.max(0, heldBytes - heldBefore) + task.takePassingBytes());
+                            Math.max(0, heldBytes - heldBefore) + task.takePassingBytes(),
+                            bench.overflows);
                 },
                 step -> {
                     bytesInHand -= inputBytes;
+                    overflowsKnown = step.overflows();
                     holding.resize(retired ? 0 : workspaceBytes + step.heldBytes());
                     then.accept(step);
                 });

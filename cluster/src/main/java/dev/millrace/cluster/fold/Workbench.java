@@ -24,6 +24,11 @@ final class Workbench {
     final MegaGraph graph;
     final List<OpenPartial> live = new ArrayList<>();
 
+    /** How many batches have been given up, and the last one's stream. */
+    int overflows;
+
+    int overflowedStreamId;
+
     /** By lane, the largest of the last few partials. */
     private final Map<Lane, Long> usualBytes = new EnumMap<>(Lane.class);
 

@@ -120,6 +120,16 @@ class FoldTaskTest {
         assertThat(task.outgrew.growth()).isBetween(8.0, 10.0);
     }
 
+    @Test
+    void aBatchThatWasInHandBehindAnOverflowIsLeftToARerun() {
+        add("SELECT k, COUNT(*)" + WINDOWS + ", k");
+        run(false, SECOND, batch(1, 320_000));
+        FoldTask task = run(false, SECOND + 1000, batch(2, 10));
+        assertThat(sent).isEmpty();
+        assertThat(task.outgrew).isNull();
+        assertThat(abandoned(task, Lane.WHOLE_SECONDS)).containsExactly(2L);
+    }
+
     private void add(String select) {
         QueryPlan plan = ((Statement.CreateQuery) SqlCompiler.compile("CREATE QUERY q AS " + select, name -> SCHEMA)
                         .get(0))
