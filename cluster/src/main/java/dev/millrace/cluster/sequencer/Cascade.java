@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Some of the queries that {@code DROP STREAM ... CASCADE} is about to drop. They go ahead of it, as one of its {@link Instalments}. */
 record Cascade(Name stream, List<Definition> drops) {
-    private static final int QUERIES = 1000;
+    private static final int QUERIES = 500;
 
     /** Whether it has too many queries for one tick, and nothing in it can be refused. */
     static boolean isLong(Submission submission, Catalog catalog) {

@@ -1,6 +1,7 @@
 package dev.millrace.cluster.ticks;
 
 import dev.millrace.cluster.runtime.Clock;
+import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.Definition;
 import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.Submission;
@@ -28,6 +29,7 @@ final class Submissions {
         final Consumer<Outcome> then;
         final long extraMs;
         final long madeAtMs;
+        long giveUpAtMs;
         long sentAtMs;
 
         Pending(Submission submission, Consumer<Outcome> then, long nowMs) {
@@ -41,6 +43,11 @@ final class Submissions {
             extraMs = statements / STATEMENTS_PER_EXTRA_MS;
             madeAtMs = nowMs;
             sentAtMs = nowMs;
+            waitFrom(nowMs);
+        }
+
+        void waitFrom(long nowMs) {
+            giveUpAtMs = nowMs + Ticks.SUBMIT_WITHIN_MS + TRIES * extraMs;
         }
     }
 
@@ -78,6 +85,12 @@ final class Submissions {
     }
 
     void onTick(Tick tick) {
+        if (dropsAnInstalment(tick)) {
+            // A cascade's length does not show in its statements.
+            pending.values().stream()
+                    .filter(entry -> entry.submission instanceof Submission.Definitions)
+                    .forEach(entry -> entry.waitFrom(clock.steadyMs()));
+        }
         for (Tick.Receipt receipt : tick.receipts()) {
             if (incarnation != null && receipt.incarnation() == incarnation) {
                 Pending answered = pending.remove(receipt.number());
@@ -104,12 +117,17 @@ final class Submissions {
         return pending.isEmpty();
     }
 
+    private static boolean dropsAnInstalment(Tick tick) {
+        return tick.changes().size() >= STATEMENTS_IN_AN_INSTALMENT
+                && tick.changes().stream().anyMatch(Change.QueryDropped.class::isInstance);
+    }
+
     private void resend(Predicate<Pending> isDue) {
         if (pending.isEmpty()) {
             return;
         }
         long nowMs = clock.steadyMs();
-        giveUp(entry -> nowMs - entry.madeAtMs > Ticks.SUBMIT_WITHIN_MS + TRIES * entry.extraMs);
+        giveUp(entry -> nowMs > entry.giveUpAtMs);
         if (incarnation == null) {
             return;
         }

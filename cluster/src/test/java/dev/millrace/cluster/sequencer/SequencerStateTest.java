@@ -112,7 +112,7 @@ class SequencerStateTest {
     @Test
     void aStreamWithManyQueriesIsDroppedOverSeveralTicksThroughARestore() {
         decide(new Decision.Make(new Change.RulesChanged(state.view().time())));
-        List<String> names = IntStream.range(0, 3500).mapToObj(n -> "m" + n).toList();
+        List<String> names = IntStream.range(0, 1700).mapToObj(n -> "m" + n).toList();
         define(names.stream().map(name -> query(name, "text")).toArray(Definition[]::new));
         Name stream = Name.unquoted("s");
         assertRefused(
@@ -125,7 +125,7 @@ class SequencerStateTest {
                 envelope(definitions(new Definition.OfStreamDrop(new Statement.DropStream(stream, 1, true))));
         Envelope rival = envelope(definitions(query("late", "text")));
         assertThat(state.apply(proposal(request, rival)).receipts()).isEmpty();
-        assertThat(state.view().catalog().liveQueryCount()).isEqualTo(2500);
+        assertThat(state.view().catalog().liveQueryCount()).isEqualTo(1200);
         state.restore(SequencerState.Saved.decode(SequencerState.Saved.CODEC.encode(state.snapshot())));
         List<Tick.Receipt> receipts = List.of();
         while (receipts.isEmpty()) {
