@@ -11,34 +11,51 @@ import dev.millrace.records.Name;
 import dev.millrace.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Some of the queries that {@code DROP STREAM ... CASCADE} is about to drop. They go ahead of it, as one of its {@link Instalments}. */
 record Cascade(Name stream, List<Definition> drops) {
-    private static final int QUERIES = 500;
+    static final int QUERIES = 500;
 
     /** Whether it has too many queries for one tick, and nothing in it can be refused. */
     static boolean isLong(Submission submission, Catalog catalog) {
         return submission instanceof Submission.Definitions request
                 && request.caller().has(Role.ADMIN)
                 && request.statements().stream().allMatch(statement -> isSure(statement, catalog))
-                && next(request, catalog) != null;
+                && readersOf(request, catalog).limit(QUERIES).count() == QUERIES;
     }
 
-    /** Null once the rest fit in one tick with the request itself. */
-    static @Nullable Cascade next(Submission.Definitions request, Catalog catalog) {
-        for (Definition statement : request.statements()) {
-            StreamInfo stream = statement instanceof Definition.OfStreamDrop drop
-                    ? catalog.stream(drop.statement().name())
-                    : null;
-            List<Definition> drops = stream == null ? List.of() : someDropsFor(stream, catalog);
-            if (stream != null && drops.size() == QUERIES) {
-                return new Cascade(stream.name(), drops);
-            }
-        }
-        return null;
+    /** The ids of the live queries on the streams that it drops, but for subqueries, which go with their readers. */
+    static LongStream readersOf(Submission.Definitions request, Catalog catalog) {
+        Set<Integer> streamIds = request.statements().stream()
+                .flatMap(statement -> Stream.ofNullable(droppedStream(statement, catalog)))
+                .map(StreamInfo::id)
+                .collect(Collectors.toSet());
+        return catalog.queries().stream()
+                .filter(query -> !query.isDropped()
+                        && streamIds.contains(query.registration().streamId())
+                        && !query.name().isInternal())
+                .mapToLong(QueryInfo::id);
+    }
+
+    /** One for each stream of those queries that are still live. */
+    static List<Cascade> of(LongStream queryIds, Catalog catalog) {
+        Map<Integer, List<Definition>> byStream = new TreeMap<>();
+        queryIds.mapToObj(catalog::query)
+                .filter(Objects::nonNull)
+                .filter(query -> !query.isDropped())
+                .forEach(query -> byStream.computeIfAbsent(query.registration().streamId(), id -> new ArrayList<>())
+                        .add(new Definition.OfDropWithReaders(new Statement.DropWithReaders(query.name(), 1))));
+        return byStream.entrySet().stream()
+                .map(drops -> new Cascade(catalog.stream(drops.getKey()).name(), drops.getValue()))
+                .toList();
     }
 
     /** Names all that the drops took with them. */
@@ -75,21 +92,16 @@ record Cascade(Name stream, List<Definition> drops) {
     }
 
     private static boolean isSure(Definition statement, Catalog catalog) {
-        if (statement instanceof Definition.OfStreamDrop drop
-                && drop.statement().cascade()) {
-            StreamInfo stream = catalog.stream(drop.statement().name());
-            return stream != null && !stream.schema().isDerived();
-        }
-        return statement instanceof Definition.OfGuard;
+        StreamInfo stream = droppedStream(statement, catalog);
+        return stream == null
+                ? statement instanceof Definition.OfGuard
+                : !stream.schema().isDerived();
     }
 
-    private static List<Definition> someDropsFor(StreamInfo stream, Catalog catalog) {
-        return catalog.queries().stream()
-                .filter(query -> query.registration().streamId() == stream.id() && !query.isDropped())
-                .map(QueryInfo::name)
-                .filter(name -> !name.isInternal())
-                .limit(QUERIES)
-                .<Definition>map(name -> new Definition.OfDropWithReaders(new Statement.DropWithReaders(name, 1)))
-                .toList();
+    private static @Nullable StreamInfo droppedStream(Definition statement, Catalog catalog) {
+        return statement instanceof Definition.OfStreamDrop drop
+                        && drop.statement().cascade()
+                ? catalog.stream(drop.statement().name())
+                : null;
     }
 }

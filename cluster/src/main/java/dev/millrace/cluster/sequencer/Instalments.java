@@ -8,6 +8,7 @@ import dev.millrace.cluster.view.StatementResult;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.records.wire.Codec;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -30,9 +31,17 @@ public final class Instalments {
     private static final int USUAL_COUNT = 100;
     private static final long GAP_MS = 20;
 
-    /** @param streamKeys of the streams and tables that it names */
+    /**
+     * @param streamKeys of the streams and tables that it names
+     * @param readers the queries that a cascade drops ahead
+     */
     record Saved(
-            Envelope envelope, List<String> streamKeys, int applied, long appliedAt, List<StatementResult> results) {}
+            Envelope envelope,
+            List<String> streamKeys,
+            long[] readers,
+            int applied,
+            long appliedAt,
+            List<StatementResult> results) {}
 
     private record Statements(List<Definition> all) {
         static final Codec<Statements> CODEC = Codec.of(Statements.class);
@@ -41,6 +50,7 @@ public final class Instalments {
     private final Set<String> streamKeys = new TreeSet<>();
     private final List<StatementResult> results = new ArrayList<>();
     private @Nullable Envelope envelope;
+    private long[] readers = {};
     private int applied;
     private long appliedAt;
 
@@ -101,8 +111,12 @@ public final class Instalments {
     }
 
     /** The statements are {@link #allOf} it and have been checked, or none for a cascade. */
-    void begin(Envelope request, List<Definition> statements) {
+    void begin(Envelope request, List<Definition> statements, Catalog catalog) {
         envelope = request;
+        if (!areIn(request.submission())) {
+            readers = Cascade.readersOf((Submission.Definitions) request.submission(), catalog)
+                    .toArray();
+        }
         statements.forEach(statement -> streamKeys.add(streamKeyOf(statement)));
     }
 
@@ -136,15 +150,20 @@ public final class Instalments {
 
     private @Nullable Outcome dropSome(
             Submission.Definitions request, Catalog catalog, Function<List<Definition>, Outcome> define) {
-        Cascade ahead = Cascade.next(request, catalog);
-        Outcome outcome = define.apply(ahead == null ? request.statements() : ahead.drops());
-        if (!(outcome instanceof Outcome.Defined defined)) {
-            return outcome;
+        if (applied == readers.length) {
+            Outcome outcome = define.apply(request.statements());
+            return outcome instanceof Outcome.Defined defined
+                    ? new Outcome.Defined(Cascade.completed(defined.results(), results))
+                    : outcome;
         }
-        if (ahead == null) {
-            return new Outcome.Defined(Cascade.completed(defined.results(), results));
+        int from = applied;
+        applied = Math.min(readers.length, from + Cascade.QUERIES);
+        for (Cascade ahead : Cascade.of(Arrays.stream(readers, from, applied), catalog)) {
+            // Whatever this leaves, the request itself drops.
+            if (define.apply(ahead.drops()) instanceof Outcome.Defined defined) {
+                results.add(ahead.summaryOf(defined.results()));
+            }
         }
-        results.add(ahead.summaryOf(defined.results()));
         return null;
     }
 
@@ -152,17 +171,20 @@ public final class Instalments {
     List<Saved> snapshot() {
         return envelope == null
                 ? List.of()
-                : List.of(new Saved(envelope, List.copyOf(streamKeys), applied, appliedAt, List.copyOf(results)));
+                : List.of(new Saved(
+                        envelope, List.copyOf(streamKeys), readers, applied, appliedAt, List.copyOf(results)));
     }
 
     void restore(List<Saved> saved) {
         envelope = null;
+        readers = new long[0];
         applied = 0;
         appliedAt = 0;
         streamKeys.clear();
         results.clear();
         for (Saved underWay : saved) {
             envelope = underWay.envelope();
+            readers = underWay.readers();
             applied = underWay.applied();
             appliedAt = underWay.appliedAt();
             streamKeys.addAll(underWay.streamKeys());

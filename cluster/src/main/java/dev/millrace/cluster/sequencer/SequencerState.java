@@ -292,7 +292,7 @@ public final class SequencerState {
         if (refused != null) {
             return remembered(request, refused);
         }
-        instalments.begin(envelope, statements);
+        instalments.begin(envelope, statements, view.catalog());
         return null;
     }
 
