@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.millrace</groupId>
   <artifactId>millrace</artifactId>
-  <version>0.2.0</version>
+  <version>0.3.0</version>
   <packaging>pom</packaging>
   <description>A parallel continuous query engine that routes work by backlog</description>
 
@@ -17,6 +17,7 @@
   <!-- Each module uses only those above it. -->
   <modules>
     <module>fuzz</module>
+    <module>testkit</module>
     <module>records</module>
     <module>sql</module>
     <module>engine</module>
@@ -61,6 +62,12 @@
       <dependency>
         <groupId>dev.millrace</groupId>
         <artifactId>millrace-fuzz</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
+      </dependency>
+      <dependency>
+        <groupId>dev.millrace</groupId>
+        <artifactId>millrace-testkit</artifactId>
         <version>${project.version}</version>
         <scope>test</scope>
       </dependency>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.millrace</groupId>
     <artifactId>millrace</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>millrace-records</artifactId>
   <description>Schemas, column batches, their encoding, and the text formats</description>
@@ -30,6 +30,10 @@
       <groupId>dev.millrace</groupId>
       <artifactId>millrace-fuzz</artifactId>
       <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.millrace</groupId>
+      <artifactId>millrace-testkit</artifactId>
     </dependency>
   </dependencies>
 </project>

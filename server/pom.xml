@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.millrace</groupId>
     <artifactId>millrace</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>millrace-server</artifactId>
   <description>The real clock, sockets and disk; HTTP; the node process</description>
@@ -65,6 +65,10 @@
       <groupId>dev.millrace</groupId>
       <artifactId>millrace-fuzz</artifactId>
       <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.millrace</groupId>
+      <artifactId>millrace-testkit</artifactId>
     </dependency>
   </dependencies>
 

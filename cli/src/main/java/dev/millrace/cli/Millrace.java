@@ -39,7 +39,7 @@ import picocli.CommandLine.ScopeType;
         name = "millrace",
         description = "A parallel continuous query engine that routes work by backlog.",
         mixinStandardHelpOptions = true,
-        version = "millrace 0.2.0",
+        version = "millrace 0.3.0",
         scope = ScopeType.INHERIT,
         sortOptions = false,
         usageHelpWidth = 100,

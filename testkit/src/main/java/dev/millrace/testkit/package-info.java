@@ -1,0 +1,2 @@
+/** What the tests of every module share: {@link dev.millrace.testkit.KnownBug}. */
+package dev.millrace.testkit;
