@@ -1,6 +1,7 @@
 package dev.millrace.engine;
 
 import dev.millrace.engine.table.Tables;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public interface MegaGraph {
     /** See {@link RuleChange}. It comes before anything else, and again in the log's order if the time was not yet known. */
-    void changeRulesAt(long time);
+    void changeRulesAt(Edition edition, long time);
 
     /** Each stream's queries come in order of id. */
     void add(RegisteredQuery query);

@@ -1,5 +1,6 @@
 package dev.millrace.engine;
 
+import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.engine.time.RuleChange;
@@ -25,7 +26,7 @@ public interface WindowShard {
     int MERGED_BYTES_PER_UNIT = 512;
 
     /** See {@link RuleChange}. It comes before anything else, and again in the log's order if the time was not yet known. */
-    void changeRulesAt(long time);
+    void changeRulesAt(Edition edition, long time);
 
     /** Queries come in order of id. */
     void add(RegisteredQuery query);

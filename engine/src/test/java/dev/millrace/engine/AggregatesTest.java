@@ -3,6 +3,7 @@ package dev.millrace.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.engine.measured.TwoClockShard;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.engine.window.WindowLimits;
 import java.util.Arrays;
@@ -87,7 +88,7 @@ class AggregatesTest {
 
     @Test
     void tooManyDistinctValuesStopTheQueryRatherThanGiveAnEstimate() {
-        shard.changeRulesAt(RuleChange.NOT_YET);
+        shard.changeRulesAt(Edition.SECOND, RuleChange.NOT_YET);
         long query = add("SELECT COUNT(DISTINCT k)" + SECOND + BY_END);
 
         second(IntStream.range(0, 500).mapToObj(i -> row(i % 100, 0.0)).toArray(Object[][]::new));

@@ -4,6 +4,7 @@ import dev.millrace.engine.measured.TwoClockShard;
 import dev.millrace.engine.table.Table;
 import dev.millrace.engine.table.TableChange;
 import dev.millrace.engine.table.Tables;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.window.WindowLimits;
 import dev.millrace.records.Schema;
@@ -58,7 +59,7 @@ final class AlarmRig {
     /** Until then, the rules are those of release 0.1.0. */
     AlarmRig rulesChangeAt(long time) {
         rulesChangeAt = START + time;
-        shard.changeRulesAt(rulesChangeAt);
+        shard.changeRulesAt(Edition.SECOND, rulesChangeAt);
         return this;
     }
 
@@ -162,7 +163,7 @@ final class AlarmRig {
     private WindowShard newShard() {
         WindowShard fresh = new TwoClockShard(alarm.lane(), KeyRange.ALL, limits);
         if (rulesChangeAt != Long.MIN_VALUE) {
-            fresh.changeRulesAt(rulesChangeAt);
+            fresh.changeRulesAt(Edition.SECOND, rulesChangeAt);
         }
         fresh.add(alarm);
         return fresh;

@@ -2,6 +2,7 @@ package dev.millrace.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.engine.time.Edition;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,7 +34,7 @@ class FirstAndLastTest {
     /** Two requests for one window, with a restart from a checkpoint after each. Each row's value is its offset. */
     private static List<Object> resultWithRulesFrom(long time) {
         MegaGraph graph = Engine.newGraph(1);
-        graph.changeRulesAt(time);
+        graph.changeRulesAt(Edition.SECOND, time);
         graph.add(QUERY);
         WindowShard shard = newShard();
         long now = NOW;

@@ -3,6 +3,7 @@ package dev.millrace.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.engine.measured.TwoClockShard;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.engine.window.WindowLimits;
 import java.util.List;
@@ -45,7 +46,7 @@ final class MeasuredLimitsTest {
         RegisteredQuery query =
                 STREAM.query(0, NOW, 1, "SELECT k FROM TUMBLE(s, ts, INTERVAL '1 s') GROUP BY window_end, k");
         graph.add(query);
-        shard.changeRulesAt(RuleChange.NOT_YET);
+        shard.changeRulesAt(Edition.SECOND, RuleChange.NOT_YET);
         shard.add(query);
         List<Object[]> rows = LongStream.range(0, (long) seconds * keys)
                 .mapToObj(row -> new Object[] {row / keys * 1000, row % keys})

@@ -3,6 +3,7 @@ package dev.millrace.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.engine.measured.TwoClockShard;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.engine.window.WindowLimits;
 import dev.millrace.records.ColumnBatch;
@@ -101,7 +102,7 @@ final class RandomRun {
     private WindowShard newShard(Lane lane) {
         WindowShard shard = new TwoClockShard(lane, KeyRange.ALL, limits);
         if (!limits.equals(WindowLimits.DEFAULT)) {
-            shard.changeRulesAt(RuleChange.NOT_YET);
+            shard.changeRulesAt(Edition.SECOND, RuleChange.NOT_YET);
         }
         return shard;
     }

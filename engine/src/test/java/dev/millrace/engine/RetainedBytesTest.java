@@ -3,6 +3,7 @@ package dev.millrace.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.engine.measured.TwoClockShard;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.window.WindowLimits;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -144,7 +145,7 @@ class RetainedBytesTest {
     void fixedLimitsHoldOnlyUnderTheOldRules() {
         for (long changeAt : new long[] {START + 999, START + 1000}) {
             WindowShard shard = new TwoClockShard(Lane.WHOLE_SECONDS, KeyRange.ALL, new WindowLimits(5, 10, 20));
-            shard.changeRulesAt(changeAt);
+            shard.changeRulesAt(Edition.SECOND, changeAt);
             shard.limitTo(1 << 30, 1 << 30);
             if (queries.isEmpty()) {
                 shardOf(List.of("SELECT k" + SLIDING + "k"));

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * everything else belongs on one queue.
  */
 final class RaftFiles {
-    private static final int VERSION = 2;
+    private static final int VERSION = 3;
     private static final String LOG_FOLDER = RaftIdentity.FOLDER + "/log";
     private static final Codec<Writes> WRITES = Codec.of(Writes.class);
     private static final Codec<Snapshot> SNAPSHOTS = Codec.of(Snapshot.class);

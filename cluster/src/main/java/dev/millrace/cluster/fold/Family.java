@@ -6,7 +6,9 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.RegisteredQuery;
+import dev.millrace.engine.time.Edition;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -183,10 +185,10 @@ final class Family {
                 .filter(Objects::nonNull)
                 .map(query -> query.registration().inPartition(0))
                 .toList();
-        long rulesChangedAt = view.rulesChangedAt();
+        Map<Edition, Long> editions = view.editions();
         FoldWorker made = new FoldWorker(queue, 1, () -> 0, node.environment().memory());
         made.change(graph -> {
-            graph.changeRulesAt(rulesChangedAt);
+            editions.forEach(graph::changeRulesAt);
             queries.forEach(graph::add);
             tenures.forEach(tenure -> graph.end(tenure.queryId(), tenure.until()));
         });

@@ -53,7 +53,7 @@ final class ForkFolds {
     }
 
     void learn(Tick tick) {
-        if (tick.changes().stream().anyMatch(change -> change instanceof Change.RulesChanged)) {
+        if (tick.changes().stream().anyMatch(change -> change instanceof Change.NewRules)) {
             onViewReplaced();
         }
         stale |= apart.values().removeIf(acceptedAt -> acceptedAt < view.cut().time());

@@ -6,6 +6,7 @@ import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.engine.MegaGraph;
 import dev.millrace.engine.RegisteredQuery;
+import dev.millrace.engine.time.Edition;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -27,9 +28,9 @@ final class FoundingQueries {
                 noteEnd(query.id(), view, ends);
             }
         }
-        long rulesChangedAt = view.rulesChangedAt();
+        Map<Edition, Long> editions = view.editions();
         return graph -> {
-            graph.changeRulesAt(rulesChangedAt);
+            editions.forEach(graph::changeRulesAt);
             added.forEach(graph::add);
             ends.forEach(graph::end);
         };
@@ -52,8 +53,9 @@ final class FoundingQueries {
             } else if (change instanceof Change.ShardSplit split
                     && !split.child().parent().isForked()) {
                 Arrays.stream(split.child().queryIds()).forEach(id -> noteEnd(id, view, ends));
-            } else if (change instanceof Change.RulesChanged changed) {
-                updates.add(new Backlog.Update(Backlog.EVERY_STREAM, graph -> graph.changeRulesAt(changed.time())));
+            } else if (change instanceof Change.NewRules changed) {
+                updates.add(new Backlog.Update(
+                        Backlog.EVERY_STREAM, graph -> graph.changeRulesAt(changed.edition(), changed.time())));
             } else if (change instanceof Change.Cut cut) {
                 updates.add(new Backlog.Update(Backlog.EVERY_STREAM, graph -> graph.forgetEndedBy(cut.time())));
             }

@@ -11,6 +11,7 @@ import dev.millrace.cluster.view.Submission;
 import dev.millrace.engine.Engine;
 import dev.millrace.engine.KeyRange;
 import dev.millrace.engine.QueryStop;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -143,7 +144,7 @@ public final class SplitRule {
     /** Before this release's rules a query's fixed limits still hold, and they count all its keys. */
     private List<Child> slices(List<QueryInfo> queries, int room) {
         if (request.keyBounds().isEmpty()
-                || map.floorOf(parent) < view.rulesChangedAt()
+                || map.floorOf(parent) < view.rulesChangedAt(Edition.SECOND)
                 || !queries.stream()
                         .allMatch(
                                 query -> Engine.splitsByKey(query.registration().wholePlan()))) {

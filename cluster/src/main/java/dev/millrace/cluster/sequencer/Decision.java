@@ -3,6 +3,7 @@ package dev.millrace.cluster.sequencer;
 import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.engine.QueryStop;
+import dev.millrace.engine.time.Edition;
 
 /** What the leader concludes from reports, which the other voters never see. Stored by position. */
 public sealed interface Decision
@@ -20,7 +21,8 @@ public sealed interface Decision
                 Decision.AllHeldUp,
                 Decision.StopQuery,
                 Decision.Split,
-                Decision.Rejoin {
+                Decision.Rejoin,
+                Decision.BeginEdition {
     /** Only release 0.1.0 admitted a {@code reservist}. */
     record Admit(String address, String rack, long startId, boolean reservist) implements Decision {}
 
@@ -46,8 +48,11 @@ public sealed interface Decision
     /** Put a reserve to work. Only logs of release 0.1.0 have it. */
     record CallUp(int memberId) implements Decision {}
 
-    /** Makes {@link Change.RulesChanged}, unless an earlier tick did. */
+    /** Only in logs of release 0.2.0. Makes {@link Change.RulesChanged}, unless an earlier tick did. */
     record ChangeRules() implements Decision {}
+
+    /** Makes {@link Change.EditionBegun}, unless an earlier tick did. */
+    record BeginEdition(Edition edition) implements Decision {}
 
     /**
      * The tick's time is out of step with the clocks. A new leader may not know the tick before, so the voters work out the span.

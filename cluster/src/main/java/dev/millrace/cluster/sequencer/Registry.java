@@ -13,7 +13,7 @@ import dev.millrace.cluster.view.TickBatch;
 import dev.millrace.engine.Lane;
 import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.RegisteredQuery;
-import dev.millrace.engine.time.RuleChange;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.records.Invariants;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.Name;
@@ -155,7 +155,7 @@ final class Registry {
     }
 
     boolean startsHeavy(RegisteredQuery query) {
-        return view.rulesChangedAt() == RuleChange.NOT_YET && heavy.suspects(query);
+        return !view.follows(Edition.SECOND) && heavy.suspects(query);
     }
 
     HeavyQueries heavy() {

@@ -12,7 +12,7 @@ import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.Topology;
-import dev.millrace.engine.time.RuleChange;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.records.wire.Bytes;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -209,8 +209,10 @@ public final class Sequencer implements Root {
         unapplied.values().forEach(names -> names.forEach(waiting::remove));
         waiting.values().removeIf(envelope -> !state.isNew(envelope));
         List<Decision> decisions = new ArrayList<>(admissions.values());
-        if (state.view().rulesChangedAt() == RuleChange.NOT_YET) {
-            decisions.add(new Decision.ChangeRules());
+        for (Edition edition : Edition.values()) {
+            if (!state.view().follows(edition)) {
+                decisions.add(new Decision.BeginEdition(edition));
+            }
         }
         if (outOfStep != null) {
             decisions.add(outOfStep);
@@ -270,7 +272,9 @@ public final class Sequencer implements Root {
         @Override
         public void restore(Bytes snapshot) {
             state.restore(
-                    snapshot.length() == 0 ? new SequencerState().snapshot() : SequencerState.Saved.decode(snapshot));
+                    snapshot.length() == 0
+                            ? new SequencerState().snapshot()
+                            : SequencerState.Saved.CODEC.decode(snapshot));
         }
     }
 }

@@ -13,14 +13,12 @@ import dev.millrace.cluster.view.ShardMap;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.TickBatch;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
-import dev.millrace.engine.time.RuleChange;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.ProducerNumber;
-import dev.millrace.records.wire.ByteReader;
-import dev.millrace.records.wire.ByteWriter;
-import dev.millrace.records.wire.Bytes;
+import dev.millrace.records.wire.Appended;
 import dev.millrace.records.wire.Codec;
 import dev.millrace.sql.Inquiry;
 import java.util.ArrayList;
@@ -42,19 +40,9 @@ public final class SequencerState {
             Registry.Saved registry,
             TickKeeper.Saved ticks,
             List<AuditEntry> audit,
-            List<RecentPoints.SavedBlock> points,
-            List<Instalments.Saved> instalments) {
+            @Appended List<RecentPoints.SavedBlock> points,
+            @Appended List<Instalments.Saved> instalments) {
         static final Codec<Saved> CODEC = Codec.of(Saved.class);
-
-        /** A snapshot of release 0.1.0 ends before so many lists. */
-        private static final int LATER_LISTS = 2;
-
-        /** A zero reads as an empty list, and is left over where the snapshot has the list. */
-        static Saved decode(Bytes snapshot) {
-            ByteWriter padded = new ByteWriter(snapshot.length() + LATER_LISTS).putRaw(snapshot);
-            return CODEC.read(new ByteReader(
-                    padded.putRaw(Bytes.of(new byte[LATER_LISTS])).view()));
-        }
     }
 
     private final ClusterView view = new ClusterView();
@@ -207,7 +195,7 @@ public final class SequencerState {
     /** A DROP in the log of release 0.1.0 must be replayed whole. */
     private boolean isLong(Submission submission) {
         return Instalments.areIn(submission)
-                || (view.rulesChangedAt() != RuleChange.NOT_YET && Cascade.isLong(submission, view.catalog()));
+                || (view.follows(Edition.SECOND) && Cascade.isLong(submission, view.catalog()));
     }
 
     private void carryOut(List<Envelope> envelopes, @Nullable Envelope inInstalments, List<Tick.Receipt> receipts) {
@@ -301,7 +289,7 @@ public final class SequencerState {
         ProducerNumber number = request.number();
         if (number != null) {
             // What release 0.1.0 refused must be refused again when its log is replayed.
-            int extraRoom = view.rulesChangedAt() == RuleChange.NOT_YET ? 0 : Limits.MORE_PRODUCERS_OF_STATEMENTS;
+            int extraRoom = view.follows(Edition.SECOND) ? Limits.MORE_PRODUCERS_OF_STATEMENTS : 0;
             ProducerTable.Lookup lookup = producers.lookUp(number, request.digest(), view.time(), extraRoom);
             if (lookup instanceof ProducerTable.Lookup.Repeat repeat) {
                 return repeat.definitions() != null
@@ -352,8 +340,12 @@ public final class SequencerState {
         } else if (decision instanceof Decision.SplitOff split) {
             registry.beginMove(split.queryId(), query -> new ShardId(query.lane(), split.partition()), this::make);
         } else if (decision instanceof Decision.ChangeRules) {
-            if (view.rulesChangedAt() == RuleChange.NOT_YET) {
+            if (!view.follows(Edition.SECOND)) {
                 make(new Change.RulesChanged(view.time()));
+            }
+        } else if (decision instanceof Decision.BeginEdition begin) {
+            if (!view.follows(begin.edition())) {
+                make(new Change.EditionBegun(begin.edition(), view.time()));
             }
         } else if (decision instanceof Decision.TicksArchived archived) {
             keeper.archivedThrough(archived.index());

@@ -116,7 +116,7 @@ final class ShardRun {
         nextTickIndex = start.nextTickIndex();
         sealedThrough = advancedTo = start.time();
         inbox.closeThrough(start.time());
-        windows.changeRulesAt(ticks.view().rulesChangedAt());
+        ticks.view().editions().forEach(windows::changeRulesAt);
         for (StreamInfo stream : ticks.view().catalog().streams()) {
             ticks.view().spells(stream.id()).holds().all().stream()
                     .filter(hold -> hold.until() >= start.time())
@@ -342,8 +342,8 @@ final class ShardRun {
             } else if (change instanceof Change.QueryDropped dropped && isOurs(dropped.queryId(), dropped.shard())) {
                 windows.end(dropped.queryId(), dropped.endsAt());
                 ended.add(dropped.queryId());
-            } else if (change instanceof Change.RulesChanged changed) {
-                windows.changeRulesAt(changed.time());
+            } else if (change instanceof Change.NewRules changed) {
+                windows.changeRulesAt(changed.edition(), changed.time());
             } else if (change instanceof Change.QueryStopped stop && isOurs(stop.queryId(), stop.shard())) {
                 windows.stop(stop);
                 ended.add(stop.queryId());

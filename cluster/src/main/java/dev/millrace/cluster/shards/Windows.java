@@ -17,6 +17,7 @@ import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.ResultBlock;
 import dev.millrace.engine.WindowShard;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.records.wire.Bytes;
@@ -124,8 +125,8 @@ final class Windows {
         step(() -> shard.shed(queryId));
     }
 
-    void changeRulesAt(long time) {
-        step(() -> shard.changeRulesAt(time));
+    void changeRulesAt(Edition edition, long time) {
+        step(() -> shard.changeRulesAt(edition, time));
     }
 
     void stop(Change.QueryStopped stopped) {

@@ -1,6 +1,7 @@
 package dev.millrace.cluster.view;
 
 import dev.millrace.engine.QueryStop;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.records.Schema;
@@ -51,7 +52,15 @@ public sealed interface Change
                 Change.DerivedMoved,
                 Change.WindowsLost,
                 Change.RuleReplaced,
-                Change.AlarmHandled {
+                Change.AlarmHandled,
+                Change.EditionBegun {
+    /** Up to the tick with this time, the log is judged by the edition before. In a new cluster that is the first tick. */
+    interface NewRules {
+        Edition edition();
+
+        long time();
+    }
+
     record StreamCreated(StreamInfo stream) implements Change {}
 
     record QueryCreated(QueryInfo query) implements Change {}
@@ -118,8 +127,15 @@ public sealed interface Change
     /** The members that are degraded because their CPU, link or disk is slow. */
     record SlowChanged(List<Integer> memberIds) implements Change {}
 
-    /** Up to the tick with this time, the log is judged by the rules of release 0.1.0. In a new cluster that is the first tick. */
-    record RulesChanged(long time) implements Change {}
+    /** Only in the logs and snapshots of release 0.2.0. */
+    record RulesChanged(long time) implements Change, NewRules {
+        @Override
+        public Edition edition() {
+            return Edition.SECOND;
+        }
+    }
+
+    record EditionBegun(Edition edition, long time) implements Change, NewRules {}
 
     /** Since the tick before, the log's time jumped or ran slow, which distorts the windows that overlap the span. */
     record TimeBent(Gap span) implements Change {}

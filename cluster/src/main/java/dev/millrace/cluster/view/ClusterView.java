@@ -1,6 +1,7 @@
 package dev.millrace.cluster.view;
 
 import dev.millrace.engine.Lane;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.records.Invariants;
 import java.util.ArrayList;
@@ -52,7 +53,7 @@ public final class ClusterView {
     private long shardsLateMs;
     private long lossAcceptedThrough;
     private long alarmHandledAt;
-    private long rulesChangedAt = RuleChange.NOT_YET;
+    private final Map<Edition, Long> editionStarts = new EnumMap<>(Edition.class);
     private long layoutVersion;
     private long standingsSinceTick;
     private final Topology topology = new Topology(this);
@@ -209,9 +210,23 @@ public final class ClusterView {
         return lossAcceptedThrough;
     }
 
-    /** See {@link Change.RulesChanged}. It is {@link RuleChange#NOT_YET} before that tick. */
-    public long rulesChangedAt() {
-        return rulesChangedAt;
+    /** See {@link Change.NewRules}. It is {@link RuleChange#NOT_YET} before that tick. */
+    public long rulesChangedAt(Edition edition) {
+        return editionStarts.getOrDefault(edition, RuleChange.NOT_YET);
+    }
+
+    /** Whether the log has come to the edition's rules. */
+    public boolean follows(Edition edition) {
+        return editionStarts.containsKey(edition);
+    }
+
+    /** A copy of {@link #rulesChangedAt} for every edition, in order. */
+    public Map<Edition, Long> editions() {
+        Map<Edition, Long> all = new EnumMap<>(Edition.class);
+        for (Edition edition : Edition.values()) {
+            all.put(edition, rulesChangedAt(edition));
+        }
+        return all;
     }
 
     /** Rises whenever members, replicas, voters or the set of shards change, so that what is derived from them can be cached. */
@@ -301,8 +316,10 @@ public final class ClusterView {
             tickPeriodMs = changed.periodMs();
         } else if (change instanceof Change.AbsencesChanged changed) {
             absences = changed.absences();
-        } else if (change instanceof Change.RulesChanged changed) {
-            rulesChangedAt = changed.time();
+        } else if (change instanceof Change.NewRules changed) {
+            if (changed.time() != RuleChange.NOT_YET) {
+                editionStarts.put(changed.edition(), changed.time());
+            }
         } else if (change instanceof Change.LossAccepted accepted) {
             lossAcceptedThrough = accepted.throughTick();
             catalog.giveUpDroppedTables();
@@ -318,7 +335,7 @@ public final class ClusterView {
     /** In the log of release 0.1.0 it is the cut that expires queries, and no change names them. */
     private void forgetBeforeCut() {
         catalog.forgetTablesDroppedBy(cut.time());
-        if (rulesChangedAt == RuleChange.NOT_YET) {
+        if (!follows(Edition.SECOND)) {
             catalog.expire(catalog.dueToExpireBy(cut.time(), Integer.MAX_VALUE));
         }
     }
@@ -358,7 +375,7 @@ public final class ClusterView {
         changes.add(cut);
         changes.add(new Change.ShardsLate(shardsLateMs));
         changes.add(new Change.LossAccepted(lossAcceptedThrough));
-        changes.add(new Change.RulesChanged(rulesChangedAt));
+        editionStarts.forEach((edition, start) -> changes.add(new Change.EditionBegun(edition, start)));
         changes.add(new Change.VotersChanged(voters));
         changes.add(new Change.ReturningChanged(returning));
         changes.add(new Change.SlowChanged(slow));
@@ -393,7 +410,7 @@ public final class ClusterView {
         tokens = new Tokens();
         derived = new DerivedStreams();
         purges = new Purges();
-        rulesChangedAt = RuleChange.NOT_YET;
+        editionStarts.clear();
         heavyLanes.clear();
         shardMap.clear();
         replicas.clear();

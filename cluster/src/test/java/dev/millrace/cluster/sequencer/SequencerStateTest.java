@@ -96,7 +96,7 @@ class SequencerStateTest {
         assertThat(state.apply(proposal(envelope(request), rival)).receipts()).isEmpty();
         assertThat(state.view().catalog().liveQueryCount()).isBetween(2, 1000);
         assertThat(define(drop("q"))).isInstanceOf(Outcome.Defined.class);
-        state.restore(SequencerState.Saved.decode(SequencerState.Saved.CODEC.encode(state.snapshot())));
+        state.restore(SequencerState.Saved.CODEC.decode(SequencerState.Saved.CODEC.encode(state.snapshot())));
 
         List<Tick.Receipt> receipts = List.of();
         while (receipts.isEmpty()) {
@@ -126,7 +126,7 @@ class SequencerStateTest {
         Envelope rival = envelope(definitions(query("late", "text")));
         assertThat(state.apply(proposal(request, rival)).receipts()).isEmpty();
         assertThat(state.view().catalog().liveQueryCount()).isEqualTo(1200);
-        state.restore(SequencerState.Saved.decode(SequencerState.Saved.CODEC.encode(state.snapshot())));
+        state.restore(SequencerState.Saved.CODEC.decode(SequencerState.Saved.CODEC.encode(state.snapshot())));
         List<Tick.Receipt> receipts = List.of();
         while (receipts.isEmpty()) {
             receipts = state.apply(proposal(rival)).receipts();
@@ -275,7 +275,7 @@ class SequencerStateTest {
     @Test
     void aSnapshotKnowsThePointsThatWereTaken() {
         submit(points(1, 2));
-        state.restore(SequencerState.Saved.decode(SequencerState.Saved.CODEC.encode(state.snapshot())));
+        state.restore(SequencerState.Saved.CODEC.decode(SequencerState.Saved.CODEC.encode(state.snapshot())));
 
         TickBatch batch =
                 state.apply(proposal(envelope(points(3, 2, 4)))).batches().get(0);

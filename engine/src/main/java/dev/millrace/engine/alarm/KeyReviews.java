@@ -1,5 +1,6 @@
 package dev.millrace.engine.alarm;
 
+import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.RuleChange;
 import java.util.List;
 import java.util.function.Predicate;
@@ -25,16 +26,16 @@ final class KeyReviews {
     }
 
     long nextEnd() {
-        if (rules.appliesToClose(through)) {
+        if (rules.appliesToClose(Edition.SECOND, through)) {
             return filter.nextChangeAfter(through);
         }
-        return rules.time() == RuleChange.NOT_YET ? Alarm.NEVER : rules.time() + 1;
+        return rules.time(Edition.SECOND) == RuleChange.NOT_YET ? Alarm.NEVER : rules.time(Edition.SECOND) + 1;
     }
 
     /** The kept keys that leave in the result that ends here, in order. */
     List<Key> leaving(long end, Predicate<Key> isKept, Supplier<List<Key>> all) {
         boolean due = nextEnd() <= end;
-        boolean first = !rules.appliesToClose(through);
+        boolean first = !rules.appliesToClose(Edition.SECOND, through);
         passTime(end);
         return due ? filter.shutOut(first ? all.get() : filter.concerned(end, isKept, all), end) : List.of();
     }

@@ -1,5 +1,6 @@
 package dev.millrace.engine.alarm;
 
+import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
@@ -131,7 +132,7 @@ final class RecordAlarm extends ConditionAlarm {
     }
 
     private boolean goesByNewest(Readings readings) {
-        return rule.measured() != null && rules.appliesToClose(readings.end());
+        return rule.measured() != null && rules.appliesToClose(Edition.SECOND, readings.end());
     }
 
     private long nextEndOf(NavigableSet<KeyState> onHold) {

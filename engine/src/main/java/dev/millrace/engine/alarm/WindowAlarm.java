@@ -3,6 +3,7 @@ package dev.millrace.engine.alarm;
 import dev.millrace.engine.RaisedNow;
 import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.alarm.WindowReading.Part;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.engine.time.WindowGrid;
 import dev.millrace.records.ResultValues;
@@ -101,7 +102,7 @@ final class WindowAlarm extends ConditionAlarm {
 
     @Override
     boolean wantsQuietKeys(Readings readings) {
-        return keepsQuietKeys && log.rules().appliesToClose(readings.end());
+        return keepsQuietKeys && log.rules().appliesToClose(Edition.SECOND, readings.end());
     }
 
     @Override
@@ -116,7 +117,7 @@ final class WindowAlarm extends ConditionAlarm {
 
     @Override
     void finish(long end) {
-        boolean newRules = log.rules().appliesToClose(end);
+        boolean newRules = log.rules().appliesToClose(Edition.SECOND, end);
         if (newRules && filter != null) {
             long time = log.closeTimes().of(end);
             if (!filter.isUnchanged(filteredAt, time)) {
@@ -154,9 +155,9 @@ final class WindowAlarm extends ConditionAlarm {
     @Override
     public long nextEnd() {
         boolean idle = awake.isEmpty() && (filter == null || keyCount() == 0);
-        return idle || log.rules().time() == RuleChange.NOT_YET
+        return idle || log.rules().time(Edition.SECOND) == RuleChange.NOT_YET
                 ? NEVER
-                : grid.firstEndAfter(Math.max(wakesAfter, log.rules().time()));
+                : grid.firstEndAfter(Math.max(wakesAfter, log.rules().time(Edition.SECOND)));
     }
 
     @Override
@@ -215,7 +216,7 @@ final class WindowAlarm extends ConditionAlarm {
         long start = grid.startOf(end);
         // Half a slide to spare, since a day in a time zone may have 25 hours.
         if (state.onHold
-                && !log.rules().appliesToClose(state.latest)
+                && !log.rules().appliesToClose(Edition.SECOND, state.latest)
                 && state.latest + grid.slideMs() + grid.slideMs() / 2 < end) {
             breakHold(state);
         }
@@ -259,7 +260,7 @@ final class WindowAlarm extends ConditionAlarm {
 
     /** A sliding window keeps a key's rows for a while after a table has shut it out. */
     private boolean isShutOut(Readings readings, Key key) {
-        if (filter == null || !log.rules().appliesToClose(readings.end())) {
+        if (filter == null || !log.rules().appliesToClose(Edition.SECOND, readings.end())) {
             return false;
         }
         if (shutOut == null) {

@@ -10,6 +10,7 @@ import dev.millrace.engine.RegisteredQuery;
 import dev.millrace.engine.sharing.FoldIdentity;
 import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.engine.table.Tables;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.Invariants;
@@ -83,8 +84,8 @@ public final class MergedPlans implements MegaGraph {
     }
 
     @Override
-    public void changeRulesAt(long time) {
-        rules.setTime(time);
+    public void changeRulesAt(Edition edition, long time) {
+        rules.setTime(edition, time);
     }
 
     @Override

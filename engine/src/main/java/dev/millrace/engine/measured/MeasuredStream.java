@@ -14,6 +14,7 @@ import dev.millrace.engine.WindowShard;
 import dev.millrace.engine.group.BodySlices;
 import dev.millrace.engine.group.KeyBounds;
 import dev.millrace.engine.sharing.PartialEntry;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.engine.time.RuleChange;
@@ -33,6 +34,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -86,8 +88,8 @@ final class MeasuredStream {
     /** The cohorts that passed their limit in the epoch that ends at {@code mergedEpochEnd}. */
     private final Set<Cohort> crowded = new LinkedHashSet<>();
 
-    /** Whether the inner shard has yet to learn at which watermark the rules change. */
-    private boolean awaitsNewRules;
+    /** The editions for which the inner shard has yet to learn at which watermark they begin. */
+    private final Set<Edition> awaited = EnumSet.noneOf(Edition.class);
 
     /** The windows that have closed since the last advance, at their places. */
     private BlockBuilder placed = new BlockBuilder();
@@ -112,14 +114,23 @@ final class MeasuredStream {
         }
         this.rules = rules;
         inner.closeTimes().closeAt(this::timeThatCloses);
-        followRules();
+        for (Edition edition : Edition.values()) {
+            followRules(edition);
+        }
     }
 
     /** Tells the inner shard, in measured time. Where the watermark follows the data, that is known only when it next moves. */
-    void followRules() {
-        if (rules.time() != Long.MIN_VALUE) {
-            awaitsNewRules = rule.followsData() || rules.time() == RuleChange.NOT_YET;
-            inner.changeRulesAt(awaitsNewRules ? RuleChange.NOT_YET : rule.behind(rules.time()));
+    void followRules(Edition edition) {
+        long time = rules.time(edition);
+        if (time == Long.MIN_VALUE) {
+            return;
+        }
+        if (rule.followsData() || time == RuleChange.NOT_YET) {
+            awaited.add(edition);
+            inner.changeRulesAt(edition, RuleChange.NOT_YET);
+        } else {
+            awaited.remove(edition);
+            inner.changeRulesAt(edition, rule.behind(time));
         }
     }
 
@@ -446,9 +457,11 @@ final class MeasuredStream {
 
     /** Takes the inner shard to a new watermark, pane by pane, so that it meets its limits at the same ones everywhere. */
     private void release(long newWatermark, long time) {
-        if (awaitsNewRules && rules.appliesToClose(time)) {
-            awaitsNewRules = false;
-            inner.changeRulesAt(watermark);
+        for (Edition edition : awaited.isEmpty() ? List.<Edition>of() : List.copyOf(awaited)) {
+            if (rules.appliesToClose(edition, time)) {
+                awaited.remove(edition);
+                inner.changeRulesAt(edition, watermark);
+            }
         }
         if (rule.followsData()) {
             inner.closeTimes().closeTogether(newWatermark, time);

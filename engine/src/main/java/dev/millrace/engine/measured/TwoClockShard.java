@@ -13,6 +13,7 @@ import dev.millrace.engine.ResultBlock;
 import dev.millrace.engine.WindowShard;
 import dev.millrace.engine.group.KeyBounds;
 import dev.millrace.engine.sharing.PartialEntry;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.engine.time.RuleChange;
@@ -82,10 +83,10 @@ public final class TwoClockShard implements WindowShard {
     }
 
     @Override
-    public void changeRulesAt(long time) {
-        rules.setTime(time);
-        onArrival.changeRulesAt(time);
-        streams.values().forEach(MeasuredStream::followRules);
+    public void changeRulesAt(Edition edition, long time) {
+        rules.setTime(edition, time);
+        onArrival.changeRulesAt(edition, time);
+        streams.values().forEach(stream -> stream.followRules(edition));
     }
 
     @Override

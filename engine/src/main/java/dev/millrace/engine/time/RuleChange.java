@@ -1,31 +1,44 @@
 package dev.millrace.engine.time;
 
+import java.util.Arrays;
+
 /**
- * Where a log passes from the rules of release 0.1.0 to today's. What 0.1.0 delivered must come out the same when its log is
- * replayed, so a rule that has changed since asks here which form applies. Today's rules hold from the start unless it is told
- * otherwise. All times are the log's, never measured ones.
+ * Where a log passes from each {@link Edition} of the rules to the next. What a release delivered must come out the same when its
+ * log is replayed, so a rule that has changed since asks here which form applies. Today's rules hold from the start unless it is
+ * told otherwise. All times are the log's, never measured ones.
  */
 public final class RuleChange {
     /** The time of a change that the log has yet to record. */
     public static final long NOT_YET = Long.MAX_VALUE;
 
-    private long time = Long.MIN_VALUE;
+    private final long[] times = new long[Edition.values().length];
 
-    public void setTime(long tickTime) {
-        time = tickTime;
+    public RuleChange() {
+        Arrays.fill(times, Long.MIN_VALUE);
     }
 
-    public long time() {
+    /** No later edition begins before it. */
+    @SuppressWarnings("EnumOrdinal")
+    public void setTime(Edition edition, long tickTime) {
+        times[edition.ordinal()] = tickTime;
+    }
+
+    @SuppressWarnings("EnumOrdinal")
+    public long time(Edition edition) {
+        long time = Long.MIN_VALUE;
+        for (int each = 0; each <= edition.ordinal(); each++) {
+            time = Math.max(time, times[each]);
+        }
         return time;
     }
 
-    /** Whether today's rules hold for a record that was accepted at this instant. */
-    public boolean appliesToRecord(long acceptedAt) {
-        return acceptedAt >= time;
+    /** Whether the edition's rules hold for a record that was accepted at this instant. */
+    public boolean appliesToRecord(Edition edition, long acceptedAt) {
+        return acceptedAt >= time(edition);
     }
 
     /** Whether they hold for a window, or a timer, that the log closes on reaching this time. */
-    public boolean appliesToClose(long closedAt) {
-        return closedAt > time;
+    public boolean appliesToClose(Edition edition, long closedAt) {
+        return closedAt > time(edition);
     }
 }

@@ -14,6 +14,7 @@ import dev.millrace.engine.alarm.Outages;
 import dev.millrace.engine.alarm.Readings;
 import dev.millrace.engine.alarm.Surroundings;
 import dev.millrace.engine.alarm.WatermarkMoves;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.records.wire.ByteReader;
@@ -219,7 +220,7 @@ final class Alarms {
             return;
         }
         OptionalInt stampColumn = readers.get(0).stampColumn;
-        if (stampColumn.isPresent() && results.rules.appliesToClose(end)) {
+        if (stampColumn.isPresent() && results.rules.appliesToClose(Edition.SECOND, end)) {
             rows.sortByTime(stampColumn.getAsInt());
         }
         // Alarms that read the same columns have different blocks if they have more or fewer of them for a key.

@@ -6,6 +6,7 @@ import dev.millrace.engine.ResultBlock;
 import dev.millrace.engine.WindowNote;
 import dev.millrace.engine.alarm.Changes;
 import dev.millrace.engine.alarm.CloseTimes;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gaps;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.records.wire.ByteWriter;
@@ -69,7 +70,7 @@ final class Results {
         if (isOverflowing()) {
             list(query, query.nextEnd, rowCount);
         } else if (query.alarm != null) {
-            if (rules.appliesToClose(query.nextEnd) || !hasGap(query)) {
+            if (rules.appliesToClose(Edition.SECOND, query.nextEnd) || !hasGap(query)) {
                 alarms.takeWindow(query.alarm, rows().view().slice(windowStart(), rows().size() - windowStart()));
             }
             rows().truncate(windowStart());

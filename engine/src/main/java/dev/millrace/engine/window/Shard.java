@@ -15,6 +15,7 @@ import dev.millrace.engine.group.KeyBounds;
 import dev.millrace.engine.sharing.FoldIdentity;
 import dev.millrace.engine.sharing.FoldShape;
 import dev.millrace.engine.sharing.PartialEntry;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.Holds;
 import dev.millrace.engine.time.WindowGrid;
@@ -78,8 +79,8 @@ public final class Shard {
         results = new Results(scope.limits(), room);
     }
 
-    public void changeRulesAt(long time) {
-        results.rules.setTime(time);
+    public void changeRulesAt(Edition edition, long time) {
+        results.rules.setTime(edition, time);
         results.alarms.resetTimers();
     }
 

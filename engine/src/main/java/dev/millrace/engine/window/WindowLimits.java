@@ -1,6 +1,7 @@
 package dev.millrace.engine.window;
 
 import dev.millrace.engine.alarm.Changes;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.RuleChange;
 import dev.millrace.records.Limits;
 
@@ -25,7 +26,7 @@ public record WindowLimits(int rows, int groups, int groupSlides, int alarmBytes
 
     /** Those that hold for what closes at this time. */
     public WindowLimits at(long closedAt, RuleChange rules) {
-        return rules.appliesToClose(closedAt) ? NONE : this;
+        return rules.appliesToClose(Edition.SECOND, closedAt) ? NONE : this;
     }
 
     String tooManyRows() {

@@ -9,7 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A record is its components in order. One that may be null has a presence byte before it. */
 final class RecordCodec implements Codec<Object> {
-    private record Component(Method accessor, Codec<Object> codec, boolean nullable) {}
+    private record Component(Method accessor, Codec<Object> codec, boolean nullable, boolean appended) {}
+
+    private static final Bytes ZEROS = Bytes.of(new byte[Long.BYTES]);
 
     private final Component[] components;
     private final Constructor<?> constructor;
@@ -30,7 +32,11 @@ final class RecordCodec implements Codec<Object> {
         Method accessor = declared.getAccessor();
         accessor.setAccessible(true);
         boolean nullable = declared.getAnnotatedType().isAnnotationPresent(Nullable.class);
-        return new Component(accessor, DerivedCodecs.of(declared.getGenericType()), nullable);
+        return new Component(
+                accessor,
+                DerivedCodecs.of(declared.getGenericType()),
+                nullable,
+                declared.isAnnotationPresent(Appended.class));
     }
 
     @Override
@@ -55,8 +61,9 @@ final class RecordCodec implements Codec<Object> {
     public Object read(ByteReader in) {
         Object[] values = new Object[components.length];
         for (int i = 0; i < values.length; i++) {
-            if (!components[i].nullable || in.getByte() != 0) {
-                values[i] = components[i].codec.read(in);
+            ByteReader source = components[i].appended && in.remaining() == 0 ? new ByteReader(ZEROS) : in;
+            if (!components[i].nullable || source.getByte() != 0) {
+                values[i] = components[i].codec.read(source);
             }
         }
         try {

@@ -1,0 +1,12 @@
+package dev.millrace.engine.time;
+
+/**
+ * A set of rules by which the log is judged. Each is named for the data format that brought it, and begins at a tick that the log
+ * records. Stored by position, so a new one goes last.
+ */
+public enum Edition {
+    /** The rules of release 0.2.0. Before them come those of 0.1.0. */
+    SECOND,
+    /** The rules of release 0.3.0. */
+    THIRD
+}
