@@ -79,10 +79,7 @@ public final class RunningNode implements AutoCloseable {
                         Pools.newLowPriorityPool("background", backgroundThreads, onFailure),
                         backgroundThreads,
                         clock,
-                        new GivingWay(
-                                ThreadUse::allocatedBytes,
-                                new ThreadUse(loop, clock)::loopBusy,
-                                LockSupport::parkNanos)),
+                        new GivingWay(new ThreadUse(loop, clock, cores), LockSupport::parkNanos)),
                 Pools.newPool("disk", cores == 1 ? 2 : 8, onFailure));
         loop.execute(() -> {
             Node made = new Node(environment, config.toOptions(means.shardBudget()));

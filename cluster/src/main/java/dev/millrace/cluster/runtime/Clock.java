@@ -8,7 +8,7 @@ public interface Clock {
     /** Never falls, and has no fixed origin. */
     long steadyNanos();
 
-    /** The CPU time that the whole process has used, or 0 where that is not known. For reporting only. */
+    /** The CPU time that the whole process has used, or 0 where that is not known. */
     default long cpuMs() {
         return 0;
     }

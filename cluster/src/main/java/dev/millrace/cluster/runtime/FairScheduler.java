@@ -6,15 +6,15 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shares a few threads equally among parties, by the CPU time that their tasks take. The party that has had least goes
+ * Shares a few threads equally among parties, by the CPU time and the rests that their tasks take. The party that has had least goes
  * next, so one with short tasks does not wait for the turns of many with long ones. Safe from any thread.
  */
 public final class FairScheduler {
     private record Waiting(Party party, Runnable task, long dueNanos, long serial) {}
 
-    /** Runs one task on the calling thread, and may then keep the thread from the next for a while. */
     public interface Pace {
-        void run(Runnable task, int partiesWaiting);
+        /** Runs one task on the calling thread, and returns for how many nanoseconds it then kept the thread from the next. */
+        long run(Runnable task, int partiesWaiting);
     }
 
     private final Executor pool;
@@ -31,7 +31,10 @@ public final class FairScheduler {
     private long levelNanos;
 
     public FairScheduler(Executor pool, int threads, Clock clock) {
-        this(pool, threads, clock, (task, partiesWaiting) -> task.run());
+        this(pool, threads, clock, (task, partiesWaiting) -> {
+            task.run();
+            return 0;
+        });
     }
 
     public FairScheduler(Executor pool, int threads, Clock clock, Pace pace) {
@@ -83,8 +86,8 @@ public final class FairScheduler {
 
     private void run(Waiting turn, int partiesWaiting) {
         long beganNanos = clock.threadCpuNanos();
-        pace.run(turn.task(), partiesWaiting);
-        long spentNanos = clock.threadCpuNanos() - beganNanos;
+        long restedNanos = pace.run(turn.task(), partiesWaiting);
+        long spentNanos = clock.threadCpuNanos() - beganNanos + restedNanos;
         // Through the pool again, since a simulated task is not over until its time has been paid.
         pool.execute(() -> end(turn.party(), spentNanos));
     }

@@ -11,7 +11,8 @@ class FairSchedulerTest {
     private final Queue<Runnable> pool = new ArrayDeque<>();
     private long nowNanos;
 
-    private final FairScheduler scheduler = new FairScheduler(pool::add, 1, new Clock() {
+    private long restNanos;
+    private final Clock clock = new Clock() {
         @Override
         public long wallMs() {
             return 0;
@@ -21,6 +22,11 @@ class FairSchedulerTest {
         public long steadyNanos() {
             return nowNanos;
         }
+    };
+    private final FairScheduler scheduler = new FairScheduler(pool::add, 1, clock, (task, partiesWaiting) -> {
+        restNanos = 0;
+        task.run();
+        return restNanos;
     });
 
     /** Always has another task of the same cost. */
@@ -62,6 +68,25 @@ class FairSchedulerTest {
         runUntil(110_000);
 
         assertThat(late.hadNanos).isBetween(4800L, 5200L);
+    }
+
+    @Test
+    void aPartyPaysForItsRests() {
+        Glutton plain = new Glutton(100);
+        Executor party = scheduler.newParty();
+        long[] hadNanos = {0};
+        party.execute(new Runnable() {
+            @Override
+            public void run() {
+                nowNanos += 100;
+                hadNanos[0] += 100;
+                restNanos = 300;
+                party.execute(this);
+            }
+        });
+        runUntil(100_000);
+        assertThat(plain.hadNanos).isBetween(79_000L, 81_000L);
+        assertThat(hadNanos[0]).isBetween(19_000L, 21_000L);
     }
 
     private void runUntil(long nanos) {

@@ -2,14 +2,12 @@ package dev.millrace.server.runtime;
 
 import dev.millrace.cluster.runtime.FairScheduler;
 import java.util.concurrent.TimeUnit;
-import java.util.function.DoubleSupplier;
 import java.util.function.LongConsumer;
-import java.util.function.LongSupplier;
 
 /**
  * Slows a crowd of background work on a busy node. A low priority does not reach the work that a task causes in the collector, the
- * kernel and the loop, and that goes with the bytes that it makes. So a thread rests for each byte that its task allocated. An idle
- * node, a few forks, and any number that make little, all run at nearly full speed.
+ * kernel and the loop, and that goes with the bytes that it makes. So a thread rests for each byte that its task allocated. A node
+ * with idle cores, a few forks, and any number that make little, all run at nearly full speed. On any node they keep a quarter of it.
  */
 public final class GivingWay implements FairScheduler.Pace {
     /** For a whole crowd beside a loop that is always busy. Beside one that is 30% busy a thread makes 9 MB a second, and at 10%, 250. */
@@ -24,32 +22,51 @@ public final class GivingWay implements FairScheduler.Pace {
     /** A thread's rests while every party has one turn. Forks that got no turns could never end, and would keep the loop busy for good. */
     private static final long ROUND_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-    private final LongSupplier allocatedBytes;
-    private final DoubleSupplier loopBusy;
+    /** For each nanosecond of a task's own CPU time, when every core is busy. */
+    private static final int MOST_REST_PER_WORK = 3;
+
+    /** Nobody rests while the node uses less of its cores than this. */
+    private static final double ROOMY = 0.5;
+
+    /** What has been used: by the calling thread so far, and lately by the node. */
+    public interface Use {
+        long allocatedBytes();
+
+        long cpuNanos();
+
+        /** As a share of one core. */
+        double loopBusy();
+
+        /** As a share of all the node's cores. */
+        double coresBusy();
+    }
+
+    private final Use use;
     private final LongConsumer restForNanos;
 
-    /**
-     * @param allocatedBytes by the calling thread, so far
-     * @param loopBusy the share of a core that the loop has lately used
-     */
-    public GivingWay(LongSupplier allocatedBytes, DoubleSupplier loopBusy, LongConsumer restForNanos) {
-        this.allocatedBytes = allocatedBytes;
-        this.loopBusy = loopBusy;
+    public GivingWay(Use use, LongConsumer restForNanos) {
+        this.use = use;
         this.restForNanos = restForNanos;
     }
 
     @Override
-    public void run(Runnable task, int partiesWaiting) {
+    public long run(Runnable task, int partiesWaiting) {
         if (partiesWaiting <= FEW_PARTIES) {
             task.run();
-            return;
+            return 0;
         }
-        long bytesBefore = allocatedBytes.getAsLong();
+        long bytesBefore = use.allocatedBytes();
+        long nanosBefore = use.cpuNanos();
         task.run();
-        long bytes = allocatedBytes.getAsLong() - bytesBefore;
+        long bytes = use.allocatedBytes() - bytesBefore;
+        long nanos = use.cpuNanos() - nanosBefore;
         double crowding = Math.min(1, (double) (partiesWaiting - FEW_PARTIES) / (CROWD - FEW_PARTIES));
-        double pressure = crowding * crowding * Math.pow(loopBusy.getAsDouble(), 3);
-        restForNanos.accept(Math.min(
-                (long) (bytes * NANOS_PER_BYTE * pressure), Math.min(LONGEST_NANOS, ROUND_NANOS / partiesWaiting)));
+        double pressure = crowding * crowding * Math.pow(use.loopBusy(), 3);
+        double scarcity = Math.max(0, Math.min(1, (use.coresBusy() - ROOMY) / (1 - ROOMY)));
+        long restNanos = Math.min(
+                (long) Math.min(bytes * NANOS_PER_BYTE * pressure, nanos * MOST_REST_PER_WORK * scarcity),
+                Math.min(LONGEST_NANOS, ROUND_NANOS / partiesWaiting));
+        restForNanos.accept(restNanos);
+        return restNanos;
     }
 }

@@ -40,11 +40,48 @@ class GivingWayTest {
         assertThat(restMs(1000 * MB, 1, 1000)).isEqualTo(30);
     }
 
+    @Test
+    void aCrowdKeepsAQuarterOfItsSpeed() {
+        assertThat(restMs(new Task(100 * MB, 2, 1, 1), 100)).isEqualTo(6);
+    }
+
+    @Test
+    void nobodyRestsBesideIdleCores() {
+        assertThat(restMs(new Task(100 * MB, 200, 1, 0.4), 100)).isZero();
+    }
+
+    private record Task(long bytes, long cpuMs, double loopBusy, double coresBusy) {}
+
     private static long restMs(long bytes, double loopBusy, int partiesWaiting) {
-        AtomicLong allocated = new AtomicLong(MB);
+        return restMs(new Task(bytes, 200, loopBusy, 1), partiesWaiting);
+    }
+
+    private static long restMs(Task task, int partiesWaiting) {
+        AtomicLong runs = new AtomicLong(1);
+        GivingWay.Use use = new GivingWay.Use() {
+            @Override
+            public long allocatedBytes() {
+                return runs.get() * task.bytes();
+            }
+
+            @Override
+            public long cpuNanos() {
+                return TimeUnit.MILLISECONDS.toNanos(runs.get() * task.cpuMs());
+            }
+
+            @Override
+            public double loopBusy() {
+                return task.loopBusy();
+            }
+
+            @Override
+            public double coresBusy() {
+                return task.coresBusy();
+            }
+        };
         AtomicLong restedNanos = new AtomicLong();
-        new GivingWay(allocated::get, () -> loopBusy, restedNanos::addAndGet)
-                .run(() -> allocated.addAndGet(bytes), partiesWaiting);
+        long toldNanos = new GivingWay(use, restedNanos::addAndGet).run(runs::incrementAndGet, partiesWaiting);
+        assertThat(toldNanos).isEqualTo(restedNanos.get());
         return TimeUnit.NANOSECONDS.toMillis(restedNanos.get());
     }
 }
