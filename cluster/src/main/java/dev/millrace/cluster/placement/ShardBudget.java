@@ -20,15 +20,8 @@ public record ShardBudget(long work, long roomBytes) {
     /** A checkpoint is made, saved and copied whole. */
     private static final long MOST_STATE_BYTES = 128 << 20;
 
-    private static final long MOST_INDIVISIBLE_STATE_BYTES = 768 << 20;
-
     public long stateBytes() {
         return Math.max(1, Math.min(MOST_STATE_BYTES, roomBytes / 16));
-    }
-
-    /** What a shard may hold if it cannot be split. The rest of the heap must have room for the copies that its checkpoint takes. */
-    public long indivisibleStateBytes() {
-        return Math.min(MOST_INDIVISIBLE_STATE_BYTES, roomBytes / 8);
     }
 
     /** Forks wait from here on, which leaves the rest to the founding shards. */

@@ -20,10 +20,16 @@ public final class MemoryAccount {
     /** On its way from a batch to a subscriber it is copied up to ten times, and each copy needs a free stretch of the heap. */
     private static final int INDIVISIBLE_PIECES_IN_HEAP = 40;
 
+    /** The rest of the heap must have room for the copies that a checkpoint takes. */
+    private static final long LARGEST_INDIVISIBLE_STATE_BYTES = 768 << 20;
+
+    private static final int INDIVISIBLE_STATES_IN_LIMIT = 8;
+
     private final Map<MemoryUse, Share> shares = new EnumMap<>(MemoryUse.class);
     private final AtomicLong stateBytes = new AtomicLong();
     private final long plannedBytes;
     private final long stateLimit;
+    private final long windowsFloor;
     private final long indivisiblePieceBytes;
 
     public MemoryAccount(long heapBytes) {
@@ -37,6 +43,7 @@ public final class MemoryAccount {
     public MemoryAccount(long plannedBytes, long heapBytes) {
         this.plannedBytes = plannedBytes;
         stateLimit = heapBytes * MemoryUse.STATE_PERCENT / 100;
+        windowsFloor = heapBytes * MemoryUse.WINDOWS_FLOOR_PERCENT / 100;
         indivisiblePieceBytes = Math.min(LARGEST_INDIVISIBLE_PIECE_BYTES, heapBytes / INDIVISIBLE_PIECES_IN_HEAP);
         for (MemoryUse use : MemoryUse.values()) {
             shares.put(use, new Share(use, (use.isState ? heapBytes : plannedBytes) * use.percent / 100));
@@ -55,6 +62,11 @@ public final class MemoryAccount {
     /** What a piece that cannot be split may take. Past this, its query is stopped. */
     public long indivisiblePieceBytes() {
         return indivisiblePieceBytes;
+    }
+
+    /** What a shard may hold if it cannot be split. It goes by the heap, so that no table or statement can lower it. */
+    public long indivisibleStateBytes() {
+        return Math.min(LARGEST_INDIVISIBLE_STATE_BYTES, stateLimit / INDIVISIBLE_STATES_IN_LIMIT);
     }
 
     public Share share(MemoryUse use) {
@@ -84,14 +96,31 @@ public final class MemoryAccount {
             return used.get();
         }
 
-        /** For state, it falls as the other kinds of state grow. */
+        /** What it may take while no other kind of state takes anything. */
+        public long mostBytes() {
+            return mostBytes;
+        }
+
+        /** For state, it falls as the other kinds of state grow, but for windows never below their floor. */
         public long limitBytes() {
-            long othersBytes = stateBytes.get() - used.get();
-            if (use != MemoryUse.WINDOWS) {
-                // Windows make way, by moving or stopping, so a greedy query cannot lock out a table or a statement.
-                othersBytes -= Math.max(0, share(MemoryUse.WINDOWS).usedBytes() - stateLimit / 2);
+            if (!use.isState) {
+                return mostBytes;
             }
-            return use.isState ? Math.max(0, Math.min(mostBytes, stateLimit - othersBytes)) : mostBytes;
+            long othersBytes = stateBytes.get() - used.get();
+            if (use == MemoryUse.WINDOWS) {
+                return Math.max(windowsFloor, stateLimit - othersBytes);
+            }
+            // It may not grow so far as to crowd the windows, but what it has is too much only once they need it.
+            long windowsBytes = share(MemoryUse.WINDOWS).usedBytes();
+            long leftBytes = stateLimit - (othersBytes - windowsBytes);
+            long growsTo = leftBytes - claimOfWindows(windowsBytes + windowsBytes / 2);
+            long keeps = Math.min(used.get(), leftBytes - claimOfWindows(windowsBytes));
+            return Math.max(0, Math.min(mostBytes, Math.max(growsTo, keeps)));
+        }
+
+        /** Past half of the state they make way, by moving or stopping, so a greedy query locks nothing out. */
+        private long claimOfWindows(long wantedBytes) {
+            return Math.max(windowsFloor, Math.min(stateLimit / 2, wantedBytes));
         }
 
         public boolean isFull() {

@@ -36,6 +36,9 @@ public enum MemoryUse {
 
     static final int STATE_PERCENT = 40;
 
+    /** Of that, what tables and definitions can never take from windows. */
+    static final int WINDOWS_FLOOR_PERCENT = 10;
+
     final int percent;
     final boolean isState;
 

@@ -442,7 +442,8 @@ final class ShardRun {
         }
         long readBytes = heldBytes + windows.mergingBytes() + windows.retainedBytes();
         return Math.min(
-                context.budget().indivisibleStateBytes(), Windows.STATE_PER_PARTIAL_BYTE * alarmCount * readBytes);
+                context.environment().memory().indivisibleStateBytes(),
+                Windows.STATE_PER_PARTIAL_BYTE * alarmCount * readBytes);
     }
 
     /** The placement controller makes room, by moving shards or stopping queries. Small shards go on meanwhile. */

@@ -88,8 +88,8 @@ final class StepLimits {
         boolean isFinal = !divisible || from < relaxedThrough || !map.canSplit(shard, from + 1);
         ShardBudget budget = context.budget();
         return new Limits(
-                budget.indivisibleStateBytes(),
-                isFinal ? budget.indivisibleStateBytes() : shard.isForked() ? budget.stateBytes() : memory.pieceBytes(),
+                memory.indivisibleStateBytes(),
+                isFinal ? memory.indivisibleStateBytes() : shard.isForked() ? budget.stateBytes() : memory.pieceBytes(),
                 isFinal ? memory.indivisiblePieceBytes() : memory.pieceBytes(),
                 isFinal,
                 !shard.isForked());

@@ -28,12 +28,44 @@ class MemoryAccountTest {
     }
 
     @Test
+    void tablesAndDefinitionsAtTheirLimitsLeaveWindowsTheirFloor() {
+        fill(MemoryUse.CATALOG);
+        fill(MemoryUse.TABLES);
+
+        assertThat(account.share(MemoryUse.TABLES).usedBytes()).isEqualTo(50_000);
+        assertThat(account.share(MemoryUse.WINDOWS).limitBytes()).isEqualTo(100_000);
+        assertThat(account.indivisibleStateBytes()).isEqualTo(50_000);
+    }
+
+    @Test
+    void windowsKeepTheirFloorBesideStoredStateThatIsPastItsShare() {
+        account.share(MemoryUse.CATALOG).take(250_000);
+        account.share(MemoryUse.TABLES).take(200_000);
+
+        assertThat(account.share(MemoryUse.WINDOWS).limitBytes()).isEqualTo(100_000);
+    }
+
+    @Test
+    void fillingTheOtherSharesLeavesWindowsRoomAboveWhatTheyUse() {
+        MemoryAccount.Share windows = account.share(MemoryUse.WINDOWS);
+        windows.take(120_000);
+        fill(MemoryUse.TABLES);
+        fill(MemoryUse.CATALOG);
+
+        assertThat(windows.limitBytes()).isEqualTo(180_000);
+    }
+
+    private void fill(MemoryUse use) {
+        account.share(use).take(account.share(use).limitBytes());
+    }
+
+    @Test
     void windowsCannotCrowdTablesOutOfTheirHalf() {
         MemoryAccount.Share windows = account.share(MemoryUse.WINDOWS);
 
-        windows.take(170_000);
-        assertThat(account.share(MemoryUse.TABLES).limitBytes()).isEqualTo(230_000);
-        windows.take(220_000);
+        windows.take(120_000);
+        assertThat(account.share(MemoryUse.TABLES).limitBytes()).isEqualTo(220_000);
+        windows.take(270_000);
         assertThat(account.share(MemoryUse.TABLES).limitBytes()).isEqualTo(200_000);
         account.share(MemoryUse.TABLES).take(100_000);
         assertThat(windows.isFull()).isTrue();
