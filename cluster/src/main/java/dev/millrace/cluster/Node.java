@@ -17,6 +17,7 @@ import dev.millrace.cluster.overview.Overview;
 import dev.millrace.cluster.routing.Ingest;
 import dev.millrace.cluster.runtime.Environment;
 import dev.millrace.cluster.runtime.Loop;
+import dev.millrace.cluster.sequencer.Sequencer;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.cluster.status.Vitals;
 import dev.millrace.cluster.tables.TableVersion;
@@ -221,6 +222,11 @@ public final class Node implements Backend {
     /** Use it on the loop. */
     public ClusterView view() {
         return parts.ticks.view();
+    }
+
+    /** Call it on the loop. */
+    public void observeSequencer(Sequencer.Observer observer) {
+        parts.sequencer.observe(observer);
     }
 
     /** This node's copy of the log's ticks. Use it on the loop. */

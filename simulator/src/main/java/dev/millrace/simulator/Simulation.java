@@ -4,6 +4,7 @@ import dev.millrace.cluster.delivery.ResultLine;
 import dev.millrace.cluster.status.ClusterStatus;
 import dev.millrace.simulator.check.Accounted;
 import dev.millrace.simulator.check.Promise;
+import dev.millrace.simulator.check.Repeatable;
 import dev.millrace.simulator.check.Violation;
 import dev.millrace.simulator.fault.Nemesis;
 import dev.millrace.simulator.fleet.Dice;
@@ -67,6 +68,7 @@ public final class Simulation {
         workload = new Workload(fleet, history);
         nemesis = new Nemesis(fleet, operator, history);
         accounts = new Accounted(fleet);
+        Repeatable.watch(fleet);
     }
 
     /** Throws an {@link AssertionError} if a promise or one of a node's own invariants is broken. */

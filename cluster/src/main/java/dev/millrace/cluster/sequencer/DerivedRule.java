@@ -8,7 +8,9 @@ import dev.millrace.cluster.view.DerivedStream.State;
 import dev.millrace.cluster.view.Marks;
 import dev.millrace.cluster.view.Outcome;
 import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.WatermarkTrail;
 import dev.millrace.engine.QueryStop;
+import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.engine.time.WindowGrid;
 import dev.millrace.records.Condition;
@@ -34,7 +36,7 @@ final class DerivedRule {
     private final Registry registry;
     private final Consumer<Change> make;
 
-    /** Those whose watermarks the next tick may move, or whose readers it may stop. */
+    /** Those whose watermarks the next tick may move, or whose readers it may stop. No snapshot has it, so it must follow from the view. */
     private final Set<Integer> restless = new TreeSet<>();
 
     /** The inputs of the streams that this tick has dropped. */
@@ -49,10 +51,21 @@ final class DerivedRule {
         this.make = make;
     }
 
-    /** Call after the view has been restored. */
+    /** Call after the view has been restored, or has come to new rules. */
     void restore() {
         restless.clear();
-        view.derived().all().forEach(stream -> restless.add(stream.streamId()));
+        view.derived().all().stream()
+                .map(DerivedStream::streamId)
+                .filter(streamId -> view.follows(Edition.THIRD) || !hasStoppedReaders(streamId))
+                .forEach(restless::add);
+    }
+
+    /** Release 0.2.0 stopped a failed stream's readers only once, in the tick after the watermark had arrived. */
+    private boolean hasStoppedReaders(int streamId) {
+        State state = view.derived().state(streamId);
+        WatermarkTrail trail = view.watermarks(streamId);
+        return state.failure() != null
+                && trail.at(view.time() - 1) >= state.place().through();
     }
 
     /** Why a request is left out. If it is not, its rows must be taken, since this has moved the stream past them. */
@@ -156,7 +169,8 @@ final class DerivedRule {
             if (state.failure() != null) {
                 stopReaders(streamId, state.failure());
             }
-            return false;
+            // This very tick may give a failed stream another reader.
+            return state.failure() != null && view.follows(Edition.THIRD);
         }
         long next = state.place().through();
         for (Mark mark : state.marks().all()) {

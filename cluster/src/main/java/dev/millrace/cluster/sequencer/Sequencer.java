@@ -35,6 +35,11 @@ public final class Sequencer implements Root {
     private static final int MOST_WAITING_ENVELOPES = 20_000;
     private static final long RETRY_GAP_MS = 2;
 
+    /** For tests that judge the sequencer itself. */
+    public interface Observer {
+        void onApplied(Bytes command, Tick tick, SequencerState after);
+    }
+
     private record EnvelopeName(int incarnation, long number) {}
 
     private final Environment environment;
@@ -48,6 +53,7 @@ public final class Sequencer implements Root {
     /** The times of the proposals that have yet to be applied, with their envelopes. */
     private final TreeMap<Long, Set<EnvelopeName>> unapplied = new TreeMap<>();
 
+    private Observer observer = (command, tick, after) -> {};
     private @Nullable Consensus consensus;
     private @Nullable TickLink link;
     private @Nullable String knownLeader;
@@ -70,6 +76,10 @@ public final class Sequencer implements Root {
         Consensus started = raft.apply(new Replicated(tickLink));
         consensus = started;
         return started;
+    }
+
+    public void observe(Observer newObserver) {
+        observer = newObserver;
     }
 
     SequencerState state() {
@@ -245,7 +255,8 @@ public final class Sequencer implements Root {
         @Override
         public void apply(Bytes command) {
             long previousTime = state.view().time();
-            Tick tick = state.apply(Proposal.CODEC.decode(command));
+            Tick tick = state.apply(command);
+            observer.onApplied(command, tick, state);
             unapplied.headMap(tick.time(), true).clear();
             if (consensus != null && !consensus.isLeader()) {
                 agreedClock.observeTick(tick.time());

@@ -19,6 +19,7 @@ import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Limits;
 import dev.millrace.records.ProducerNumber;
 import dev.millrace.records.wire.Appended;
+import dev.millrace.records.wire.Bytes;
 import dev.millrace.records.wire.Codec;
 import dev.millrace.sql.Inquiry;
 import java.util.ArrayList;
@@ -85,6 +86,18 @@ public final class SequencerState {
     @Nullable
     Tick unarchived(long index) {
         return keeper.unarchived(index);
+    }
+
+    /** What a voter would have that started from a snapshot taken now. It must make the same ticks as this one. */
+    public SequencerState restoredCopy() {
+        SequencerState copy = new SequencerState();
+        copy.restore(Saved.CODEC.decode(Saved.CODEC.encode(snapshot())));
+        return copy;
+    }
+
+    /** Applies one command of the Raft log. */
+    public Tick apply(Bytes command) {
+        return apply(Proposal.CODEC.decode(command));
     }
 
     Tick apply(Proposal proposal) {
@@ -363,6 +376,9 @@ public final class SequencerState {
         }
         view.apply(change);
         changes.add(change);
+        if (change instanceof Change.NewRules) {
+            derived.restore();
+        }
     }
 
     private static Tick.Receipt receipt(Envelope envelope, Outcome outcome) {
