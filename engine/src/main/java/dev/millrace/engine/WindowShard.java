@@ -8,6 +8,7 @@ import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.AlarmAction;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -155,6 +156,15 @@ public interface WindowShard {
      * @param outputBytes for the block of one advance
      */
     void limitTo(long stateBytes, long outputBytes);
+
+    /**
+     * From now on, a query is shed there and then once its work since the last advance passes so many units of about a nanosecond. Where
+     * many are that costly, later ones are allowed less. Whatever the limit, one is shed if the texts or keys that it holds on the way
+     * take twice the limit on output.
+     *
+     * @param cancelled asked often, on the shard's thread. While it holds, every query that has work is shed
+     */
+    void limitWork(long units, BooleanSupplier cancelled);
 
     /**
      * Whether the rows that each alarm reads, and the groups of large windows, count as output. A burst that many alarms would take seconds to judge then sheds them before

@@ -1,5 +1,6 @@
 package dev.millrace.engine;
 
+import dev.millrace.engine.expression.Effort;
 import dev.millrace.engine.expression.Evaluator;
 import dev.millrace.engine.table.Joins;
 import dev.millrace.engine.table.Tables;
@@ -267,11 +268,11 @@ public final class EngineBenchmark {
         RowsReader reader = new RowsReader(types);
         reader.reset(batches.get(0));
         reader.next(batch, wanted);
-        Evaluator evaluator = new Evaluator();
+        Evaluator evaluator = new Evaluator(new Effort());
         int[] rows = IntStream.range(0, SAMPLED_ROWS).toArray();
         int[] passed = new int[SAMPLED_ROWS];
         long matches = 0;
-        Joins joins = new Joins();
+        Joins joins = new Joins(new Effort());
         for (RegisteredQuery query : queries.subList(0, workload.queries())) {
             Expr filter = joins.acquire(query.plan().filter());
             joins.fill(batch, rows, SAMPLED_ROWS, tables, now);

@@ -1,5 +1,6 @@
 package dev.millrace.engine;
 
+import dev.millrace.engine.expression.Effort;
 import dev.millrace.engine.expression.Evaluator;
 import dev.millrace.engine.window.WindowLimits;
 import dev.millrace.records.ColumnBatch;
@@ -30,7 +31,7 @@ import java.util.stream.Stream;
 final class NaiveQuery {
     private record Match(long time, long stamp, List<Object> keys, List<Object> arguments) {}
 
-    private static final Evaluator EVALUATOR = new Evaluator();
+    private static final Evaluator EVALUATOR = new Evaluator(new Effort());
     private static final int[] FIRST_ROW = {0};
 
     final RegisteredQuery registered;

@@ -1,6 +1,7 @@
 package dev.millrace.engine.alarm;
 
 import dev.millrace.engine.RegisteredQuery;
+import dev.millrace.engine.expression.Effort;
 import dev.millrace.records.ColumnType;
 import dev.millrace.sql.plan.AlarmRule;
 import dev.millrace.sql.plan.KeyCondition;
@@ -15,10 +16,12 @@ public final class AlarmMaker {
     private record Shape(List<ColumnType> types, int keyCount) {}
 
     private final Map<Shape, Readings> readingsByShape = new HashMap<>();
-    private final Judge judge = new Judge();
+    private final Judge judge;
     private final Surroundings log;
 
-    public AlarmMaker(Surroundings log) {
+    /** The alarms spend from the effort, and are broken off once it is spent. */
+    public AlarmMaker(Surroundings log, Effort effort) {
+        judge = new Judge(effort);
         this.log = log;
     }
 
@@ -29,7 +32,8 @@ public final class AlarmMaker {
 
     public Readings readingsFor(QueryPlan source, int keyCount) {
         return readingsByShape.computeIfAbsent(
-                new Shape(source.resultTypes(), keyCount), shape -> new Readings(shape.types(), shape.keyCount()));
+                new Shape(source.resultTypes(), keyCount),
+                shape -> new Readings(shape.types(), shape.keyCount(), judge.effort));
     }
 
     public Alarm make(QueryPlan.Sequence plan, RegisteredQuery query) {
@@ -69,5 +73,10 @@ public final class AlarmMaker {
     /** How often the arithmetic of conditions and reports gave NULL since the last call. */
     public long takeFaults() {
         return judge.takeFaults();
+    }
+
+    /** Follows work that was broken off. */
+    public void tidy() {
+        judge.tidy();
     }
 }

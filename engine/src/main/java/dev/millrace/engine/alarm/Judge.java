@@ -1,6 +1,9 @@
 package dev.millrace.engine.alarm;
 
+import dev.millrace.engine.expression.Effort;
 import dev.millrace.engine.expression.Evaluator;
+import dev.millrace.engine.expression.StrictEvaluator;
+import dev.millrace.engine.expression.TextBlocks;
 import dev.millrace.engine.table.Joins;
 import dev.millrace.engine.table.Tables;
 import dev.millrace.records.ColumnBatch;
@@ -14,26 +17,56 @@ import java.util.BitSet;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
-/** Evaluates rules over readings, for all of a shard's alarms. */
+/** Evaluates rules over readings, for all of a shard's alarms. Any call may throw {@link dev.millrace.engine.expression.BrokenOff}. */
 final class Judge {
+    /** What a call costs beside its expressions, and what a key costs that a table may shut out. */
+    private static final long CALL_WORK = 50;
+
+    private static final long MOST_WORK_FOR_A_GUESS = 1 << 18;
+
+    final Effort effort;
+
     /** The rows that {@link #find} found, in order. */
     final int[] found = new int[ColumnBatch.MAX_ROWS];
 
-    private final Evaluator evaluator = new Evaluator();
+    private final StrictEvaluator evaluator;
     private final int[] everyRow = IntStream.range(0, ColumnBatch.MAX_ROWS).toArray();
     private final int[] oneRow = new int[1];
-    private final ByteWriter values = new ByteWriter();
-
-    private final Joins joins = new Joins();
+    private final Effort guessing = new Effort();
+    private final Evaluator guesser = new Evaluator(guessing);
+    private ByteWriter values = new ByteWriter();
+    private Joins joins;
     private long faults;
+
+    Judge(Effort effort) {
+        this.effort = effort;
+        evaluator = new StrictEvaluator(effort);
+        joins = new Joins(effort);
+    }
+
+    /** Follows work that was broken off. */
+    void tidy() {
+        evaluator.reset();
+        values = new ByteWriter();
+        joins = new Joins(effort);
+        faults = 0;
+    }
+
+    /** False only if the first row is known not to meet the condition. It has a small limit of its own, and counts no faults. */
+    boolean mayMeet(Expr condition, ColumnBatch rows) {
+        guessing.allow(MOST_WORK_FOR_A_GUESS, TextBlocks.BYTES, () -> false);
+        return guesser.filter(condition, rows, everyRow, 1, oneRow) > 0 || guessing.isSpent();
+    }
 
     /** Returns how many rows meet the condition. */
     int find(Expr condition, ColumnBatch rows) {
+        effort.spend(CALL_WORK);
         return evaluator.filter(condition, rows, everyRow, rows.rowCount(), found);
     }
 
     /** The rows that meet a condition with joined columns, as of this time. It leaves {@link #found} alone, and counts no faults. */
     BitSet findJoined(Expr condition, ColumnBatch rows, Tables tables, long time) {
+        effort.spend(CALL_WORK * rows.rowCount());
         Expr filled = joins.acquire(condition);
         joins.fill(rows, everyRow, rows.rowCount(), tables, time);
         int[] passed = new int[rows.rowCount()];
@@ -57,6 +90,7 @@ final class Judge {
 
     /** Asked only about the rows of kept keys, which are usually few. */
     boolean meets(AlarmRule.Trigger trigger, Readings readings, int row) {
+        effort.spend(CALL_WORK);
         oneRow[0] = row;
         return evaluator.filter(trigger.condition(), readings.batch, oneRow, 1, oneRow) > 0;
     }
@@ -67,8 +101,10 @@ final class Judge {
         oneRow[0] = row;
         for (Expr expr : rule.report()) {
             ResultValues.write(evaluator.evaluate(expr, readings.batch, oneRow, 1), row, values);
+            evaluator.release();
+            effort.checkRoomFor(values.size());
         }
-        evaluator.release();
+        effort.spend(CALL_WORK + values.size());
         return Bytes.of(values.toArray());
     }
 

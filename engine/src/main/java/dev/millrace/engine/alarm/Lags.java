@@ -47,7 +47,7 @@ final class Lags extends Sequence {
             if (lag.skipsNull() && values.isNull(position)) {
                 next.putRaw(before, from, before.length - in.remaining() - from);
             } else {
-                ResultValues.write(values, position, next);
+                readings.write(lag.column(), position, next);
             }
         }
         keep(key, next.view().toArray());

@@ -49,7 +49,7 @@ public final class LatestRows implements Alarm {
         for (int position = 0; position < readings.count(); position++) {
             row.truncate(0);
             for (int column : columns) {
-                ResultValues.write(readings.batch.column(column), position, row);
+                readings.write(column, position, row);
             }
             long time = times.isNull(position) ? Long.MIN_VALUE : times.longs[position];
             keep(keys.encode(readings.batch, position), time, row.view());

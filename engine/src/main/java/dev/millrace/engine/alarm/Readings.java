@@ -1,14 +1,17 @@
 package dev.millrace.engine.alarm;
 
+import dev.millrace.engine.expression.Effort;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteReader;
+import dev.millrace.records.wire.ByteWriter;
 import java.util.List;
 
 /** A block of one source's rows, decoded once for all the alarms that read them. */
 public final class Readings {
     static final int CAPACITY = 1024;
+    private static final long VALUE_WORK = 20;
 
     final ColumnBatch batch;
     final KeyFormat keys;
@@ -18,12 +21,14 @@ public final class Readings {
 
     private final int[] hashes = new int[CAPACITY];
     private final List<ColumnType> types;
+    private final Effort effort;
     private int hashed;
     private int mostRows;
 
     private long end;
 
-    Readings(List<ColumnType> types, int keyCount) {
+    Readings(List<ColumnType> types, int keyCount, Effort effort) {
+        this.effort = effort;
         this.types = types;
         batch = new ColumnBatch(types, CAPACITY);
         keys = new KeyFormat(types.subList(0, keyCount));
@@ -66,6 +71,14 @@ public final class Readings {
 
     public int count() {
         return batch.rowCount();
+    }
+
+    /** Adds a value to a row that an alarm is making, within the limits of the alarm's work. */
+    void write(int column, int row, ByteWriter out) {
+        int before = out.size();
+        ResultValues.write(batch.column(column), row, out);
+        effort.spend(VALUE_WORK + out.size() - before);
+        effort.checkRoomFor(out.size());
     }
 
     Key key(int row) {

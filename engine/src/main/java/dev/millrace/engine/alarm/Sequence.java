@@ -3,7 +3,6 @@ package dev.millrace.engine.alarm;
 import dev.millrace.engine.RaisedNow;
 import dev.millrace.engine.time.Gaps;
 import dev.millrace.engine.time.WindowGrid;
-import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.sql.plan.QueryPlan;
 
@@ -37,7 +36,7 @@ abstract class Sequence implements Alarm {
             for (long left = readings.batch.column(countColumn).longs[position]; left > 0; left--) {
                 row.truncate(0);
                 for (int column = 0; column < countColumn; column++) {
-                    ResultValues.write(readings.batch.column(column), position, row);
+                    readings.write(column, position, row);
                 }
                 take(key, readings.batch.column(stampColumn).longs[position], readings, position);
             }

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Under the old rules it is shown only the windows that have rows and no gap, and any other breaks a hold.
  */
 final class WindowAlarm extends ConditionAlarm {
+    private static final long AWAKE_KEY_WORK = 50;
+    private static final long EMPTY_WINDOW_WORK = 150;
+
     private final Surroundings log;
     private final Readings buffer;
     private final WindowGrid grid;
@@ -125,6 +128,7 @@ final class WindowAlarm extends ConditionAlarm {
             }
             filteredAt = time;
         }
+        judge.effort.spend(AWAKE_KEY_WORK * awake.size());
         List<KeyState> unheard = awake.stream()
                 .filter(state -> state.heardAt != end)
                 .sorted(Comparator.comparing(state -> state.key))
@@ -203,6 +207,7 @@ final class WindowAlarm extends ConditionAlarm {
     }
 
     private void judgeEmptyWindow(KeyState state, long end) {
+        judge.effort.spend(EMPTY_WINDOW_WORK);
         ByteWriter row = new ByteWriter();
         buffer.keys.writeValues(state.key.bytes, row);
         showEmpty(row, grid.startOf(end), end);
@@ -278,7 +283,7 @@ final class WindowAlarm extends ConditionAlarm {
         ByteWriter row = new ByteWriter();
         IntStream.range(0, rule.keyCount()).forEach(column -> row.putByte(ResultValues.NULL));
         showEmpty(row, 0, 0);
-        return judge.uncounted(() -> judge.meets(rule.raise(), buffer, 0));
+        return judge.mayMeet(rule.raise().condition(), buffer.batch);
     }
 
     private void showEmpty(ByteWriter key, long start, long end) {

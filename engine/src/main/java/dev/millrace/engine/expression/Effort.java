@@ -25,6 +25,7 @@ public final class Effort {
     private long mostBytes = Long.MAX_VALUE;
     private BooleanSupplier cancelled = () -> false;
     private boolean spent;
+    private BooleanSupplier overgrown = () -> false;
     private @Nullable BooleanSupplier overdue;
     private boolean abandoned;
     private int polls;
@@ -38,6 +39,43 @@ public final class Effort {
         spent = false;
         overdue = null;
         abandoned = false;
+        overgrown = () -> false;
+    }
+
+    /** Starts a piece of work that holds nothing yet, and may do so much. */
+    public void allow(long units, long byteLimit, BooleanSupplier isCancelled) {
+        begin(0, byteLimit, isCancelled);
+        limitWork(Long.MAX_VALUE, work + Math.min(units, Long.MAX_VALUE - work));
+    }
+
+    /** Until the next {@link #begin}, {@link #spend} also breaks off once what the work is building has grown too large. */
+    public void breakOffWhen(BooleanSupplier isOvergrown) {
+        overgrown = isOvergrown;
+    }
+
+    /** Counts work that is no expression's. Every loop whose length a user can choose calls it. */
+    public void spend(long units) {
+        work += units;
+        spent = spent || overgrown.getAsBoolean();
+        check();
+    }
+
+    /** Throws {@link BrokenOff} if it is spent. */
+    public void check() {
+        if (isSpent()) {
+            throw new BrokenOff();
+        }
+    }
+
+    /** As {@link #check}, as if so many more bytes were held. */
+    public void checkRoomFor(long bytes) {
+        spent = spent || bytes > roomBytes();
+        check();
+    }
+
+    /** Whether it was the work that passed its limit. */
+    public boolean isOverworked() {
+        return work > mostWork;
     }
 
     /** Until the next {@link #begin}, it is abandoned once it has passed its work or is overdue. Its owner must then throw the results away. */
@@ -107,6 +145,22 @@ public final class Effort {
     void makeText(long chars) {
         work += TEXT_VALUE_WORK + chars;
         textBytes += chars;
+    }
+
+    long textBytes() {
+        return textBytes;
+    }
+
+    /** Of the text that was made since {@link #textBytes} gave this mark, only these values are still held. */
+    void keepText(long mark, ColumnVector values, int[] rows, int count) {
+        if (textBytes > mark) {
+            textBytes = Math.min(textBytes, mark + charsIn(values, rows, count));
+        }
+    }
+
+    /** Counts a comparison with other texts, which goes many characters at a time. */
+    void compare(ColumnVector values, int[] rows, int count) {
+        work += charsIn(values, rows, count) / Long.BYTES;
     }
 
     void releaseText() {

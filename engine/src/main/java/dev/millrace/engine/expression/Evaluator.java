@@ -33,10 +33,6 @@ public final class Evaluator {
     private final Texts texts;
     private final ScalarCalls scalars;
 
-    public Evaluator() {
-        this(new Effort());
-    }
-
     public Evaluator(Effort effort) {
         this.effort = effort;
         texts = new Texts(faults, effort);
@@ -58,8 +54,13 @@ public final class Evaluator {
             result.setNulls(rows, count);
         } else if (expr instanceof Expr.Call call) {
             int mark = scratch.mark();
+            long textMark = effort.textBytes();
             call(call, batch, rows, count, result);
             scratch.releaseTo(mark);
+            // What passed the limit must stay counted until the limit has been looked at.
+            if (effort.textBytes() > textMark && !effort.isSpent()) {
+                effort.keepText(textMark, result, rows, count);
+            }
         } else {
             Vectors.fill(expr, rows, count, result);
         }
@@ -207,6 +208,7 @@ public final class Evaluator {
         }
         ColumnVector right = evaluate(second, batch, known, knownCount);
         knownCount = Vectors.selectKnown(right, known, knownCount, passed, unknown);
+        effort.compare(right, passed, knownCount);
         return call.operator() == Operator.LIKE
                 ? Patterns.select(call, left, right, passed, knownCount, effort)
                 : Predicates.compare(call.operator(), left, right, passed, knownCount);
@@ -326,6 +328,7 @@ public final class Evaluator {
         int[] equal = scratch.rows();
         int knownCount = Vectors.selectKnown(left, rows, count, equal, null);
         knownCount = Vectors.selectKnown(right, equal, knownCount, equal, null);
+        effort.compare(right, equal, knownCount);
         Vectors.copy(left, rows, count, result);
         result.setNulls(equal, Predicates.compare(Operator.EQUAL, left, right, equal, knownCount));
     }

@@ -95,7 +95,8 @@ public final class MergedPlans implements MegaGraph {
         FoldIdentity identity = new FoldIdentity(query, plan.filter(), shape);
         SharedFold fold = folds.get(identity);
         if (fold == null) {
-            fold = streams.computeIfAbsent(keyOf(query), key -> new StreamGraph(query.schemaVersion(), blocks))
+            fold = streams.computeIfAbsent(
+                            keyOf(query), key -> new StreamGraph(query.schemaVersion(), blocks, work.effort))
                     .add(identity, plan.filter(), shape);
             folds.put(identity, fold);
         }

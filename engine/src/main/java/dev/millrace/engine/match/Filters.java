@@ -1,7 +1,6 @@
 package dev.millrace.engine.match;
 
-import dev.millrace.engine.expression.Evaluator;
-import dev.millrace.records.ColumnBatch;
+import dev.millrace.engine.expression.Constants;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.sql.plan.Expr;
@@ -16,10 +15,7 @@ import java.util.List;
  * right, once the conditions of an AND that cannot fault have been moved to its front.
  */
 final class Filters {
-    private static final int[] ONE_ROW = {0};
-
-    private final ColumnBatch noColumns = new ColumnBatch(List.of(), 1);
-    private final Evaluator evaluator = new Evaluator();
+    private final Constants constants = new Constants();
 
     /** Constants are worked out, NOT is moved inside AND, OR and comparisons, and a comparison has its literal second. */
     Expr normalise(Expr filter) {
@@ -133,9 +129,9 @@ final class Filters {
 
     /** One that meets a fault stays as it is, so that the fault is counted for each row. */
     private Expr literalOf(Expr constant) {
-        ColumnVector value = evaluator.evaluate(constant, noColumns, ONE_ROW, 1);
+        ColumnVector value = constants.valueOf(constant);
         Expr literal;
-        if (evaluator.takeFaults() > 0) {
+        if (value == null) {
             literal = constant;
         } else if (value.isNull(0)) {
             literal = new Expr.NullLiteral(value.type);
@@ -146,7 +142,7 @@ final class Filters {
         } else {
             literal = new Expr.LongLiteral(value.longs[0], value.type);
         }
-        evaluator.release();
+
         return literal;
     }
 

@@ -44,6 +44,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -319,6 +320,11 @@ public final class TwoClockShard implements WindowShard {
     }
 
     @Override
+    public void limitWork(long units, BooleanSupplier cancelled) {
+        room.work().limitTo(units, cancelled);
+    }
+
+    @Override
     public void countReadingsAsOutput(boolean counted) {
         room.countReadings(counted);
     }
@@ -388,12 +394,22 @@ public final class TwoClockShard implements WindowShard {
     }
 
     private void makeRoom() {
+        for (Outgrowth query : room.work().takeBrokenOff()) {
+            outgrown.add(query);
+            shed(query.cost().queryIds()[0]);
+        }
+        if (room.isOverfull()) {
+            shedCostliest();
+        }
+    }
+
+    private void shedCostliest() {
         Long2LongOpenHashMap output = new Long2LongOpenHashMap();
         onArrival.countOutput(output);
         streams.values().forEach(stream -> stream.countOutput(output));
         LongSet given = new LongOpenHashSet();
         for (FoldCost cost : room.chooseToShed(costs(), output)) {
-            outgrown.add(new Outgrowth(cost, splitKeys(cost.queryIds()[0], PARTS_OF_AN_OUTGROWTH)));
+            outgrown.add(new Outgrowth(cost, splitKeys(cost.queryIds()[0], PARTS_OF_AN_OUTGROWTH), 0));
             Arrays.stream(cost.queryIds()).forEach(given::add);
         }
         shed(given);

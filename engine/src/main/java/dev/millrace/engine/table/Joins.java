@@ -1,6 +1,8 @@
 package dev.millrace.engine.table;
 
+import dev.millrace.engine.expression.Effort;
 import dev.millrace.engine.expression.Evaluator;
+import dev.millrace.engine.expression.TextBlocks;
 import dev.millrace.engine.match.Slots;
 import dev.millrace.engine.sharing.Exprs;
 import dev.millrace.engine.sharing.FoldShape;
@@ -22,6 +24,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,8 +38,12 @@ public final class Joins {
     /** Past every column that a record row can have. */
     private static final int FIRST_INDEX = 2 * Limits.COLUMNS;
 
-    /** @param key with its own joined columns already replaced */
-    private record Probe(String table, List<Expr> key) {}
+    /**
+     * One distinct join.
+     *
+     * @param key with its own joined columns already replaced
+     */
+    public record Probe(String table, List<Expr> key) {}
 
     private record Field(int column, ColumnType type) {}
 
@@ -51,8 +60,15 @@ public final class Joins {
     private final Map<Probe, Map<Field, JoinedColumn>> joins = new LinkedHashMap<>();
 
     private final Slots<ColumnVector> vectors = new Slots<>();
-    private final Evaluator evaluator = new Evaluator();
+    private final Effort effort;
+    private final Evaluator evaluator;
     private @Nullable Matches matches;
+
+    /** Keys are worked out within the effort's limits. Once it is spent, the joined columns mean nothing. */
+    public Joins(Effort effort) {
+        this.effort = effort;
+        evaluator = new Evaluator(effort);
+    }
 
     /** Whether an input that {@link #acquire} gave is a joined column, and not the record's own. */
     public static boolean isJoined(int input) {
@@ -70,12 +86,17 @@ public final class Joins {
 
     /** The expression with an input in place of each {@link TableLookup}. Those inputs are filled until {@link #release}. */
     public Expr acquire(Expr expr) {
-        return replaceLookups(expr, 1);
+        return replaceLookups(expr, 1, probe -> {});
     }
 
     /** Takes and returns what one call of {@link #acquire} did. */
     public Expr release(Expr expr) {
-        return replaceLookups(expr, -1);
+        return replaceLookups(expr, -1, probe -> {});
+    }
+
+    /** Gives the joins of an expression that has been acquired. */
+    public void forEachProbe(Expr expr, Consumer<Probe> action) {
+        replaceLookups(expr, 0, action);
     }
 
     /** Marks the record row's columns that the keys are made from. */
@@ -93,6 +114,18 @@ public final class Joins {
 
     /** Adds the joined columns to the selected rows of a block. */
     public void fill(ColumnBatch block, int[] rows, int count, Tables tables, long acceptedAt) {
+        fill(block, rows, count, tables, acceptedAt, probe -> true, (probe, work) -> {});
+    }
+
+    /** As the other. The columns of a join that is not wanted are NULL, and each other's work is told. */
+    public void fill(
+            ColumnBatch block,
+            int[] rows,
+            int count,
+            Tables tables,
+            long acceptedAt,
+            Predicate<Probe> wanted,
+            ObjLongConsumer<Probe> worked) {
         if (joins.isEmpty()) {
             return;
         }
@@ -101,23 +134,32 @@ public final class Joins {
         joins.forEach((probe, columns) -> {
             Table table = tables.byName().get(probe.table());
             // A query of another time may name a table that is not there, or not the same. It sees none of these rows.
-            if (table == null || !fits(probe, table.schema())) {
+            if (table == null || !fits(probe, table.schema()) || !wanted.test(probe)) {
                 columns.forEach((field, joined) -> attach(joined, block).setNulls(rows, count));
                 return;
             }
+            long began = effort.work();
+            columns.values().forEach(joined -> attach(joined, block));
+            int atOnce = TextBlocks.rowsAtOnce(
+                    probe.key().stream().mapToInt(TextBlocks::textsMadeBy).sum(), 0);
             ColumnVector[] key = new ColumnVector[probe.key().size()];
-            Arrays.setAll(key, part -> evaluator.evaluate(probe.key().get(part), block, rows, count));
-            table.find(acceptedAt, key, rows, count, found);
-            evaluator.release();
-            columns.forEach((field, joined) -> {
-                ColumnVector vector = attach(joined, block);
-                if (fits(field, table.schema())) {
-                    table.gather(field.column(), found, vector);
-                    vector.setNulls(found.missed, found.missedCount);
-                } else {
-                    vector.setNulls(rows, count);
-                }
-            });
+            for (int from = 0; from < count; from += atOnce) {
+                int size = Math.min(atOnce, count - from);
+                int[] some = from == 0 ? rows : Arrays.copyOfRange(rows, from, from + size);
+                Arrays.setAll(key, part -> evaluator.evaluate(probe.key().get(part), block, some, size));
+                table.find(acceptedAt, key, some, size, found);
+                evaluator.release();
+                columns.forEach((field, joined) -> {
+                    ColumnVector vector = vectors.get(joined.slot);
+                    if (fits(field, table.schema())) {
+                        table.gather(field.column(), found, vector);
+                        vector.setNulls(found.missed, found.missedCount);
+                    } else {
+                        vector.setNulls(some, size);
+                    }
+                });
+            }
+            worked.accept(probe, effort.work() - began);
         });
     }
 
@@ -156,24 +198,25 @@ public final class Joins {
     }
 
     @SuppressWarnings("ReferenceEquality") // An expression with no join is kept, and not copied.
-    private Expr replaceLookups(Expr expr, int moreUses) {
+    private Expr replaceLookups(Expr expr, int moreUses, Consumer<Probe> met) {
         if (!(expr instanceof Expr.Call call)) {
             return expr;
         }
         List<Expr> operands = new ArrayList<>(call.operands().size());
         boolean changed = false;
         for (Expr operand : call.operands()) {
-            Expr replaced = replaceLookups(operand, moreUses);
+            Expr replaced = replaceLookups(operand, moreUses, met);
             operands.add(replaced);
             changed |= replaced != operand;
         }
         Expr replaced = changed ? new Expr.Call(call.operator(), List.copyOf(operands), call.type()) : call;
         TableLookup lookup = TableLookup.of(replaced);
-        return lookup == null ? replaced : inputFor(lookup, moreUses);
+        return lookup == null ? replaced : inputFor(lookup, moreUses, met);
     }
 
-    private Expr inputFor(TableLookup lookup, int moreUses) {
+    private Expr inputFor(TableLookup lookup, int moreUses, Consumer<Probe> met) {
         Probe probe = new Probe(lookup.table(), lookup.key());
+        met.accept(probe);
         Field field = new Field(lookup.column(), lookup.type());
         Map<Field, JoinedColumn> columns = joins.computeIfAbsent(probe, unused -> new LinkedHashMap<>());
         JoinedColumn joined = columns.computeIfAbsent(

@@ -49,8 +49,13 @@ final class Alarms {
     /** A unit of work is a group read. Readings are judged as vectors, and most of them change nothing. */
     private static final int READINGS_IN_A_UNIT = 4;
 
+    // In the units of an effort.
+    private static final long READING_WORK = 10;
+    private static final long CLOSING_WORK = 300;
+    private static final long HANDLED_KEY_WORK = 200;
+
     final Outages outages = new Outages();
-    final Rosters rosters = new Rosters();
+    final Rosters rosters = new Rosters(this::attempt);
     private final Results results;
     private final Map<Integer, Measured> byStream = new TreeMap<>();
     private final Map<Long, StandingAlarm> byId = new TreeMap<>();
@@ -92,9 +97,13 @@ final class Alarms {
     /** The keys go over as they would through a checkpoint. */
     void changeRule(long queryId, QueryPlan.Alarm plan, long closedThrough) {
         StandingAlarm alarm = byId.get(queryId);
-        if (alarm == null) {
-            return;
+        if (alarm != null) {
+            attempt(alarm, () -> changeRule(alarm, plan, closedThrough));
         }
+    }
+
+    private void changeRule(StandingAlarm alarm, QueryPlan.Alarm plan, long closedThrough) {
+        spend(HANDLED_KEY_WORK * alarm.keys.keyCount());
         Alarm keys = maker().make(plan, alarm.registered, alarm.filter, measuredOf(alarm.streamId).moves);
         if (alarm.keys.keyCount() > 0) {
             ByteWriter state = new ByteWriter();
@@ -125,12 +134,17 @@ final class Alarms {
     void handle(long queryId, AlarmAction action, long time, long closedThrough) {
         StandingAlarm alarm = byId.get(queryId);
         if (alarm != null) {
-            RaisedNow raised = alarm.keys.raised();
-            handlingOf(alarm).apply(action, time, raised);
-            alarm.query.fold.work += raised.rowCount();
-            alarm.handledAt = closedThrough;
-            noteState(alarm);
+            attempt(alarm, () -> handle(alarm, action, time, closedThrough));
         }
+    }
+
+    private void handle(StandingAlarm alarm, AlarmAction action, long time, long closedThrough) {
+        spend(HANDLED_KEY_WORK * alarm.keys.keyCount());
+        RaisedNow raised = alarm.keys.raised();
+        handlingOf(alarm).apply(action, time, raised);
+        alarm.query.fold.work += raised.rowCount();
+        alarm.handledAt = closedThrough;
+        noteState(alarm);
     }
 
     private Handling handlingOf(StandingAlarm alarm) {
@@ -240,7 +254,7 @@ final class Alarms {
             }
             for (StandingAlarm alarm : readers) {
                 if (alarm.readings.equals(readings)) {
-                    feed(alarm);
+                    attempt(alarm, () -> feed(alarm));
                 }
             }
         }
@@ -251,13 +265,16 @@ final class Alarms {
         StandingQuery query = alarm.query;
         if ((alarm.readsPartialWindows || !query.isPartial())
                 && results.room.addReadings(List.of(alarm), rows.length())) {
-            for (ByteReader in = new ByteReader(rows); in.remaining() > 0; feed(alarm)) {
-                alarm.readings.begin(query.nextEnd);
-                while (in.remaining() > 0 && !alarm.readings.isFull()) {
-                    alarm.readings.add(in);
+            try {
+                for (ByteReader in = new ByteReader(rows); in.remaining() > 0; feed(alarm)) {
+                    alarm.readings.begin(query.nextEnd);
+                    while (in.remaining() > 0 && !alarm.readings.isFull()) {
+                        alarm.readings.add(in);
+                    }
                 }
+            } finally {
+                alarm.readings.release();
             }
-            alarm.readings.release();
         }
     }
 
@@ -284,7 +301,10 @@ final class Alarms {
         }
         for (StandingAlarm alarm : toClose) {
             alarm.awaitsClose = false;
-            if (alarm.query.stopped || (end <= alarm.query.endsAt && !give(alarm, end))) {
+            if (!alarm.query.stopped && end <= alarm.query.endsAt) {
+                attempt(alarm, () -> give(alarm, end));
+            }
+            if (alarm.query.stopped) {
                 remove(alarm.query);
                 onStop.accept(alarm.query);
             }
@@ -347,11 +367,27 @@ final class Alarms {
         }
     }
 
+    /** Follows work for the query that was broken off. */
+    void tidy(StandingQuery query) {
+        if (query.alarm != null) {
+            maker().tidy();
+        }
+    }
+
+    private void attempt(StandingAlarm alarm, Runnable work) {
+        results.room.work().attempt(alarm.query, work, maker()::tidy);
+    }
+
+    private void spend(long units) {
+        results.room.work().effort.spend(units);
+    }
+
     private void feed(StandingAlarm alarm) {
         // A fold that alone is too large is about to be given up.
         if (alarm.query.fold.stateBytes > results.room.mostStateBytes()) {
             return;
         }
+        spend(READING_WORK * alarm.readings.count());
         if (alarm.keys.take(alarm.readings)) {
             closeSoon(alarm);
         }
@@ -372,8 +408,8 @@ final class Alarms {
         }
     }
 
-    /** Returns whether the alarm is within its limits. */
-    private boolean give(StandingAlarm alarm, long end) {
+    private void give(StandingAlarm alarm, long end) {
+        spend(CLOSING_WORK);
         if (alarm.handling != null && alarm.handling.clearsAny()) {
             alarm.handling.clear(alarm.keys, end);
         }
@@ -390,7 +426,6 @@ final class Alarms {
             results.addChanges(alarm.query, end, changes);
             noteState(alarm);
         }
-        return !alarm.query.stopped;
     }
 
     private void noteState(StandingAlarm alarm) {
@@ -419,7 +454,9 @@ final class Alarms {
 
     private AlarmMaker maker() {
         if (maker == null) {
-            maker = new AlarmMaker(new Surroundings(outages, results.gaps, results.rules, results.closeTimes));
+            maker = new AlarmMaker(
+                    new Surroundings(outages, results.gaps, results.rules, results.closeTimes),
+                    results.room.work().effort);
         }
         return maker;
     }

@@ -2,6 +2,7 @@ package dev.millrace.engine.window;
 
 import dev.millrace.engine.FoldCost;
 import dev.millrace.engine.KeyRange;
+import dev.millrace.engine.expression.Effort;
 import dev.millrace.engine.group.KeyBounds;
 import dev.millrace.engine.sharing.FoldIdentity;
 import dev.millrace.engine.sharing.PartialEntry;
@@ -12,6 +13,8 @@ import java.util.List;
 
 /** What a shard keeps of one fold's rows, for all the queries that share it. */
 abstract class FoldState {
+    /** So much {@link Effort} weighs as a unit of its work. */
+    private static final int EFFORT_IN_A_UNIT = 512;
 
     final FoldIdentity identity;
 
@@ -33,6 +36,7 @@ abstract class FoldState {
     long work;
 
     long outputBytes;
+    long effort;
 
     FoldState(FoldIdentity identity) {
         this.identity = identity;
@@ -50,8 +54,12 @@ abstract class FoldState {
         room.addState(bytes);
     }
 
+    final long allWork() {
+        return work + effort / EFFORT_IN_A_UNIT;
+    }
+
     final boolean hasCost() {
-        return stateBytes + work + outputBytes > 0;
+        return stateBytes + allWork() + outputBytes > 0;
     }
 
     final FoldCost cost() {
@@ -59,11 +67,12 @@ abstract class FoldState {
                 .filter(query -> !query.shed)
                 .mapToLong(query -> query.id)
                 .toArray();
-        return new FoldCost(ids, stateBytes, work, outputBytes);
+        return new FoldCost(ids, stateBytes, allWork(), outputBytes);
     }
 
     final void restartCost() {
         work = 0;
+        effort = 0;
         outputBytes = 0;
     }
 

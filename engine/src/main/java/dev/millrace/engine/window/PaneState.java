@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The groups of a windowed fold, with a pane wherever one of the fold's queries starts a window. */
 final class PaneState extends FoldState implements Sliding {
+    private static final long WINDOW_WORK = 300;
+    private static final long GROUP_WORK = 20;
+
     private final CellLayout layout;
     private final WindowWriter writer;
     private final WindowLimits limits;
@@ -129,8 +132,13 @@ final class PaneState extends FoldState implements Sliding {
         if (query.isRehearsing()) {
             return true;
         }
+        return writer.attempt(query, results, () -> giveWindow(query, results));
+    }
+
+    private boolean giveWindow(StandingQuery query, Results results) {
         SlidingGroups all = groups();
         work += all.size();
+        results.room.work().effort.spend(WINDOW_WORK + GROUP_WORK * all.size());
         results.room.addGroupsRead(query.id, all.size());
         int[] order = Objects.requireNonNull(query.projection).readsInOrder() ? all.sort() : null;
         long seesFrom = query.seesFrom();

@@ -1,9 +1,8 @@
 package dev.millrace.engine.window;
 
+import dev.millrace.engine.expression.TextBlocks;
 import dev.millrace.engine.group.WindowGroups;
-import dev.millrace.records.ColumnType;
 import dev.millrace.records.ColumnVector;
-import dev.millrace.records.Limits;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.QueryPlan;
@@ -18,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 /** How a windowed query makes result rows of its groups. Only the keys that an expression needs are decoded. */
 final class Projection {
     private static final int LARGE_NODES = 64;
-
-    /** About what the texts of one block may take. */
-    private static final long BLOCK_BYTES = 4 << 20;
 
     final @Nullable Rollup rollup;
     final GroupRows groupRows;
@@ -54,9 +50,9 @@ final class Projection {
         keysToWrite = groupRows.keysReadBy(outputs.stream()
                 .filter(output -> groupRows.textKeyOf(output) < 0)
                 .toList());
-        textCount = (int) Stream.concat(selecting.stream(), outputs.stream())
-                .filter(expr -> expr instanceof Expr.Call && expr.type() == ColumnType.VARCHAR)
-                .count();
+        textCount = Stream.concat(selecting.stream(), outputs.stream())
+                .mapToInt(TextBlocks::textsMadeBy)
+                .sum();
         isLarge = Stream.concat(selecting.stream(), outputs.stream())
                         .mapToInt(Projection::countNodes)
                         .sum()
@@ -70,8 +66,7 @@ final class Projection {
         }
         long groupBytes =
                 (window.keys().retainedBytes() + window.totals().retainedBytes()) / Math.max(1, window.size());
-        long rowBytes = 1 + groupBytes + textCount * Math.max(groupBytes, Limits.CONCATENATED_CHARS);
-        return (int) Math.max(1, Math.min(GroupRows.CAPACITY, BLOCK_BYTES / rowBytes));
+        return Math.min(GroupRows.CAPACITY, TextBlocks.rowsAtOnce(textCount, groupBytes));
     }
 
     private static int countNodes(Expr expr) {

@@ -1,6 +1,8 @@
 package dev.millrace.engine.window;
 
+import dev.millrace.engine.expression.Effort;
 import dev.millrace.engine.expression.Evaluator;
+import dev.millrace.engine.expression.TextBlocks;
 import dev.millrace.engine.match.Operands;
 import dev.millrace.engine.match.Residual;
 import dev.millrace.engine.match.Residuals;
@@ -29,6 +31,9 @@ final class QuietAlarms {
 
     /** In bytes, times the alarms that read them. */
     private static final int LONGEST_HELD = 2048;
+
+    /** A costlier condition goes the long way, where its work counts against its own alarm. */
+    private static final long MOST_WORK_FOR_A_ROW = 256;
 
     /** The alarms of one fold, if they differ only in constants. */
     private static final class Watch {
@@ -69,7 +74,8 @@ final class QuietAlarms {
     private final Map<Shape, Screen> screens = new HashMap<>();
     private final List<Screen> holding = new ArrayList<>();
     private final Map<List<ColumnType>, ColumnBatch> batches = new HashMap<>();
-    private final Evaluator evaluator = new Evaluator();
+    private final Effort effort = new Effort();
+    private final Evaluator evaluator = new Evaluator(effort);
     private final Operands operands = new Operands(CAPACITY);
     private final int[] everyRow = IntStream.range(0, CAPACITY).toArray();
     private final int[] rows = new int[CAPACITY];
@@ -198,12 +204,13 @@ final class QuietAlarms {
 
     private void test(Residual raises, ColumnBatch batch, int count) {
         ColumnBatch gathered = raises.gather(batch, rows, uses, count, operands);
+        effort.allow(MOST_WORK_FOR_A_ROW * count, TextBlocks.BYTES, () -> false);
         int passedCount = evaluator.filter(raises.shape.condition(), gathered, everyRow, count, passed);
         for (int i = 0; i < passedCount; i++) {
             stir(owners[passed[i]]);
         }
-        for (int i = 0; evaluator.hasFaults() && i < count; i++) {
-            if (evaluator.faultsAt(i) > 0) {
+        for (int i = 0; (effort.isSpent() || evaluator.hasFaults()) && i < count; i++) {
+            if (effort.isSpent() || evaluator.faultsAt(i) > 0) {
                 stir(owners[i]);
             }
         }

@@ -170,6 +170,10 @@ final class Results {
         windows.countBytes(byQuery);
     }
 
+    void dropWindowInHand() {
+        rows().truncate(windowStart());
+    }
+
     void dropWindows(LongSet queryIds) {
         windows = windows.without(queryIds);
     }

@@ -20,6 +20,7 @@ public final class Room {
     private static final int FEWEST_GROUPS_COUNTED = 256;
 
     private final Runnable onFull;
+    private final QueryWork work = new QueryWork(this);
     private long mostStateBytes = Long.MAX_VALUE;
     private long mostOutputBytes = Long.MAX_VALUE;
     private long stateBytes;
@@ -40,6 +41,10 @@ public final class Room {
     public void limitTo(long newStateBytes, long newOutputBytes) {
         mostStateBytes = newStateBytes;
         mostOutputBytes = newOutputBytes;
+    }
+
+    public QueryWork work() {
+        return work;
     }
 
     long mostStateBytes() {
@@ -65,6 +70,7 @@ public final class Room {
     public void clearOutput() {
         outputBytes = 0;
         readings.clear();
+        work.endStep();
     }
 
     public void countReadings(boolean counted) {
@@ -90,8 +96,12 @@ public final class Room {
         }
     }
 
+    public boolean isOverfull() {
+        return stateBytes > mostStateBytes || outputBytes > mostOutputBytes;
+    }
+
     public void check() {
-        if (stateBytes > mostStateBytes || outputBytes > mostOutputBytes) {
+        if (isOverfull() || work.hasBrokenOff()) {
             onFull.run();
         }
     }

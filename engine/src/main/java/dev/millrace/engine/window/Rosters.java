@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -34,8 +35,14 @@ final class Rosters {
     }
 
     private final Map<Long, Follower> followers = new TreeMap<>();
+    private final BiConsumer<StandingAlarm, Runnable> attempt;
     private long through = Long.MIN_VALUE;
     private long nextEnd = Alarm.NEVER;
+
+    /** {@code attempt} does work for an alarm within its limits. */
+    Rosters(BiConsumer<StandingAlarm, Runnable> attempt) {
+        this.attempt = attempt;
+    }
 
     void add(StandingAlarm alarm) {
         followers.put(alarm.query.id, new Follower(alarm));
@@ -91,10 +98,11 @@ final class Rosters {
         findNextEnd();
     }
 
-    private static void show(Table table, ColumnBatch rows, List<Follower> readers, long end) {
+    private void show(Table table, ColumnBatch rows, List<Follower> readers, long end) {
         int[] keyColumns =
                 table.schema().key().stream().mapToInt(Integer::intValue).toArray();
-        readers.forEach(follower -> ((SilenceAlarm) follower.alarm.keys).takeTableRows(rows, keyColumns, end));
+        readers.forEach(follower -> attempt.accept(
+                follower.alarm, () -> ((SilenceAlarm) follower.alarm.keys).takeTableRows(rows, keyColumns, end)));
     }
 
     private void findNextEnd() {

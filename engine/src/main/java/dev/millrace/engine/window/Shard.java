@@ -46,7 +46,7 @@ public final class Shard {
     private final KeyRange keys;
     private final Room room;
     private final Results results;
-    private final WindowWriter writer = new WindowWriter();
+    private final WindowWriter writer;
     private final Schedule schedule = new Schedule();
     private final Interner<WindowGrid, WindowGrid> grids = new Interner<>();
     private final Long2ObjectOpenHashMap<StandingQuery> queries = new Long2ObjectOpenHashMap<>();
@@ -76,6 +76,7 @@ public final class Shard {
         this.lane = lane;
         keys = scope.keys();
         room = scope.room();
+        writer = new WindowWriter(room.work().effort);
         results = new Results(scope.limits(), room);
     }
 
@@ -288,7 +289,7 @@ public final class Shard {
 
     public List<FoldCost> costs(long leastWork, long leastStateBytes) {
         return folds.values().stream()
-                .filter(fold -> fold.hasCost() && (fold.work >= leastWork || fold.stateBytes >= leastStateBytes))
+                .filter(fold -> fold.hasCost() && (fold.allWork() >= leastWork || fold.stateBytes >= leastStateBytes))
                 .map(FoldState::cost)
                 .filter(cost -> cost.queryIds().length > 0)
                 .toList();

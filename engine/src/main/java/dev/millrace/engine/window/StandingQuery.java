@@ -28,6 +28,12 @@ final class StandingQuery {
     /** It has stopped without a word, and only names its fold. */
     boolean shed;
 
+    /** Its work in the step with this number, and whether that was broken off. {@link QueryWork} sets them. */
+    long stepWork;
+
+    long step;
+    boolean brokenOff;
+
     /** The end of its oldest open window, and its place among the queries due then. The {@link Schedule} sets both. */
     long nextEnd = IDLE;
 

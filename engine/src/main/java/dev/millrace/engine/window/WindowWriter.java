@@ -1,6 +1,7 @@
 package dev.millrace.engine.window;
 
-import dev.millrace.engine.expression.Evaluator;
+import dev.millrace.engine.expression.Effort;
+import dev.millrace.engine.expression.StrictEvaluator;
 import dev.millrace.engine.group.BodyMerger;
 import dev.millrace.engine.group.GroupKeys;
 import dev.millrace.engine.group.GroupScratch;
@@ -14,6 +15,7 @@ import dev.millrace.sql.plan.QueryPlan;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +29,8 @@ final class WindowWriter {
     /** Only written, so that the compiler keeps the reads that warm the cache. */
     long warmed;
 
-    private Evaluator evaluator = new Evaluator();
+    private final Effort effort;
+    private final StrictEvaluator evaluator;
     private boolean hasLargeScratch;
     private final Interner<GroupRows.Shape, GroupRows> groupRowsByShape = new Interner<>();
 
@@ -45,6 +48,19 @@ final class WindowWriter {
 
     /** How many aggregates of the window in hand overflowed. */
     private long overflows;
+
+    private boolean staysOpen;
+
+    WindowWriter(Effort effort) {
+        this.effort = effort;
+        evaluator = new StrictEvaluator(effort);
+    }
+
+    /** Closes a window within the query's limits. Returns what {@code close} does, or false if that was broken off. */
+    boolean attempt(StandingQuery query, Results results, BooleanSupplier close) {
+        return results.room.work().attempt(query, () -> staysOpen = close.getAsBoolean(), () -> tidy(query, results))
+                && staysOpen;
+    }
 
     Projection projectionOf(QueryPlan.Windowed plan, FoldShape shape) {
         Projection projection = new Projection(
@@ -71,10 +87,10 @@ final class WindowWriter {
         }
         boolean anyGroup;
         if (projection.selects()) {
-            Standings passing = new Standings(projection.ranking);
+            Standings passing = new Standings(projection.ranking, window.keys()::compareKeys, effort);
             anyGroup = select(query, projection, window, passing);
             results.addFaults(query, overflows);
-            IntArrayList best = passing.best(window.keys()::compareKeys);
+            IntArrayList best = passing.best();
             writeRows(query, projection, window, best.elements(), best.size(), results);
         } else {
             anyGroup = writeRows(query, projection, window, rollup == null ? order : null, window.size(), results) > 0;
@@ -90,10 +106,20 @@ final class WindowWriter {
     void release() {
         scratch.release();
         if (hasLargeScratch) {
-            evaluator = new Evaluator();
+            evaluator.reset();
             columns = new ColumnVector[0];
             hasLargeScratch = false;
         }
+    }
+
+    private void tidy(StandingQuery query, Results results) {
+        Projection projection = Objects.requireNonNull(query.projection);
+        projection.groupRows.release(GroupRows.CAPACITY);
+        evaluator.reset();
+        columns = new ColumnVector[0];
+        overflows = 0;
+        results.dropWindowInHand();
+        results.alarms.tidy(query);
     }
 
     private boolean select(StandingQuery query, Projection projection, WindowGroups window, Standings passing) {
@@ -142,7 +168,7 @@ final class WindowWriter {
         ByteWriter out = results.rows();
         long overflowsAt = results.overflowsAt();
         for (int row = 0; row < block.count && out.size() <= overflowsAt; row++) {
-            for (int i = 0; i < textKeys.length; i++) {
+            for (int i = 0; i < textKeys.length && out.size() <= overflowsAt; i++) {
                 if (textKeys[i] < 0) {
                     ResultValues.write(columns[i], row, out);
                 } else {

@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class EvaluatorTest {
     private static final Schema SCHEMA = new Schema(List.of(new Column(Name.unquoted("n"), ColumnType.BIGINT)), false);
 
-    private final Evaluator evaluator = new Evaluator();
+    private final Evaluator evaluator = new Evaluator(new Effort());
     private final ColumnBatch batch = new ColumnBatch(SCHEMA.types());
 
     @ParameterizedTest

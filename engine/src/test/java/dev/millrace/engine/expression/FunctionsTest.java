@@ -79,7 +79,7 @@ class FunctionsTest {
             to_char(ts, 'Day DAY dy FMMonth MON mon FMDD HH12 am PM Q IW IYYY WW W DDD D ID YY SSSS FMHH24 yyyy/mm')
             """;
 
-    private final Evaluator evaluator = new Evaluator();
+    private final Evaluator evaluator = new Evaluator(new Effort());
 
     @Test
     void seededRowsGiveWhatTheOracleGives() throws SQLException {

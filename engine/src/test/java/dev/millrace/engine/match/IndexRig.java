@@ -2,6 +2,7 @@ package dev.millrace.engine.match;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.engine.expression.Effort;
 import dev.millrace.engine.expression.Evaluator;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.records.ColumnType;
@@ -92,7 +93,7 @@ final class IndexRig implements MatchSink {
 
     void matchAndCheck(int[] rows) {
         match(rows);
-        Evaluator naive = new Evaluator();
+        Evaluator naive = new Evaluator(new Effort());
         Filters filters = new Filters();
         int[] passed = new int[rows.length];
         forEachFold(fold -> {

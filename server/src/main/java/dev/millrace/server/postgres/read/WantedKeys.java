@@ -1,8 +1,8 @@
 package dev.millrace.server.postgres.read;
 
 import dev.millrace.engine.Lookup;
-import dev.millrace.engine.expression.Evaluator;
-import dev.millrace.records.ColumnBatch;
+import dev.millrace.engine.expression.Constants;
+import dev.millrace.records.ColumnVector;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
@@ -30,7 +30,13 @@ final class WantedKeys {
             if (constants == null || (long) keys.size() * constants.size() > MOST) {
                 return null;
             }
-            List<Bytes> values = constants.stream().map(WantedKeys::encode).toList();
+            List<Bytes> values = constants.stream()
+                    .map(WantedKeys::encode)
+                    .takeWhile(Objects::nonNull)
+                    .toList();
+            if (values.size() < constants.size()) {
+                return null;
+            }
             keys = keys.stream()
                     .flatMap(start -> values.stream()
                             .map(value -> new ByteWriter(0)
@@ -74,9 +80,13 @@ final class WantedKeys {
                 || (column.type().heldAsLong() && constant.type().heldAsLong());
     }
 
-    private static Bytes encode(Expr constant) {
+    private static @Nullable Bytes encode(Expr constant) {
+        ColumnVector known = new Constants().valueOf(constant);
+        if (known == null) {
+            return null;
+        }
         ByteWriter value = new ByteWriter(0);
-        ResultValues.write(new Evaluator().evaluate(constant, new ColumnBatch(List.of()), new int[1], 1), 0, value);
+        ResultValues.write(known, 0, value);
         return value.view();
     }
 }

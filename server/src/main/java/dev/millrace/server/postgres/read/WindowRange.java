@@ -1,7 +1,6 @@
 package dev.millrace.server.postgres.read;
 
-import dev.millrace.engine.expression.Evaluator;
-import dev.millrace.records.ColumnBatch;
+import dev.millrace.engine.expression.Constants;
 import dev.millrace.records.ColumnVector;
 import dev.millrace.sql.plan.Expr;
 import dev.millrace.sql.plan.Literals;
@@ -40,7 +39,10 @@ record WindowRange(long after, long through) {
         if (!(isEnd || bound.equals(Relation.WINDOW_START)) || !isConstant(other)) {
             return ALL;
         }
-        ColumnVector value = new Evaluator().evaluate(other, new ColumnBatch(List.of()), new int[1], 1);
+        ColumnVector value = new Constants().valueOf(other);
+        if (value == null) {
+            return ALL;
+        }
         long time = value.isNull(0) ? 0 : Math.max(0, value.longs[0]);
         WindowRange range = switch (comparison) {
             case EQUAL -> new WindowRange(time - 1, time);

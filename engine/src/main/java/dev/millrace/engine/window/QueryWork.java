@@ -1,0 +1,121 @@
+package dev.millrace.engine.window;
+
+import dev.millrace.engine.FoldCost;
+import dev.millrace.engine.Outgrowth;
+import dev.millrace.engine.expression.BrokenOff;
+import dev.millrace.engine.expression.Effort;
+import dev.millrace.engine.expression.TextBlocks;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one way in which a shard does work for a query: closing its windows, feeding its alarm, or carrying out an order. That work
+ * draws on one {@link Effort}. Past the limits it is broken off, and the {@link Room} has the query shed at its next check.
+ */
+public final class QueryWork {
+    /** However many queries are costly, a step ends: each time that it has done so many queries' most, the limit falls to a quarter. */
+    private static final int QUERIES_AT_THE_LIMIT = 4;
+
+    /** What is left then still suits any query that is not costly. */
+    private static final int MOST_HALVINGS = 10;
+
+    final Effort effort = new Effort();
+    private final Room room;
+    private final List<Outgrowth> brokenOff = new ArrayList<>();
+    private final BooleanSupplier isOvergrown = this::isOvergrown;
+    private long mostWork = Long.MAX_VALUE;
+    private BooleanSupplier cancelled = () -> false;
+    private long step;
+
+    /** In the step under way. Work that overshot its limit counts only as far as that. */
+    private long doneWork;
+
+    private @Nullable StandingQuery inHand;
+
+    QueryWork(Room room) {
+        this.room = room;
+    }
+
+    /** See {@link dev.millrace.engine.WindowShard#limitWork}. */
+    public void limitTo(long units, BooleanSupplier isCancelled) {
+        mostWork = units;
+        cancelled = isCancelled;
+    }
+
+    /** The queries that were broken off since the last call. The caller sheds them. */
+    public List<Outgrowth> takeBrokenOff() {
+        List<Outgrowth> taken = List.copyOf(brokenOff);
+        brokenOff.clear();
+        return taken;
+    }
+
+    boolean hasBrokenOff() {
+        return !brokenOff.isEmpty();
+    }
+
+    void endStep() {
+        step++;
+        doneWork = 0;
+    }
+
+    /** Returns whether the work was done. If not, {@code tidy} has put right what the query shares with others. */
+    boolean attempt(StandingQuery query, Runnable work, Runnable tidy) {
+        if (inHand != null) {
+            work.run();
+            return true;
+        }
+        if (query.brokenOff) {
+            return false;
+        }
+        query.stepWork = query.step == step ? query.stepWork : 0;
+        query.step = step;
+        long began = effort.work();
+        long allowed = Math.max(0, limitNow() - query.stepWork);
+        effort.allow(allowed, mostPassingBytes(), cancelled);
+        effort.breakOffWhen(isOvergrown);
+        inHand = query;
+        try {
+            work.run();
+        } catch (BrokenOff spent) {
+            query.brokenOff = true;
+        } finally {
+            inHand = null;
+        }
+        doneWork += Math.min(allowed, effort.work() - began);
+        query.stepWork += effort.work() - began;
+        query.fold.effort += effort.work() - began;
+        if (query.brokenOff) {
+            tidy.run();
+            brokenOff.add(outgrowthOf(query));
+        }
+        return !query.brokenOff;
+    }
+
+    private Outgrowth outgrowthOf(StandingQuery query) {
+        long keptBytes = query.alarm == null ? 0 : query.alarm.retainedBytes();
+        long passingBytes = effort.isOverworked() || keptBytes > mostKeptBytes() ? 0 : mostPassingBytes();
+        double overwork = effort.isOverworked() ? (double) query.stepWork / mostWork : 0;
+        return new Outgrowth(new FoldCost(new long[] {query.id}, keptBytes, 0, passingBytes), List.of(), overwork);
+    }
+
+    private long limitNow() {
+        long rounds = doneWork / mostWork / QUERIES_AT_THE_LIMIT;
+        return mostWork >> Math.min(MOST_HALVINGS, 2 * rounds);
+    }
+
+    private boolean isOvergrown() {
+        return inHand != null && inHand.alarm != null && inHand.alarm.retainedBytes() > mostKeptBytes();
+    }
+
+    /** An alarm's changes are among what it keeps until they are given. */
+    private long mostKeptBytes() {
+        return Math.min(room.mostStateBytes(), Long.MAX_VALUE / 2) + mostPassingBytes();
+    }
+
+    /** For texts that are made on the way to a result, and for what rows are sorted by. */
+    private long mostPassingBytes() {
+        return 2 * Math.max(TextBlocks.BYTES, Math.min(room.mostOutputBytes(), Integer.MAX_VALUE / 4));
+    }
+}
