@@ -36,6 +36,10 @@ final class Call {
     private int failures;
     private boolean hasTurn;
     private boolean mayBeApplied;
+
+    /** It waits for the attempts that are still out, since one of them may have been taken. */
+    private @Nullable MillraceException finalRefusal;
+
     private String lastProblem = "no node replied";
 
     Call(Route route, Request request, CallPolicy policy, CompletableFuture<Bytes> reply) {
@@ -57,7 +61,9 @@ final class Call {
             endTurn();
             return;
         }
-        if (remainingMs() <= 0) {
+        if (finalRefusal != null && open.isEmpty()) {
+            failWith(finalRefusal);
+        } else if (remainingMs() <= 0) {
             giveUp("gave up after " + policy.timeoutMs() + " ms: " + lastProblem);
         } else if (mayBeApplied && !request.isRepeatable()) {
             giveUp("it may have been applied, and has no number to be sent again under: " + lastProblem);
@@ -65,7 +71,7 @@ final class Call {
             awaitTurn();
         } else if (open.isEmpty()) {
             sendTo(route.next(tried));
-        } else if (request.isRepeatable()) {
+        } else if (request.isRepeatable() && finalRefusal == null) {
             considerHedge();
         } else {
             wakeIn(remainingMs());
@@ -133,15 +139,28 @@ final class Call {
 
     private void onRefused(Node node, Refusal refusal) {
         lastProblem = node.url() + ": " + refusal.error().getMessage();
-        if (!refusal.retryable()) {
+        if (!refusal.retryable() && request.number() == null) {
             fail(refusal.error());
+        } else if (!refusal.retryable() || finalRefusal != null) {
+            finalRefusal = refusal.retryable() ? finalRefusal : refusal.error();
+            mayBeApplied |= refusal.leavesDoubt();
+            onTimer();
         } else if (refusal.isBackpressure()) {
             onBackpressure(refusal.error());
         } else {
             // A node calls a request with no number retryable only if it applied nothing.
-            mayBeApplied |= request.number() != null;
+            mayBeApplied |= request.number() != null && refusal.leavesDoubt();
             node.onFailedToServe();
             wakeIn(Dispatcher.backoffMs(failures++));
+        }
+    }
+
+    /** Only the leader's verdict on the request's number speaks for the earlier attempts too. */
+    private void failWith(MillraceException refusal) {
+        if (mayBeApplied && refusal.code() != ErrorCode.SEQUENCE_REUSED && refusal.code() != ErrorCode.POSITION_MOVED) {
+            giveUp("an earlier attempt may have been applied, and a later one was refused: " + refusal.getMessage());
+        } else {
+            fail(refusal);
         }
     }
 
