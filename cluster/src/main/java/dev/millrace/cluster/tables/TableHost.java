@@ -202,7 +202,8 @@ public final class TableHost implements Ticks.Listener, TableSource {
     private void readOnceThrough(int id, long tickIndex, long time, CompletableFuture<TableVersion> reply) {
         Table table = asOf(id, tickIndex, time);
         if (table != null) {
-            reply.complete(new TableVersion(table, time));
+            TableReplica replica = replicas.get(id);
+            reply.complete(new TableVersion(table, time, () -> replica != null && replica.keeps(table)));
         } else if (view.time() - time > CAUGHT_UP_LAG_MS || ticks.silenceMs() > CAUGHT_UP_LAG_MS) {
             reply.completeExceptionally(
                     new MillraceException(ErrorCode.UNAVAILABLE, "this node is still loading the table"));

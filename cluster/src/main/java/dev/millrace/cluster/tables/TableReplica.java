@@ -51,10 +51,10 @@ final class TableReplica {
     private final StreamInfo stream;
     private final TableSaver saver;
     private final WorkQueue writer;
-    private Table table;
+    private volatile Table table;
     private Position through;
     private boolean busy = true;
-    private boolean stopped;
+    private volatile boolean stopped;
 
     /** Whether the other nodes were asked in vain, and the log has not failed since. */
     private boolean peersLackIt;
@@ -83,6 +83,11 @@ final class TableReplica {
     @Nullable
     Table asOf(long tickIndex, long time) {
         return through.tickIndex() >= tickIndex && table.horizon() <= time ? table : null;
+    }
+
+    /** Whether this earlier value's memory is still the replica's own. Safe from any thread. */
+    boolean keeps(Table earlier) {
+        return !stopped && table.storage().equals(earlier.storage());
     }
 
     long lagMs() {

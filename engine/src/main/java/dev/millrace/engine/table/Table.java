@@ -71,7 +71,16 @@ public final class Table {
 
     /** As {@link #forEachRowAt}, for a reader that goes at its own pace. */
     public TableCursor rowsAt(long time) {
-        return new TableCursor(store, store.current(endAt(time)).stream(), new ColumnBatch(schema.types()));
+        return rowsAt(time, ColumnBatch.MAX_ROWS);
+    }
+
+    public TableCursor rowsAt(long time, int rowsInBlock) {
+        return new TableCursor(store, store.current(endAt(time)).stream(), new ColumnBatch(schema.types(), rowsInBlock));
+    }
+
+    /** The same object for all the values of a table that share their memory. */
+    public Object storage() {
+        return store;
     }
 
     /**

@@ -12,12 +12,13 @@ public final class TableCursor {
     private final RowStore store;
     private final PrimitiveIterator.OfInt storedRows;
     private final ColumnBatch batch;
-    private final int[] rows = new int[ColumnBatch.MAX_ROWS];
+    private final int[] rows;
 
     TableCursor(RowStore store, IntStream storedRows, ColumnBatch batch) {
         this.store = store;
         this.storedRows = storedRows.iterator();
         this.batch = batch;
+        rows = new int[batch.capacity()];
     }
 
     /** The next block, which lasts until the next call. It is empty only at the end. */
