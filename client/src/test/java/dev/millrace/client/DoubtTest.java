@@ -1,20 +1,21 @@
 package dev.millrace.client;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.client.FakeNode.Received;
 import dev.millrace.records.Ack;
-import dev.millrace.records.wire.Bytes;
-import java.util.concurrent.CompletableFuture;
 import dev.millrace.records.ErrorCode;
 import dev.millrace.records.Futures;
 import dev.millrace.records.MillraceException;
 import dev.millrace.records.text.RecordFormat;
+import dev.millrace.records.wire.Bytes;
 import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.Test;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Timeout;
 import java.util.concurrent.TimeoutException;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.millrace.client.FakeNode.Received;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** What a caller is told must hold for every attempt of its request. */
 @Timeout(FakeNode.PATIENCE_S)
@@ -50,7 +51,9 @@ class DoubtTest {
         try (FakeCluster cluster = new FakeCluster(1)) {
             CompletableFuture<Ack> ack = send(cluster);
             cluster.next()
-                    .reply(503, "{'error':{'code':'unavailable','message':'no tick; nothing was applied','retryable':true}}");
+                    .reply(
+                            503,
+                            "{'error':{'code':'unavailable','message':'no tick; nothing was applied','retryable':true}}");
             cluster.next().refuse(ErrorCode.OVERLOADED);
             assertThat(codeOf(ack)).isEqualTo(ErrorCode.OVERLOADED);
         }

@@ -1,8 +1,8 @@
 package dev.millrace.cluster.tables;
 
-import java.util.function.BooleanSupplier;
-import dev.millrace.engine.table.TableCursor;
 import dev.millrace.engine.table.Table;
+import dev.millrace.engine.table.TableCursor;
+import java.util.function.BooleanSupplier;
 
 /**
  * A table as the records accepted at one instant see it.
@@ -14,7 +14,8 @@ public record TableVersion(Table table, long time, BooleanSupplier isKept) {
 
     /** Its blocks are small, since a reader may keep one for long. */
     public TableCursor rows() {
-        return table.rowsAt(time, Math.max(1, VALUES_IN_BLOCK / table.schema().types().size()));
+        return table.rowsAt(
+                time, Math.max(1, VALUES_IN_BLOCK / table.schema().types().size()));
     }
 
     /** What {@link #rows} holds: a block, and a bit for each stored row, of which there may be three for each live one. */

@@ -75,7 +75,8 @@ public final class Table {
     }
 
     public TableCursor rowsAt(long time, int rowsInBlock) {
-        return new TableCursor(store, store.current(endAt(time)).stream(), new ColumnBatch(schema.types(), rowsInBlock));
+        return new TableCursor(
+                store, store.current(endAt(time)).stream(), new ColumnBatch(schema.types(), rowsInBlock));
     }
 
     /** The same object for all the values of a table that share their memory. */
