@@ -4,6 +4,7 @@ import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -28,12 +29,27 @@ public record RaisedNow(int rowCount, Bytes rows, long watermark, boolean gap, i
         return new RaisedNow(rowCount, rows, newWatermark, gap, heldBack, handling);
     }
 
+    public RaisedNow withGap() {
+        return new RaisedNow(rowCount, rows, watermark, true, heldBack, handling);
+    }
+
     public RaisedNow holdingBack(int keys) {
         return new RaisedNow(rowCount, rows, watermark, gap, keys, handling);
     }
 
     public RaisedNow withHandling(Bytes values) {
         return new RaisedNow(rowCount, rows, watermark, gap, heldBack, values);
+    }
+
+    /** Without the rows at these positions. Each has so many columns, and none has been given its handling. */
+    public RaisedNow without(BitSet positions, int columnCount) {
+        ByteWriter kept = new ByteWriter(rows.length());
+        ByteReader in = new ByteReader(rows);
+        for (int row = 0; row < rowCount; row++) {
+            Bytes values = next(columnCount, in, rows);
+            kept.putRaw(positions.get(row) ? Bytes.EMPTY : values);
+        }
+        return new RaisedNow(rowCount - positions.cardinality(), kept.view(), watermark, gap, heldBack, handling);
     }
 
     /** Each row of so many columns, and then its handling. */

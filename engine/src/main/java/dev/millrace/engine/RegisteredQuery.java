@@ -50,6 +50,11 @@ public record RegisteredQuery(
                 id, streamId, schemaVersion, lane, other, startsAt, encodedPlan, takesOver, completeFrom);
     }
 
+    public RegisteredQuery completeFrom(long start) {
+        return new RegisteredQuery(
+                id, streamId, schemaVersion, lane, partition, startsAt, encodedPlan, takesOver, start);
+    }
+
     public RegisteredQuery withPlan(byte[] other) {
         return new RegisteredQuery(
                 id, streamId, schemaVersion, lane, partition, startsAt, other, takesOver, completeFrom);

@@ -39,6 +39,7 @@ final class RaisedRead {
     private final Consumer<List<ResultLine>> then;
     private final Consumer<MillraceException> otherwise;
     private final Map<Long, ResultLine> linesById = new HashMap<>();
+    private final long askedAt;
     private int shardsLeft;
     private boolean failed;
 
@@ -53,6 +54,7 @@ final class RaisedRead {
         this.loop = loop;
         this.messenger = messenger;
         this.view = view;
+        askedAt = view.time();
         this.alarms = alarms;
         this.lookup = lookup;
         this.then = then;
@@ -113,7 +115,11 @@ final class RaisedRead {
             this.waitedMs = waitedMs;
             this.members = members;
             long[] ids = members.stream().mapToLong(QueryInfo::id).distinct().toArray();
-            request = new AskRaised(shard, ids, shard.lane().epochStart(view.time()), lookup);
+            long notBefore = members.stream()
+                    .mapToLong(alarm -> alarm.lastClosing(askedAt))
+                    .max()
+                    .orElseThrow();
+            request = new AskRaised(shard, ids, notBefore, lookup);
             turn = Math.max(0, ReplicaRead.replicasOf(shard, view).indexOf(messenger.address()));
         }
 

@@ -131,6 +131,13 @@ public record QueryInfo(
         return measured == null ? givesAfter : measured.givesAfter();
     }
 
+    /** How far its shard must have come to have closed all that this time closes. Only a watermark on the data closes windows inside an epoch. */
+    public long lastClosing(long time) {
+        return clock() instanceof WindowClock.OfData
+                ? time
+                : registration.lane().epochStart(time);
+    }
+
     /** A window that starts before this is partial. */
     public long completeFrom() {
         return measured == null ? startsAt : registration.completeFrom();

@@ -49,8 +49,9 @@ public final class AlarmMaker {
 
     /** Null if no table can shut one of the alarm's keys out. */
     public @Nullable KeyFilter filterFor(QueryPlan.Alarm plan) {
-        KeyCondition condition = KeyCondition.of(plan);
-        return condition == null ? null : new KeyFilter(condition, readingsFor(plan).keys, judge);
+        return KeyCondition.of(plan) == null && plan.joinedKeys().isEmpty()
+                ? null
+                : new KeyFilter(plan, readingsFor(plan).keys, judge);
     }
 
     public Alarm make(QueryPlan.Alarm plan, RegisteredQuery query, @Nullable KeyFilter filter, WatermarkMoves moves) {

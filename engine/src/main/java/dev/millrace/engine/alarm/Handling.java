@@ -7,6 +7,7 @@ import dev.millrace.records.wire.ByteReader;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
 import dev.millrace.sql.plan.AlarmAction;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -86,6 +87,20 @@ public final class Handling {
         });
         notes.replaceAll((key, note) -> note.clears ? note.about(BLANK.raisedAt) : note);
         recount();
+    }
+
+    /** Without the keys that wait to be cleared by hand. The next result clears them whatever it reads. */
+    public RaisedNow lessCleared(RaisedNow raised) {
+        if (!clearsAny) {
+            return raised;
+        }
+        BitSet cleared = new BitSet();
+        int[] row = {0};
+        forEach(
+                raised,
+                (key, at) ->
+                        cleared.set(row[0]++, notes.getOrDefault(key, BLANK).about(at).clears));
+        return raised.without(cleared, columnCount);
     }
 
     /** See {@link RaisedNow#handling}. */

@@ -7,6 +7,7 @@ import dev.millrace.engine.expression.TextBlocks;
 import dev.millrace.engine.table.Joins;
 import dev.millrace.engine.table.Tables;
 import dev.millrace.records.ColumnBatch;
+import dev.millrace.records.ColumnVector;
 import dev.millrace.records.ResultValues;
 import dev.millrace.records.wire.ByteWriter;
 import dev.millrace.records.wire.Bytes;
@@ -14,7 +15,9 @@ import dev.millrace.sql.plan.AlarmRule;
 import dev.millrace.sql.plan.Expr;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 
 /** Evaluates rules over readings, for all of a shard's alarms. Any call may throw {@link dev.millrace.engine.expression.BrokenOff}. */
@@ -67,16 +70,33 @@ final class Judge {
     /** The rows that meet a condition with joined columns, as of this time. It leaves {@link #found} alone, and counts no faults. */
     BitSet findJoined(Expr condition, ColumnBatch rows, Tables tables, long time) {
         effort.spend(CALL_WORK * rows.rowCount());
+        BitSet met = new BitSet();
+        forEachJoined(condition, List.of(), rows, tables, time, (none, row) -> met.set(row));
+        return met;
+    }
+
+    /** Shows the values of expressions with joined columns, as of this time, for the rows that meet a condition. It counts no faults. */
+    void forEachJoined(
+            Expr condition,
+            List<Expr> exprs,
+            ColumnBatch rows,
+            Tables tables,
+            long time,
+            ObjIntConsumer<ColumnVector[]> action) {
+        effort.spend(CALL_WORK + rows.rowCount());
         Expr filled = joins.acquire(condition);
+        List<Expr> filledExprs = exprs.stream().map(joins::acquire).toList();
         joins.fill(rows, everyRow, rows.rowCount(), tables, time);
         int[] passed = new int[rows.rowCount()];
         faults += evaluator.takeFaults();
         int count = evaluator.filter(filled, rows, everyRow, rows.rowCount(), passed);
+        ColumnVector[] columns = new ColumnVector[exprs.size()];
+        Arrays.setAll(columns, i -> evaluator.evaluate(filledExprs.get(i), rows, passed, count));
+        Arrays.stream(passed, 0, count).forEach(row -> action.accept(columns, row));
+        evaluator.release();
         evaluator.takeFaults();
+        exprs.forEach(joins::release);
         joins.release(condition);
-        BitSet met = new BitSet();
-        Arrays.stream(passed, 0, count).forEach(met::set);
-        return met;
     }
 
     /** Takes a verdict without counting its faults. */

@@ -4,7 +4,9 @@ import dev.millrace.engine.table.Table;
 import dev.millrace.engine.table.Tables;
 import dev.millrace.records.ColumnBatch;
 import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.JoinedKey;
 import dev.millrace.sql.plan.KeyCondition;
+import dev.millrace.sql.plan.QueryPlan;
 import dev.millrace.sql.plan.TableLookup;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -17,23 +19,37 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Follows the tables of an alarm's {@link KeyCondition}, to find the keys that they shut out. Times are the log's. */
+/** Follows the tables of an alarm's {@link KeyCondition} and {@link JoinedKey}s, to find the keys that they shut out. Times are the log's. */
 public final class KeyFilter {
-    private final KeyCondition condition;
+    private final @Nullable KeyCondition condition;
+    private final List<JoinedRows> joined;
+    private final List<String> followed;
     private final KeyFormat keys;
     private final Judge judge;
     private final Map<String, Table> tables = new HashMap<>();
 
-    KeyFilter(KeyCondition condition, KeyFormat keys, Judge judge) {
-        this.condition = condition;
+    KeyFilter(QueryPlan.Alarm plan, KeyFormat keys, Judge judge) {
+        condition = KeyCondition.of(plan);
+        joined = plan.joinedKeys().stream()
+                .map(key -> new JoinedRows(key, keys, judge))
+                .toList();
+        followed = KeyCondition.tablesFollowedBy(plan);
         this.keys = keys;
         this.judge = judge;
     }
 
     public void useTable(String name, Table table) {
-        if (condition.tables().contains(name)) {
+        if (followed.contains(name)) {
             tables.put(name, table);
         }
+    }
+
+    public long retainedBytes() {
+        long bytes = 0;
+        for (JoinedRows rows : joined) {
+            bytes += rows.retainedBytes();
+        }
+        return bytes;
     }
 
     /** When a table next changes. The alarm has heard of every change through a table's horizon. */
@@ -53,7 +69,7 @@ public final class KeyFilter {
     /** The keys that a change at this time may concern: those of the changed rows, if they are the table's own, or else all. */
     List<Key> concerned(long time, Predicate<Key> isKept, Supplier<List<Key>> all) {
         TreeSet<Key> found = new TreeSet<>();
-        for (String name : condition.tables()) {
+        for (String name : followed) {
             Table table = tables.get(name);
             if (table == null || time <= table.horizon() || table.nextChangeAfter(time - 1) > time) {
                 continue;
@@ -77,13 +93,18 @@ public final class KeyFilter {
     /** Those of these keys that are shut out at this time, in order. */
     List<Key> shutOut(List<Key> candidates, long time) {
         List<Key> out = new ArrayList<>();
-        if (tables.size() < condition.tables().size()) {
+        if (tables.size() < followed.size()) {
             return out;
         }
         long at = tables.values().stream().mapToLong(Table::horizon).reduce(time, Math::max);
         for (int from = 0; from < candidates.size(); from += ColumnBatch.MAX_ROWS) {
             List<Key> block = candidates.subList(from, Math.min(candidates.size(), from + ColumnBatch.MAX_ROWS));
-            BitSet admitted = judge.findJoined(condition.condition(), keys.decode(block), new Tables(tables), at);
+            BitSet admitted = new BitSet();
+            admitted.set(0, block.size());
+            if (condition != null) {
+                admitted.and(judge.findJoined(condition.condition(), keys.decode(block), new Tables(tables), at));
+            }
+            joined.forEach(rows -> admitted.and(rows.admit(block, new Tables(tables), at)));
             IntStream.range(0, block.size()).filter(i -> !admitted.get(i)).forEach(i -> out.add(block.get(i)));
         }
         out.sort(null);
@@ -92,6 +113,9 @@ public final class KeyFilter {
 
     /** For each part of the alarm's key, the table's column that it is joined to. Null unless the two keys are the same. */
     private int @Nullable [] columnsOfKeyIn(String name, Table table) {
+        if (condition == null || !joined.isEmpty()) {
+            return null;
+        }
         List<List<Expr>> probes = condition.lookups().stream()
                 .filter(lookup -> lookup.table().equals(name))
                 .map(TableLookup::key)

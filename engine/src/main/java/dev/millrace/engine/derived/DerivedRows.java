@@ -1,5 +1,6 @@
 package dev.millrace.engine.derived;
 
+import dev.millrace.engine.table.JoinTimes;
 import dev.millrace.records.ColumnType;
 import dev.millrace.records.Condition.Derived.Place;
 import dev.millrace.records.EncodedRows;
@@ -10,6 +11,9 @@ import dev.millrace.sql.plan.Derivation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a derived stream's rows, a piece at a time. One thread uses it at a time. */
@@ -27,6 +31,10 @@ public final class DerivedRows {
     private final Derivation plan;
     private final List<ColumnType> types;
     private final ArrayDeque<InputWindow> unread = new ArrayDeque<>();
+
+    /** By their ends, when the windows closed whose rows must say so. */
+    private final NavigableMap<Long, Long> closeTimes = new TreeMap<>();
+
     private List<InputWindow> inHand = List.of();
     private @Nullable Walk walk;
     private Place place;
@@ -36,6 +44,11 @@ public final class DerivedRows {
         this.plan = plan;
         this.types = types;
         place = from;
+    }
+
+    /** For windows that it has yet to be given. See {@link JoinTimes}. */
+    public void noteClosed(Map<Long, Long> timesByEnd) {
+        closeTimes.putAll(timesByEnd);
     }
 
     /**
@@ -56,10 +69,12 @@ public final class DerivedRows {
             }
             Walk rows = walk != null ? walk : openNext();
             int row = place.rows();
+            closeTimes.headMap(place.through(), true).clear();
+            Long closedAt = closeTimes.get(place.through() + 1);
             for (; bytes < mostBytes && walk != null; row++) {
                 if (rows.next()) {
                     out.putLong(Derivation.STAMP, place.through());
-                    out.putLong(Derivation.ROW_NUMBER, row);
+                    out.putLong(Derivation.ROW_NUMBER, closedAt == null ? row : JoinTimes.numberOf(row, closedAt));
                     bytes += BYTES_BESIDE_A_ROW + rows.write(types, out);
                     out.endRow();
                 } else {

@@ -76,6 +76,8 @@ final class MeasuredStream {
     /** Where a watermark that follows the data moves next, by when. */
     private final NavigableMap<Long, Long> moves = new TreeMap<>();
 
+    private final NavigableMap<Long, List<Consumer<Shard>>> orders = new TreeMap<>();
+
     /** By when, the start before which the windows that are open then get a mark. */
     private final NavigableMap<Long, Long> marks = new TreeMap<>();
 
@@ -176,6 +178,15 @@ final class MeasuredStream {
 
     void order(Consumer<Shard> order) {
         order.accept(inner);
+    }
+
+    /** It is carried out after the move of the tick with this time, and before any later one. */
+    void orderAt(long time, Consumer<Shard> order) {
+        orders.computeIfAbsent(time, unused -> new ArrayList<>()).add(order);
+    }
+
+    boolean followsData() {
+        return rule.followsData();
     }
 
     void moveWatermark(long time, long to) {
@@ -343,6 +354,7 @@ final class MeasuredStream {
             due = Math.min(due, mergedEpochEnd);
         }
         if (rule.followsData()) {
+            due = orders.isEmpty() ? due : Math.min(due, orders.firstKey());
             return moves.isEmpty() ? due : Math.min(due, moves.firstKey());
         }
         long end = Math.min(panes.firstEnd(), inner.nextWindowEnd());
@@ -451,7 +463,15 @@ final class MeasuredStream {
         }
         while (!moves.isEmpty() && moves.firstKey() <= time) {
             Map.Entry<Long, Long> move = moves.pollFirstEntry();
+            carryOutOrdersThrough(move.getKey() - 1);
             release(move.getValue(), move.getKey());
+        }
+        carryOutOrdersThrough(time);
+    }
+
+    private void carryOutOrdersThrough(long time) {
+        while (!orders.isEmpty() && orders.firstKey() <= time) {
+            orders.pollFirstEntry().getValue().forEach(this::order);
         }
     }
 

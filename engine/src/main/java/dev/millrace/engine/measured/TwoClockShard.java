@@ -124,13 +124,22 @@ public final class TwoClockShard implements WindowShard {
     @Override
     public void changeRule(long queryId, long time, byte[] encodedPlan) {
         QueryPlan plan = Codec.of(QueryPlan.class).decode(Bytes.of(encodedPlan));
-        orders.add(
-                new Order(queryId, lane.epochStart(time), shard -> shard.changeRule(queryId, (QueryPlan.Alarm) plan)));
+        order(queryId, time, shard -> shard.changeRule(queryId, (QueryPlan.Alarm) plan));
     }
 
     @Override
     public void handle(long queryId, long time, AlarmAction action) {
-        orders.add(new Order(queryId, lane.epochStart(time), shard -> shard.handle(queryId, action, time)));
+        order(queryId, time, shard -> shard.handle(queryId, action, time));
+    }
+
+    /** A watermark on the data closes windows inside an epoch, so there an order must come at its own tick. */
+    private void order(long queryId, long time, Consumer<Shard> action) {
+        MeasuredStream stream = streamsByQuery.get(queryId);
+        if (stream != null && stream.followsData() && rules.appliesToClose(Edition.THIRD, time)) {
+            stream.orderAt(time, action);
+        } else {
+            orders.add(new Order(queryId, lane.epochStart(time), action));
+        }
     }
 
     @Override

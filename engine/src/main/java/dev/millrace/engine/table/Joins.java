@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -114,16 +115,16 @@ public final class Joins {
 
     /** Adds the joined columns to the selected rows of a block. */
     public void fill(ColumnBatch block, int[] rows, int count, Tables tables, long acceptedAt) {
-        fill(block, rows, count, tables, acceptedAt, probe -> true, (probe, work) -> {});
+        fill(block, rows, count, tables, row -> acceptedAt, probe -> true, (probe, work) -> {});
     }
 
-    /** As the other. The columns of a join that is not wanted are NULL, and each other's work is told. */
+    /** As the other, with a time for each row. The columns of a join that is not wanted are NULL, and each other's work is told. */
     public void fill(
             ColumnBatch block,
             int[] rows,
             int count,
             Tables tables,
-            long acceptedAt,
+            IntToLongFunction times,
             Predicate<Probe> wanted,
             ObjLongConsumer<Probe> worked) {
         if (joins.isEmpty()) {
@@ -143,11 +144,13 @@ public final class Joins {
             int atOnce = TextBlocks.rowsAtOnce(
                     probe.key().stream().mapToInt(TextBlocks::textsMadeBy).sum(), 0);
             ColumnVector[] key = new ColumnVector[probe.key().size()];
-            for (int from = 0; from < count; from += atOnce) {
-                int size = Math.min(atOnce, count - from);
-                int[] some = from == 0 ? rows : Arrays.copyOfRange(rows, from, from + size);
+            for (int from = 0, to; from < count; from = to) {
+                long time = Math.max(times.applyAsLong(rows[from]), table.horizon());
+                to = endOfRun(rows, from, Math.min(count, from + atOnce), times, time, table);
+                int size = to - from;
+                int[] some = from == 0 ? rows : Arrays.copyOfRange(rows, from, to);
                 Arrays.setAll(key, part -> evaluator.evaluate(probe.key().get(part), block, some, size));
-                table.find(acceptedAt, key, some, size, found);
+                table.find(time, key, some, size, found);
                 evaluator.release();
                 columns.forEach((field, joined) -> {
                     ColumnVector vector = vectors.get(joined.slot);
@@ -161,6 +164,17 @@ public final class Joins {
             }
             worked.accept(probe, effort.work() - began);
         });
+    }
+
+    /** Where the rows end that see the table as it is at this time, which is the first one's. */
+    private static int endOfRun(int[] rows, int from, int limit, IntToLongFunction times, long time, Table table) {
+        long first = times.applyAsLong(rows[from]);
+        long nextChange = table.nextChangeAfter(time);
+        int to = from + 1;
+        for (long own; to < limit && (own = times.applyAsLong(rows[to])) >= first && own < nextChange; ) {
+            to++;
+        }
+        return to;
     }
 
     private static void addTables(Expr expr, Set<String> tables) {

@@ -319,7 +319,13 @@ final class Alarms {
         if (alarm == null || alarm.query.stopped) {
             return null;
         }
-        return alarm.handling == null ? alarm.keys.raised() : alarm.handling.addTo(alarm.keys.raised());
+        RaisedNow raised = alarm.keys.raised();
+        if (alarm.handling == null) {
+            return raised;
+        }
+        // On windows, the result that clears a key may be a day away, or never come.
+        return alarm.handling.addTo(
+                alarm.query.fold instanceof PaneState ? alarm.handling.lessCleared(raised) : raised);
     }
 
     @Nullable

@@ -84,6 +84,8 @@ final class StandingAlarm {
     }
 
     long retainedBytes() {
-        return keys.retainedBytes() + (handling == null ? 0 : handling.retainedBytes());
+        return keys.retainedBytes()
+                + (handling == null ? 0 : handling.retainedBytes())
+                + (filter == null ? 0 : filter.retainedBytes());
     }
 }

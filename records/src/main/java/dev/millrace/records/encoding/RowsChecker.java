@@ -19,6 +19,10 @@ public final class RowsChecker {
 
     private final List<Column> columns;
     private final int firstWidth;
+
+    /** A query's results are in the right unit whatever they look like. */
+    private final boolean doubtsUnits;
+
     private final ByteReader in;
     private final EncodedColumn column = new EncodedColumn();
     private int rowCount;
@@ -27,6 +31,7 @@ public final class RowsChecker {
     private RowsChecker(Schema schema, Bytes rows) {
         columns = schema.columns();
         firstWidth = schema.widthAt(0);
+        doubtsUnits = !schema.isDerived();
         in = new ByteReader(rows);
     }
 
@@ -89,7 +94,7 @@ public final class RowsChecker {
 
     private void checkTimes() {
         PackedLongs values = column.values();
-        if (!values.provenWithin(EpochMillis.FIRST_BEYOND_DOUBT, EpochMillis.LAST_BEYOND_DOUBT)) {
+        if (doubtsUnits && !values.provenWithin(EpochMillis.FIRST_BEYOND_DOUBT, EpochMillis.LAST_BEYOND_DOUBT)) {
             for (int i = 0; i < values.count(); i++) {
                 EpochMillis.checked(values.get(i));
             }

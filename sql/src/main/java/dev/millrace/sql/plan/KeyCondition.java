@@ -4,6 +4,8 @@ import dev.millrace.records.ColumnType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,17 +23,12 @@ public record KeyCondition(Expr condition, List<TableLookup> lookups) {
                 || AlarmRule.Roster.of(plan) != null) {
             return null;
         }
-        List<Expr> keys = alarm.outputs().subList(0, alarm.rule().keyCount()).stream()
-                .map(output -> overRecord(output, alarm.source()))
-                .toList();
+        List<Expr> keys = keysOf(alarm);
         List<Expr> demands = new ArrayList<>();
-        Expr filter = RowScope.unwrap(alarm.filter());
-        boolean isAnd = filter instanceof Expr.Call call && call.operator() == Operator.AND;
-        (isAnd ? ((Expr.Call) filter).operands() : List.of(filter))
-                .stream()
-                        .map(conjunct -> overKeys(conjunct, keys, -1))
-                        .filter(Objects::nonNull)
-                        .forEach(demands::add);
+        conjunctsOf(alarm).stream()
+                .map(conjunct -> overKeys(conjunct, keys, -1))
+                .filter(Objects::nonNull)
+                .forEach(demands::add);
         // In PER meter_id, m.feeder_id, a meter that moves to another feeder never comes under its old key again.
         for (int i = 0; i < keys.size(); i++) {
             Expr joined = overKeys(keys.get(i), keys, i);
@@ -43,7 +40,7 @@ public record KeyCondition(Expr condition, List<TableLookup> lookups) {
         if (demands.isEmpty()) {
             return null;
         }
-        Expr all = demands.size() == 1 ? demands.get(0) : test(Operator.AND, demands.toArray(Expr[]::new));
+        Expr all = allOf(demands);
         return new KeyCondition(all, lookupsIn(all, new ArrayList<>()));
     }
 
@@ -51,12 +48,36 @@ public record KeyCondition(Expr condition, List<TableLookup> lookups) {
     public static List<String> tablesFollowedBy(QueryPlan plan) {
         AlarmRule.Roster roster = AlarmRule.Roster.of(plan);
         KeyCondition condition = of(plan);
-        return roster != null ? List.of(roster.table()) : condition != null ? condition.tables() : List.of();
+        if (roster != null) {
+            return List.of(roster.table());
+        }
+        List<JoinedKey> joined = plan instanceof QueryPlan.Alarm alarm ? alarm.joinedKeys() : List.of();
+        return Stream.concat(
+                        condition == null ? Stream.empty() : condition.tables().stream(),
+                        joined.stream().flatMap(JoinedKey::tables))
+                .distinct()
+                .toList();
     }
 
     /** The keys of the names of the tables that it reads. */
     public List<String> tables() {
         return lookups.stream().map(TableLookup::table).distinct().toList();
+    }
+
+    /** Over a record row. */
+    static List<Expr> keysOf(QueryPlan.Alarm alarm) {
+        return alarm.outputs().subList(0, alarm.rule().keyCount()).stream()
+                .map(output -> overRecord(output, alarm.source()))
+                .toList();
+    }
+
+    static List<Expr> conjunctsOf(QueryPlan.Alarm alarm) {
+        Expr filter = RowScope.unwrap(alarm.filter());
+        return filter instanceof Expr.Call call && call.operator() == Operator.AND ? call.operands() : List.of(filter);
+    }
+
+    static Expr allOf(List<Expr> demands) {
+        return demands.size() == 1 ? demands.get(0) : test(Operator.AND, demands.toArray(Expr[]::new));
     }
 
     /** A window's bound is in no record, so it stands as an input that none has. */
@@ -69,7 +90,7 @@ public record KeyCondition(Expr condition, List<TableLookup> lookups) {
     }
 
     /** Null if it reads anything of the record but the keys, of which one may be left out. */
-    private static @Nullable Expr overKeys(Expr expr, List<Expr> keys, int leftOut) {
+    static @Nullable Expr overKeys(Expr expr, List<Expr> keys, int leftOut) {
         if (!(expr instanceof Expr.Input || expr instanceof Expr.Call)) {
             return expr;
         }
@@ -77,12 +98,14 @@ public record KeyCondition(Expr condition, List<TableLookup> lookups) {
         if (key >= 0 && key != leftOut) {
             return new Expr.Input(key, expr.type());
         }
-        if (!(expr instanceof Expr.Call call)) {
-            return null;
-        }
+        return expr instanceof Expr.Call call ? withOperands(call, operand -> overKeys(operand, keys, leftOut)) : null;
+    }
+
+    /** Null if any operand has no new form. */
+    static @Nullable Expr withOperands(Expr.Call call, Function<Expr, @Nullable Expr> rewrite) {
         List<Expr> operands = new ArrayList<>();
         for (Expr operand : call.operands()) {
-            Expr rewritten = overKeys(operand, keys, leftOut);
+            Expr rewritten = rewrite.apply(operand);
             if (rewritten == null) {
                 return null;
             }
@@ -91,7 +114,7 @@ public record KeyCondition(Expr condition, List<TableLookup> lookups) {
         return new Expr.Call(call.operator(), List.copyOf(operands), call.type());
     }
 
-    private static List<TableLookup> lookupsIn(Expr expr, List<TableLookup> found) {
+    static List<TableLookup> lookupsIn(Expr expr, List<TableLookup> found) {
         TableLookup lookup = TableLookup.of(expr);
         if (lookup != null) {
             found.add(lookup);
@@ -102,7 +125,7 @@ public record KeyCondition(Expr condition, List<TableLookup> lookups) {
         return found;
     }
 
-    private static Expr same(Expr one, Expr other) {
+    static Expr same(Expr one, Expr other) {
         return test(
                 Operator.OR,
                 test(Operator.EQUAL, one, other),

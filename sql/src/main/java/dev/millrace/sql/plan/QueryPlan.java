@@ -2,6 +2,7 @@ package dev.millrace.sql.plan;
 
 import dev.millrace.records.ColumnType;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -83,6 +84,15 @@ public sealed interface QueryPlan
         public boolean givesReasons() {
             return outputs().size() > rule.keyCount()
                     && outputs().get(outputs().size() - 1).equals(REASON);
+        }
+
+        /** Those that it follows. An alarm from before release 0.3.0 follows none, and a later one says so with a second reason. */
+        public List<JoinedKey> joinedKeys() {
+            return Collections.frequency(
+                                    outputs().subList(rule.keyCount(), outputs().size()), REASON)
+                            > 1
+                    ? JoinedKey.of(this)
+                    : List.of();
         }
 
         /** Whether the other differs only in its conditions, holds and reported expressions, so that it can go on with these keys. */

@@ -8,6 +8,7 @@ import dev.millrace.records.Watermark;
 import dev.millrace.sql.Statement;
 import dev.millrace.sql.plan.AlarmRule;
 import dev.millrace.sql.plan.Expr;
+import dev.millrace.sql.plan.JoinedKey;
 import dev.millrace.sql.plan.KeyCondition;
 import dev.millrace.sql.plan.Literals;
 import dev.millrace.sql.plan.QueryPlan;
@@ -25,6 +26,7 @@ import dev.millrace.sql.syntax.SqlParser.ReferenceContext;
 import dev.millrace.sql.syntax.SqlParser.TriggerContext;
 import dev.millrace.sql.syntax.Tokens;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -76,8 +78,11 @@ final class AlarmPlanner {
         CHANGE_COLUMNS.forEach(names::addReserved);
         Expr filter = from.bindFilter(alarm.where, alarm.start);
         AlarmRule rule = alarm.silence != null ? planSilence() : planConditions();
-        if (KeyCondition.of(planOf(filter, rule)) != null) {
-            reading.add(QueryPlan.Alarm.REASON);
+        // With a series, the joins are made in a subquery, whose tables the alarm cannot follow.
+        boolean hasJoinedKeys =
+                series() == null && !JoinedKey.of(planOf(filter, rule)).isEmpty();
+        if (hasJoinedKeys || KeyCondition.of(planOf(filter, rule)) != null) {
+            reading.addAll(Collections.nCopies(hasJoinedKeys ? 2 : 1, QueryPlan.Alarm.REASON));
             addName(names.unused("reason"), alarm.start);
         }
         return planOf(filter, rule);
