@@ -28,4 +28,9 @@ record PlacementOrders(List<Decision> decisions) implements Orders {
     public void stop(QueryStop stop) {
         decisions.add(new Decision.StopQuery(stop));
     }
+
+    @Override
+    public void giveUp(long queryId, String message) {
+        decisions.add(new Decision.GiveUpQuery(queryId, message));
+    }
 }

@@ -139,7 +139,7 @@ final class Budget {
         } else if (overflow.cause() != Overflow.Cause.WORK && !hadAllRoom) {
             least = isOneFold ? Leeway.ALL_ROOM : least;
             grant(Leeway.ALL_ROOM, outgrew, orders);
-        } else if (requests.stream().allMatch(request -> request.epochEnd() <= map.floorOf(request.shard()))) {
+        } else if (requests.stream().allMatch(request -> request.epochEnd() <= map.fitsThrough(request.shard()))) {
             // Some replica has closed this epoch, so it can be done.
             grant(Leeway.UNAVOIDABLE, outgrew, orders);
         } else if (orders.scope().slices().size() == 1) {

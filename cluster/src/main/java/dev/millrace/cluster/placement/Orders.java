@@ -13,5 +13,9 @@ public interface Orders {
     /** Registers an understudy in the query's founding shard. */
     void rejoin(long queryId);
 
+    /** Records a stop that the query's shard has come to, as every replica does. */
     void stop(QueryStop stop);
+
+    /** Stops the query after the last window that anyone may have been given. */
+    void giveUp(long queryId, String message);
 }

@@ -11,7 +11,6 @@ import dev.millrace.cluster.view.ShardMap;
 import dev.millrace.cluster.view.Stay;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.engine.FoldCost;
-import dev.millrace.engine.QueryStop;
 import dev.millrace.records.wire.Bytes;
 import java.util.List;
 import java.util.function.Predicate;
@@ -79,8 +78,8 @@ public final class PlacementController {
         }
         map.forks().forEach(fork -> reviewStage(fork, orders));
         Rooms rooms = new Rooms(view, evidence);
-        rooms.stops().forEach(orders::stop);
-        rooms.stopsForDisks().forEach(orders::stop);
+        rooms.stops().forEach(orders::giveUp);
+        rooms.stopsForDisks().forEach(orders::giveUp);
         if (mayMove) {
             ReplicaMoves moves = new ReplicaMoves(view, evidence, evicted);
             moves.ofFoundingShards().forEach(orders::make);
@@ -134,12 +133,7 @@ public final class PlacementController {
         ShardId shard = progress.shard();
         long through = Math.max(progress.usage().through(), map.floorOf(shard));
         boolean isLate = progress.lagMs() > Laggards.LATE_MS;
-        Fork fork = map.fork(shard);
-        // A replica that is starting again has given more than it says. A newborn one may wait long for its turn to
-        // start.
-        boolean isRestarting =
-                progress.usage().through() == 0 && (fork == null || map.stageOf(fork) != Fork.Stage.NEWBORN);
-        if (isRestarting || (!isLate && progress.usage().calmMs() < SHORTEST_CALM_MS)) {
+        if (!isLate && progress.usage().calmMs() < SHORTEST_CALM_MS) {
             return;
         }
         for (QueryInfo query : map.queriesOf(shard)) {
@@ -147,9 +141,9 @@ public final class PlacementController {
                 continue;
             }
             if (isLate && wasDroppedAgo(query, laggards.includes(shard) ? SHORTEST_GRACE_MS : LONGEST_GRACE_MS)) {
-                long at = Math.max(through, query.registration().startsAt()) + 1;
-                orders.stop(new QueryStop(
-                        query.id(), at, "it was dropped while it was behind, and its last windows were given up"));
+                if (map.givenThrough(query).orElse(Long.MAX_VALUE) < map.foldsUntil(shard, query)) {
+                    orders.giveUp(query.id(), "it was dropped while it was behind, and its last windows were given up");
+                }
             } else if (!isLate && map.keysOf(shard).from().length() == 0 && mayRejoin(query, shard)) {
                 orders.rejoin(query.id());
             }

@@ -5,16 +5,15 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.QueryInfo;
 import dev.millrace.cluster.view.ShardId;
-import dev.millrace.cluster.view.Stay;
 import dev.millrace.engine.FoldCost;
-import dev.millrace.engine.QueryStop;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** How full each node's room for windows is, and which queries must stop where moving cannot help. */
 final class Rooms {
@@ -63,38 +62,44 @@ final class Rooms {
         return room != null && room.budget().isCrowdedWith(room.usedBytes);
     }
 
-    /** One node's at a time, since the same stops are likely to relieve the others. */
-    List<QueryStop> stops() {
+    /** The reasons, by query id. One node's at a time, since the same stops are likely to relieve the others. */
+    Map<Long, String> stops() {
         for (Map.Entry<Integer, Room> entry : byMember.entrySet()) {
             Member member = view.member(entry.getKey());
-            List<QueryStop> stops =
-                    isFull(member) && !canMoveAny(entry.getValue()) ? makeRoom(entry.getValue()) : List.of();
+            Map<Long, String> stops =
+                    isFull(member) && !canMoveAny(entry.getValue()) ? makeRoom(entry.getValue()) : Map.of();
             if (!stops.isEmpty()) {
                 return stops;
             }
         }
-        return List.of();
+        return Map.of();
     }
 
-    /** One full disk does no harm while two others go on. */
-    List<QueryStop> stopsForDisks() {
-        Map<Long, Integer> disks = new LinkedHashMap<>();
+    /** The reasons, by query id. One full disk does no harm while two others go on. */
+    Map<Long, String> stopsForDisks() {
+        Map<Long, Set<Integer>> disks = new LinkedHashMap<>();
         for (Member member : view.topology().active()) {
             for (long queryId : member.up() ? evidence.diskHogsOf(member) : new long[0]) {
-                disks.merge(queryId, 1, Integer::sum);
+                disks.computeIfAbsent(queryId, id -> new TreeSet<>()).add(member.id());
             }
         }
-        long needed =
-                Math.min(2, view.topology().active().stream().filter(Member::up).count());
         String message =
                 "its results are filling the disks; PURGE it to free them, and give it fewer rows, a longer slide or a shorter retention";
-        return disks.keySet().stream()
-                .filter(id ->
-                        disks.getOrDefault(id, 0) >= needed && view.catalog().stop(id) == null)
-                .map(view.catalog()::query)
-                .filter(Objects::nonNull)
-                .map(query -> new QueryStop(query.id(), stopsAt(query), message))
-                .toList();
+        Map<Long, String> stops = new LinkedHashMap<>();
+        disks.forEach((id, full) -> {
+            QueryInfo query = view.catalog().query(id);
+            if (query != null
+                    && view.catalog().stop(id) == null
+                    && full.size()
+                            >= Math.min(
+                                    2,
+                                    view.topology().active().stream()
+                                            .filter(Member::up)
+                                            .count())) {
+                stops.put(id, message);
+            }
+        });
+        return stops;
     }
 
     private boolean isFull(Member member) {
@@ -121,7 +126,7 @@ final class Rooms {
                 });
     }
 
-    private List<QueryStop> makeRoom(Room room) {
+    private Map<Long, String> makeRoom(Room room) {
         long usedBytes = room.usedBytes;
         boolean holdsUpAShard = false;
         Map<Long, Tenant> tenants = new TreeMap<>();
@@ -132,7 +137,8 @@ final class Rooms {
                                 progress.shard(),
                                 fold.queryIds(),
                                 progress.usage().through());
-                if (queries.isEmpty()) {
+                // One that is stopped leaves as soon as it has given the windows that it owes.
+                if (queries.stream().allMatch(query -> view.catalog().stop(query.id()) != null)) {
                     usedBytes -= fold.stateBytes();
                 } else {
                     holdsUpAShard |= !goesOnElsewhere(progress.shard());
@@ -144,9 +150,9 @@ final class Rooms {
             }
         }
         if (!holdsUpAShard || !room.budget().isFullWith(usedBytes)) {
-            return List.of();
+            return Map.of();
         }
-        List<QueryStop> stops = new ArrayList<>();
+        Map<Long, String> stops = new LinkedHashMap<>();
         long largestBytes =
                 tenants.values().stream().mapToLong(Tenant::bytes).max().orElse(0);
         long evenBytes = usedBytes / Math.max(1, view.catalog().liveQueryCount());
@@ -163,7 +169,7 @@ final class Rooms {
             String message =
                     "no node has room for its state, which takes " + tenant.bytes() + " of a node's " + room.limitBytes
                             + " bytes for windows; use fewer groups or a longer slide, or add nodes or memory";
-            tenant.queries().forEach(query -> stops.add(new QueryStop(query.id(), stopsAt(query), message)));
+            tenant.queries().forEach(query -> stops.put(query.id(), message));
         }
         return stops;
     }
@@ -174,21 +180,5 @@ final class Rooms {
                         .filter(member -> member.up() && !isFull(member))
                         .count()
                 >= Math.min(2, ReplicaMoves.copies(view));
-    }
-
-    /** Where the slowest of its slices stands on two replicas, so that none has to go further to be rid of it. */
-    private long stopsAt(QueryInfo query) {
-        long through = view.time();
-        for (Stay stay : view.shardMap().at(query, Stay.STILL_THERE)) {
-            for (NodeReport.ShardProgress progress :
-                    evidence.standings(stay.shard(), view).stream().limit(2).toList()) {
-                through = Math.min(
-                        through,
-                        Math.max(
-                                view.shardMap().floorOf(stay.shard()),
-                                progress.usage().through()));
-            }
-        }
-        return Math.max(through, query.registration().startsAt()) + 1;
     }
 }

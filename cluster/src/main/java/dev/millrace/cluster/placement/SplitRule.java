@@ -69,7 +69,7 @@ public final class SplitRule {
         List<Child> children = map.canSplit(parent, request.epochEnd()) ? divide(leaving) : List.of();
         if (!children.isEmpty()) {
             fork(children, make);
-        } else if (request.atLimit() && request.epochEnd() > map.floorOf(parent)) {
+        } else if (request.atLimit() && request.epochEnd() > map.fitsThrough(parent)) {
             Part costliest = Collections.min(
                     leaving,
                     Comparator.comparing((Part part) -> part.queries().stream()

@@ -22,7 +22,8 @@ public sealed interface Decision
                 Decision.StopQuery,
                 Decision.Split,
                 Decision.Rejoin,
-                Decision.BeginEdition {
+                Decision.BeginEdition,
+                Decision.GiveUpQuery {
     /** Only release 0.1.0 admitted a {@code reservist}. */
     record Admit(String address, String rack, long startId, boolean reservist) implements Decision {}
 
@@ -81,6 +82,9 @@ public sealed interface Decision
 
     /** Stops a query where its shard did, or just after this tick if that is earlier. */
     record StopQuery(QueryStop stop) implements Decision {}
+
+    /** Stops a query after the last window that anyone may have been given. */
+    record GiveUpQuery(long queryId, String message) implements Decision {}
 
     record Split(Submission.Outgrown request) implements Decision {}
 

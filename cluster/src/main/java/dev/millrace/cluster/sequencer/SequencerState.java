@@ -8,11 +8,14 @@ import dev.millrace.cluster.view.Change;
 import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Definition;
 import dev.millrace.cluster.view.Outcome;
+import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.Reach;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.ShardMap;
 import dev.millrace.cluster.view.Submission;
 import dev.millrace.cluster.view.Tick;
 import dev.millrace.cluster.view.TickBatch;
+import dev.millrace.engine.QueryStop;
 import dev.millrace.engine.time.Edition;
 import dev.millrace.engine.time.Gap;
 import dev.millrace.records.ErrorCode;
@@ -246,6 +249,8 @@ public final class SequencerState {
             split(outgrown);
         } else if (submission instanceof Submission.RaiseFloor raise) {
             raiseFloor(raise);
+        } else if (submission instanceof Submission.RaiseReaches raise) {
+            raiseReaches(raise.reaches());
         } else if (submission instanceof Submission.SyncedBatch) {
             return new Outcome.Refused(
                     ErrorCode.UNAVAILABLE, "a node that stored the records has restarted since; nothing was applied");
@@ -267,6 +272,23 @@ public final class SequencerState {
         ShardMap map = view.shardMap();
         if (raise.time() > map.floorOf(raise.shard()) && map.mayRaiseFloor(raise.shard(), raise.time())) {
             make(new Change.FloorRaised(raise.shard(), raise.time()));
+        }
+    }
+
+    private void raiseReaches(List<Reach> reaches) {
+        List<Reach> news = reaches.stream().filter(view.shardMap()::isNews).toList();
+        if (!news.isEmpty()) {
+            make(new Change.ReachesRaised(news));
+        }
+    }
+
+    private void giveUp(Decision.GiveUpQuery decision) {
+        QueryInfo query = view.catalog().query(decision.queryId());
+        if (query != null) {
+            view.shardMap()
+                    .givenThrough(query)
+                    .ifPresent(given ->
+                            registry.stop(new QueryStop(query.id(), given + 1, decision.message()), this::make));
         }
     }
 
@@ -350,6 +372,8 @@ public final class SequencerState {
             registry.beginMove(rejoin.queryId(), HeavyQueries::foundingShardOf, this::make);
         } else if (decision instanceof Decision.StopQuery stop) {
             registry.stop(stop.stop(), this::make);
+        } else if (decision instanceof Decision.GiveUpQuery query) {
+            giveUp(query);
         } else if (decision instanceof Decision.SplitOff split) {
             registry.beginMove(split.queryId(), query -> new ShardId(query.lane(), split.partition()), this::make);
         } else if (decision instanceof Decision.ChangeRules) {

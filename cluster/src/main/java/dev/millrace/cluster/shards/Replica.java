@@ -55,6 +55,7 @@ final class Replica {
     private final CheckpointFile file;
     private final CheckpointSaver saver;
     private final Inbox inbox;
+    private final ResultGate gate;
     private final @Nullable Fork fork;
 
     /** Held by a fork, or a large founding shard, from when it looks for a checkpoint or begins one, until that is restored or saved. */
@@ -86,6 +87,7 @@ final class Replica {
         view = context.ticks().view();
         fork = view.shardMap().fork(shard);
         copying = context.copies().newClaim();
+        gate = new ResultGate(shard, context);
         saver = new CheckpointSaver(
                 shard, context, results, file, () -> Optional.ofNullable(run).ifPresent(ShardRun::checkpointSoon));
         inbox = new Inbox(shard, view, context.environment().memory(), context.pulls());
@@ -103,6 +105,7 @@ final class Replica {
             keepResults();
             return;
         }
+        gate.review();
         inbox.onTick();
         saver.onTick();
         if (run != null
@@ -425,6 +428,7 @@ final class Replica {
     private void stopRun() {
         if (run != null) {
             run.stop();
+            gate.clear();
             run = null;
             runs++;
             copiesUnderWay = 0;
@@ -447,9 +451,12 @@ final class Replica {
         /** A run that starts before its edge, or again from its checkpoint, first gives what is not wanted. */
         @Override
         public void results(long from, long to, ResultBlock block, List<QueryStop> stops) {
-            if (!isCurrent()) {
-                return;
+            if (isCurrent()) {
+                gate.pass(from == 0 && block.windowCount() == 0 ? 0 : to, block, () -> append(from, to, block, stops));
             }
+        }
+
+        private void append(long from, long to, ResultBlock block, List<QueryStop> stops) {
             problem = null;
             inbox.onResultsThrough(from == 0 ? 0 : to);
             if (to > resultsThrough) {
@@ -466,14 +473,16 @@ final class Replica {
         public void checkpoint(Checkpoint checkpoint) {
             if (isCurrent()) {
                 Objects.requireNonNull(run).onCheckpointSize(checkpoint.state().length());
-                saver.save(checkpoint);
-                onCopyDone();
+                gate.afterResults(checkpoint.state().length(), () -> {
+                    saver.save(checkpoint);
+                    onCopyDone();
+                });
             }
         }
 
         @Override
         public boolean hasRoomForResults() {
-            return results.hasRoom();
+            return gate.hasRoom() && results.hasRoom();
         }
 
         @Override

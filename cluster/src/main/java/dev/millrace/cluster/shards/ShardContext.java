@@ -26,6 +26,7 @@ record ShardContext(
         CheckpointTransfer transfer,
         ByteQuota pulls,
         ByteQuota copies,
+        Reaches reaches,
         AtomicLong growingBytes,
         long workBudget) {
     ClusterView view() {

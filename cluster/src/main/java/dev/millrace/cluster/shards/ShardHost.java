@@ -101,7 +101,16 @@ public final class ShardHost implements Ticks.Listener {
                 () -> Math.max(LEAST_PULL_BYTES, memory.share(MemoryUse.INBOXES).limitBytes() / 4));
         ByteQuota copies = new ByteQuota(() -> memory.share(MemoryUse.WINDOWS).limitBytes() / 4);
         context = new ShardContext(
-                environment, ticks, log.history(), tables, transfer, pulls, copies, new AtomicLong(), shardBudget);
+                environment,
+                ticks,
+                log.history(),
+                tables,
+                transfer,
+                pulls,
+                copies,
+                new Reaches(ticks, environment.loop()),
+                new AtomicLong(),
+                shardBudget);
         tables.onProgress(() -> replicas.values().stream()
                 .map(Replica::run)
                 .filter(Objects::nonNull)

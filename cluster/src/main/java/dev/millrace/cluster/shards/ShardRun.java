@@ -155,6 +155,11 @@ final class ShardRun {
         return advancedTo >= emptyFrom;
     }
 
+    /** Whether a query is to leave it once it has given the windows that others may have given. That frees room, so it must not wait for any. */
+    boolean owesWindows() {
+        return departures.nextEdge() != Long.MAX_VALUE;
+    }
+
     long advancedTo() {
         return advancedTo;
     }
@@ -390,9 +395,10 @@ final class ShardRun {
         if (alarmBytes > 0 && waitsForRoom(alarmBytes)) {
             return false;
         }
-        // Only what lies behind the floor is known to fit, so no step goes past it from there.
-        long floor = map.floorOf(shard) > advancedTo ? map.floorOf(shard) : Long.MAX_VALUE;
-        long pause = Math.min(Math.min(departures.nextEdge(), floor), farthestStep(emptyUntil));
+        // Only what lies behind the floor or the reach is known to fit, so no step goes past one from there.
+        long fits = map.floorOf(shard) > advancedTo ? map.floorOf(shard) : map.reachOf(shard);
+        long pause = Math.min(
+                Math.min(departures.nextEdge(), fits > advancedTo ? fits : Long.MAX_VALUE), farthestStep(emptyUntil));
         if (pause <= emptyUntil) {
             return advanceIfLater(pause);
         }
@@ -450,7 +456,7 @@ final class ShardRun {
     private boolean waitsForRoom(long growthBytes) {
         MemoryAccount.Share room = context.share(MemoryUse.WINDOWS);
         ShardBudget budget = context.budget();
-        boolean isNewWork = advancedTo >= map.floorOf(shard);
+        boolean isNewWork = advancedTo >= map.floorOf(shard) && !owesWindows();
         if (!shard.isForked()) {
             return isNewWork && room.isFull() && windows.retainedBytes() > budget.stateBytes();
         }

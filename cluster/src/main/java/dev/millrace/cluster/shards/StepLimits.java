@@ -86,6 +86,9 @@ final class StepLimits {
         }
         MemoryAccount memory = context.environment().memory();
         boolean isFinal = !divisible || from < relaxedThrough || !map.canSplit(shard, from + 1);
+        if (isFinal && from < map.fitsThrough(shard)) {
+            return Limits.NONE;
+        }
         ShardBudget budget = context.budget();
         return new Limits(
                 memory.indivisibleStateBytes(),
@@ -122,7 +125,8 @@ final class StepLimits {
         if (!isHolding()) {
             held.forEach(Runnable::run);
             held.clear();
-        } else if (lapses.element().from() < map.floorOf(shard)) {
+        } else if (lapses.element().from()
+                < (lapses.element().atLimit() ? map.fitsThrough(shard) : map.floorOf(shard))) {
             // Another replica got through, so no split can be dated early enough.
             restart.accept(relaxedThrough);
         } else if (!asking && context.view().time() >= askAt && map.hasCheckpoints(shard)) {

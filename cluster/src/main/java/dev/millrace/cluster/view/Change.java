@@ -53,7 +53,8 @@ public sealed interface Change
                 Change.WindowsLost,
                 Change.RuleReplaced,
                 Change.AlarmHandled,
-                Change.EditionBegun {
+                Change.EditionBegun,
+                Change.ReachesRaised {
     /** Up to the tick with this time, the log is judged by the edition before. In a new cluster that is the first tick. */
     interface NewRules {
         Edition edition();
@@ -179,6 +180,8 @@ public sealed interface Change
 
     /** The shard's replicas may save checkpoints through this time, and no later split of it is dated earlier. */
     record FloorRaised(ShardId shard, long time) implements Change {}
+
+    record ReachesRaised(List<Reach> reaches) implements Change {}
 
     /** The period that batches and ticks share. */
     record PaceChanged(long periodMs) implements Change {}

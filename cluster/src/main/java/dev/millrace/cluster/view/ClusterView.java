@@ -284,6 +284,8 @@ public final class ClusterView {
             alarmHandledAt = handled.time();
         } else if (change instanceof Change.FloorRaised raised) {
             shardMap.raiseFloor(raised.shard(), raised.time());
+        } else if (change instanceof Change.ReachesRaised raised) {
+            raised.reaches().forEach(shardMap::raise);
         } else if (change instanceof Change.QueryHandedOver handover) {
             catalog.handOver(handover, this);
         } else if (change instanceof Change.WatermarkMoved moved) {

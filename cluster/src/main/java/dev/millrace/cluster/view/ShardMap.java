@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A shard has a <em>floor</em>: no replica saves a later checkpoint. Every split is dated at its parent's floor, so a child can
  * always start from what is on the parent's disks.
+ *
+ * <p>A fork has a <em>reach</em>: no replica gives later results. No stop is dated before it, so none takes back a window.
  */
 public final class ShardMap {
     /** Forks split no further once the cluster has this many that are not retired. */
@@ -30,6 +33,9 @@ public final class ShardMap {
             Comparator.comparing(stay -> stay.keys().from(), KeyRange::compare);
     /** A founding shard that could shed nothing would hold up all its queries. */
     private static final int MORE_FORKS_FOR_BYSTANDERS = 512;
+
+    /** A founding shard's replicas have so long to tell what they had given of the queries that were split off. Past it they are cut off. */
+    private static final long REACH_TOLD_WITHIN_MS = 2000;
 
     private static final int LEAST_SLICES = 8;
     private static final int SLICES_PER_NODE = 2;
@@ -41,6 +47,7 @@ public final class ShardMap {
     private final Long2ObjectMap<List<Fork>> forksByQuery = new Long2ObjectOpenHashMap<>();
     private final Map<ShardId, List<Fork>> childrenByParent = new LinkedHashMap<>();
     private final Map<ShardId, Long> floors = new LinkedHashMap<>();
+    private final Map<ShardId, Long> reaches = new LinkedHashMap<>();
     /** Null once a stage has changed, until it is next needed. */
     private @Nullable List<Fork> unretired;
 
@@ -111,6 +118,37 @@ public final class ShardMap {
     public long floorOf(ShardId shard) {
         Fork fork = fork(shard);
         return floors.getOrDefault(shard, fork == null ? 0 : fork.edge());
+    }
+
+    /** It is 0 for a founding shard, which gives its results without asking. */
+    public long reachOf(ShardId shard) {
+        return reaches.getOrDefault(shard, 0L);
+    }
+
+    /** Some replica has closed the epochs through this time, so they can be done, and no stop may be dated in them. */
+    public long fitsThrough(ShardId shard) {
+        return Math.max(floorOf(shard), reachOf(shard));
+    }
+
+    /** Nobody has been given a window of the query that is placed later. Empty if that is about to be told. */
+    public OptionalLong givenThrough(QueryInfo query) {
+        long through = view.time();
+        for (Stay stay : at(query, Stay.STILL_THERE)) {
+            Fork fork = fork(stay.shard());
+            if (fork != null) {
+                if (!fork.parent().isForked() && fork.splitAt() > view.time() - REACH_TOLD_WITHIN_MS) {
+                    return OptionalLong.empty();
+                }
+                through = Math.min(through, fitsThrough(fork.shard()));
+            }
+        }
+        return OptionalLong.of(Math.max(through, query.registration().startsAt()));
+    }
+
+    /** Whether the view would change by it. */
+    public boolean isNews(Reach reach) {
+        Fork fork = fork(reach.fork());
+        return fork != null && stageOf(fork) != Fork.Stage.RETIRED && reach.time() > reachOf(reach.fork());
     }
 
     /** Whether a child would find a checkpoint to start from. */
@@ -269,6 +307,9 @@ public final class ShardMap {
         childrenByParent
                 .computeIfAbsent(fork.parent(), parent -> new ArrayList<>())
                 .add(fork);
+        if (reachOf(fork.parent()) > 0) {
+            reaches.put(fork.shard(), reachOf(fork.parent()));
+        }
         noteChange(fork.splitAt());
         setStage(fork.shard(), Fork.Stage.NEWBORN);
     }
@@ -277,12 +318,17 @@ public final class ShardMap {
         stages.put(shard.partition(), stage);
         if (stage == Fork.Stage.RETIRED) {
             floors.remove(shard);
+            reaches.remove(shard);
         }
         unretired = null;
     }
 
     void raiseFloor(ShardId shard, long time) {
         floors.put(shard, time);
+    }
+
+    void raise(Reach reach) {
+        reaches.merge(reach.fork(), reach.time(), Math::max);
     }
 
     void noteChange(long time) {
@@ -314,6 +360,7 @@ public final class ShardMap {
             changes.add(new Change.ForkStaged(fork.shard(), stageOf(fork)));
         }
         floors.forEach((shard, time) -> changes.add(new Change.FloorRaised(shard, time)));
+        reaches.forEach((shard, time) -> changes.add(new Change.ReachesRaised(List.of(new Reach(shard, time)))));
         return changes;
     }
 
@@ -323,6 +370,7 @@ public final class ShardMap {
         forksByQuery.clear();
         childrenByParent.clear();
         floors.clear();
+        reaches.clear();
         unretired = null;
         changedAt = 0;
     }

@@ -21,7 +21,8 @@ public sealed interface Submission
                 Submission.Drain,
                 Submission.RaiseFloor,
                 Submission.Outgrown,
-                Submission.SyncedBatch {
+                Submission.SyncedBatch,
+                Submission.RaiseReaches {
     /** Changes nothing. Its receipt is a tick that was committed after it was made. */
     record Barrier() implements Submission {}
 
@@ -82,6 +83,9 @@ public sealed interface Submission
 
     /** A replica asks to save a checkpoint of this time. The answer is in the view: see {@link Change.FloorRaised}. */
     record RaiseFloor(ShardId shard, long time) implements Submission {}
+
+    /** The answer is in the view: see {@link ShardMap#reachOf}. */
+    record RaiseReaches(List<Reach> reaches) implements Submission {}
 
     /**
      * A piece of a shard's work for one epoch has passed its budget. The costliest folds are split off, or a lone one is split by key.

@@ -8,6 +8,7 @@ import dev.millrace.cluster.view.ClusterView;
 import dev.millrace.cluster.view.Fork;
 import dev.millrace.cluster.view.Member;
 import dev.millrace.cluster.view.QueryInfo;
+import dev.millrace.cluster.view.Reach;
 import dev.millrace.cluster.view.ShardId;
 import dev.millrace.cluster.view.ShardMap;
 import dev.millrace.cluster.view.Stay;
@@ -29,6 +30,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -121,14 +123,19 @@ class PlacementControllerTest {
     @Test
     void aFullNodeStopsTheCostliestQueryBeforeALargerAlarm() {
         forkAndFill();
+        long given = view.time();
+        view.apply(new Change.ReachesRaised(
+                map.forks().stream().map(fork -> new Reach(fork.shard(), given)).toList()));
+        passTo(given + 2000);
         review();
         assertThat(stops).extracting(QueryStop::queryId).containsExactly(1L);
-        assertThat(stops.get(0).at()).isEqualTo(view.time() + 1);
+        assertThat(stops.get(0).at()).isEqualTo(given + 1);
     }
 
     @Test
     void nothingStopsWhileAnotherNodeHasRoom() {
         forkAndFill();
+        passTo(view.time() + 2000);
         join(3);
         review();
         assertThat(stops).isEmpty();
@@ -186,6 +193,14 @@ class PlacementControllerTest {
             @Override
             public void stop(QueryStop stop) {
                 stops.add(stop);
+            }
+
+            @Override
+            public void giveUp(long queryId, String message) {
+                QueryInfo query = Objects.requireNonNull(view.catalog().query(queryId));
+                view.shardMap()
+                        .givenThrough(query)
+                        .ifPresent(given -> stop(new QueryStop(queryId, given + 1, message)));
             }
         };
         new PlacementController(view, evidence, member -> false, WORK).review(orders, true);

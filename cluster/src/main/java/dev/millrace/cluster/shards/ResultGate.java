@@ -1,0 +1,100 @@
+package dev.millrace.cluster.shards;
+
+import dev.millrace.cluster.runtime.MemoryAccount;
+import dev.millrace.cluster.runtime.MemoryUse;
+import dev.millrace.cluster.view.Fork;
+import dev.millrace.cluster.view.Reach;
+import dev.millrace.cluster.view.ShardId;
+import dev.millrace.cluster.view.ShardMap;
+import dev.millrace.engine.BlockBuilder;
+import dev.millrace.engine.ResultBlock;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * Sees to it that no stop is dated before a result that a replica has given. A fork's results wait here until the log has their place. A
+ * founding shard's never wait, so it tells the log how far it had come whenever queries are split off.
+ */
+final class ResultGate {
+    private static final int MOST_WAITING = 256;
+
+    private record Waiting(long needsReach, long bytes, Runnable then) {}
+
+    private final ShardId shard;
+    private final ShardContext context;
+    private final ShardMap map;
+    private final MemoryAccount.Share.Holding memory;
+    private final Deque<Waiting> waiting = new ArrayDeque<>();
+    private long givenThrough;
+    private long splitsKnownThrough;
+
+    ResultGate(ShardId shard, ShardContext context) {
+        this.shard = shard;
+        this.context = context;
+        map = context.view().shardMap();
+        memory = context.share(MemoryUse.RESULTS).newHolding();
+        splitsKnownThrough = map.changedAt();
+    }
+
+    /** Runs the action once the results through this time may be given. */
+    void pass(long through, ResultBlock results, Runnable give) {
+        long edge = shard.lane().epochStart(through);
+        if (!shard.isForked()) {
+            review();
+            givenThrough = Math.max(givenThrough, edge);
+            give.run();
+            return;
+        }
+        // The other slices' windows go out on a slice's word that it has none.
+        boolean isNews = edge > map.fitsThrough(shard)
+                && (results.windowCount() > 0 || !map.keysOf(shard).isAll());
+        if (isNews) {
+            context.reaches().raise(new Reach(shard, edge));
+        }
+        enqueue(new Waiting(isNews ? edge : 0, results.windowCount() > 0 ? BlockBuilder.bytesOf(results) : 0, give));
+    }
+
+    /** Runs the action once the results so far have been given. It keeps so many bytes until then. */
+    void afterResults(long bytes, Runnable then) {
+        enqueue(new Waiting(0, bytes, then));
+    }
+
+    boolean hasRoom() {
+        return waiting.size() < MOST_WAITING
+                && memory.bytes() < context.environment().memory().pieceBytes();
+    }
+
+    /** Call it whenever the view has moved. */
+    void review() {
+        if (!shard.isForked() && map.changedAt() > splitsKnownThrough) {
+            tellOfSplits(map.childrenOf(shard));
+        }
+        while (!waiting.isEmpty() && waiting.element().needsReach() <= map.fitsThrough(shard)) {
+            Waiting next = waiting.remove();
+            memory.resize(memory.bytes() - next.bytes());
+            next.then().run();
+        }
+    }
+
+    /** Drops what waits. */
+    void clear() {
+        waiting.clear();
+        memory.resize(0);
+    }
+
+    private void enqueue(Waiting last) {
+        waiting.add(last);
+        memory.resize(memory.bytes() + last.bytes());
+        review();
+    }
+
+    private void tellOfSplits(List<Fork> children) {
+        for (Fork child : children) {
+            if (child.splitAt() > splitsKnownThrough && givenThrough > child.edge()) {
+                context.reaches().raise(new Reach(child.shard(), givenThrough));
+            }
+        }
+        splitsKnownThrough = map.changedAt();
+    }
+}
